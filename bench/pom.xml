@@ -1,0 +1,31 @@
+<?xml version="1.0" encoding="UTF-8"?>
+<project xmlns="http://maven.apache.org/POM/4.0.0">
+  <modelVersion>4.0.0</modelVersion>
+  <parent>
+    <groupId>io.stratagraph</groupId>
+    <artifactId>stratagraph-parent</artifactId>
+    <version>0.1.0</version>
+  </parent>
+  <artifactId>stratagraph-bench</artifactId>
+  <description>The fraud-check workload and the demo.</description>
+
+  <properties>
+    <boundary.any>io.stratagraph:*</boundary.any>
+  </properties>
+
+  <dependencies>
+    <dependency>
+      <groupId>io.stratagraph</groupId>
+      <artifactId>stratagraph-cli</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>org.apache.tinkerpop</groupId>
+      <artifactId>gremlin-driver</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>org.hdrhistogram</groupId>
+      <artifactId>HdrHistogram</artifactId>
+    </dependency>
+  </dependencies>
+</project>

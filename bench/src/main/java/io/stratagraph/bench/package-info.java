@@ -1,0 +1,2 @@
+/** The fraud-check workload and the demo. */
+package io.stratagraph.bench;

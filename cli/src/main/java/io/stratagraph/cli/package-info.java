@@ -1,0 +1,2 @@
+/** Commands, the local cluster launcher and the loader. */
+package io.stratagraph.cli;

@@ -1,0 +1,2 @@
+/** The front tier. */
+package io.stratagraph.front;

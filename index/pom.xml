@@ -1,0 +1,30 @@
+<?xml version="1.0" encoding="UTF-8"?>
+<project xmlns="http://maven.apache.org/POM/4.0.0">
+  <modelVersion>4.0.0</modelVersion>
+  <parent>
+    <groupId>io.stratagraph</groupId>
+    <artifactId>stratagraph-parent</artifactId>
+    <version>0.1.0</version>
+  </parent>
+  <artifactId>stratagraph-index</artifactId>
+  <description>The index tier.</description>
+
+  <properties>
+    <boundary.runtime>io.stratagraph:stratagraph-runtime</boundary.runtime>
+    <boundary.protocol>io.stratagraph:stratagraph-protocol</boundary.protocol>
+  </properties>
+
+  <dependencies>
+    <dependency>
+      <groupId>io.stratagraph</groupId>
+      <artifactId>stratagraph-protocol</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>io.stratagraph</groupId>
+      <artifactId>stratagraph-simulation</artifactId>
+      <version>${project.version}</version>
+      <scope>test</scope>
+    </dependency>
+  </dependencies>
+</project>

@@ -1,0 +1,2 @@
+/** The index tier. */
+package io.stratagraph.index;

@@ -1,0 +1,2 @@
+/** Values, ids, versions, schema, key encoding and errors. */
+package io.stratagraph.model;

@@ -1,0 +1,2 @@
+/** Messages between tiers, routing and transaction recovery. */
+package io.stratagraph.protocol;

@@ -1,0 +1,2 @@
+/** Consensus core and the shared write-ahead log. */
+package io.stratagraph.raft;

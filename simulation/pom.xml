@@ -1,0 +1,23 @@
+<?xml version="1.0" encoding="UTF-8"?>
+<project xmlns="http://maven.apache.org/POM/4.0.0">
+  <modelVersion>4.0.0</modelVersion>
+  <parent>
+    <groupId>io.stratagraph</groupId>
+    <artifactId>stratagraph-parent</artifactId>
+    <version>0.1.0</version>
+  </parent>
+  <artifactId>stratagraph-simulation</artifactId>
+  <description>Deterministic implementations of the runtime interfaces, for tests.</description>
+
+  <properties>
+    <boundary.runtime>io.stratagraph:stratagraph-runtime</boundary.runtime>
+  </properties>
+
+  <dependencies>
+    <dependency>
+      <groupId>io.stratagraph</groupId>
+      <artifactId>stratagraph-runtime</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+  </dependencies>
+</project>

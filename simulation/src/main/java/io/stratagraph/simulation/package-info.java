@@ -1,0 +1,2 @@
+/** Deterministic implementations of the runtime interfaces, for tests. */
+package io.stratagraph.simulation;

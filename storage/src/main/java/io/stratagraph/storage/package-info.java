@@ -1,0 +1,2 @@
+/** The storage tier. */
+package io.stratagraph.storage;
