@@ -1,0 +1,129 @@
+package io.stratagraph.model.codec;
+
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+
+/** Reads what {@link ByteWriter} wrote. A read past the limit throws {@link MalformedDataException}. */
+public final class ByteReader {
+    private final byte[] buffer;
+    private final int limit;
+    private int position;
+
+    public ByteReader(byte[] buffer) {
+        this(buffer, 0, buffer.length);
+    }
+
+    public ByteReader(byte[] buffer, int offset, int length) {
+        this.buffer = buffer;
+        this.position = offset;
+        this.limit = offset + length;
+    }
+
+    /** Returns the next byte as a value from 0 to 255. */
+    public int readByte() {
+        return buffer[skip(1)] & 0xFF;
+    }
+
+    public boolean readBoolean() {
+        return readByte() != 0;
+    }
+
+    public int readInt() {
+        return (int) ByteWriter.INT.get(buffer, skip(Integer.BYTES));
+    }
+
+    public long readLong() {
+        return (long) ByteWriter.LONG.get(buffer, skip(Long.BYTES));
+    }
+
+    public double readDouble() {
+        return Double.longBitsToDouble(readLong());
+    }
+
+    public int readVarInt() {
+        return (int) readVarLong();
+    }
+
+    public long readVarLong() {
+        long value = 0;
+        for (int shift = 0; shift < Long.SIZE; shift += 7) {
+            int next = readByte();
+            value |= (long) (next & 0x7F) << shift;
+            if (next < 0x80) {
+                return value;
+            }
+        }
+        throw new MalformedDataException("Variable-width integer at position=" + position + " exceeds 64 bits");
+    }
+
+    public long readSignedVarLong() {
+        long zigzag = readVarLong();
+        return (zigzag >>> 1) ^ -(zigzag & 1);
+    }
+
+    /** Reads a count of items that each take at least one byte, so the count is safe to allocate for. */
+    public int readCount() {
+        int count = readVarInt();
+        checkRemaining(count);
+        return count;
+    }
+
+    public byte[] readBytes() {
+        return readRaw(readVarInt());
+    }
+
+    public String readString() {
+        int length = readVarInt();
+        return new String(buffer, skip(length), length, StandardCharsets.UTF_8);
+    }
+
+    public byte[] readRaw(int length) {
+        int start = skip(length);
+        return Arrays.copyOfRange(buffer, start, start + length);
+    }
+
+    public <T> List<T> readList(Codec<T> elementCodec) {
+        int count = readCount();
+        if (count == 0) {
+            return List.of();
+        }
+        List<T> values = new ArrayList<>(count);
+        for (int i = 0; i < count; i++) {
+            values.add(elementCodec.decode(this));
+        }
+        return values;
+    }
+
+    /** Advances by {@code length} bytes and returns the position before them. */
+    public int skip(int length) {
+        checkRemaining(length);
+        int start = position;
+        position += length;
+        return start;
+    }
+
+    public byte[] getBuffer() {
+        return buffer;
+    }
+
+    public int getPosition() {
+        return position;
+    }
+
+    public int getRemaining() {
+        return limit - position;
+    }
+
+    public boolean hasRemaining() {
+        return position < limit;
+    }
+
+    private void checkRemaining(int length) {
+        if (length < 0 || length > limit - position) {
+            throw new MalformedDataException(
+                    "Cannot read length=%d at position=%d with limit=%d".formatted(length, position, limit));
+        }
+    }
+}

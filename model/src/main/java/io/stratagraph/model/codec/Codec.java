@@ -1,0 +1,36 @@
+package io.stratagraph.model.codec;
+
+import java.util.function.BiConsumer;
+import java.util.function.Function;
+
+/** Converts values of one type to bytes and back. Implementations are stateless. */
+public interface Codec<T> {
+    void encode(ByteWriter writer, T value);
+
+    /** Reads one value, or throws {@link MalformedDataException}. The result shares no memory with the reader. */
+    T decode(ByteReader reader);
+
+    default byte[] toBytes(T value) {
+        ByteWriter writer = new ByteWriter();
+        encode(writer, value);
+        return writer.toByteArray();
+    }
+
+    default T fromBytes(byte[] bytes) {
+        return decode(new ByteReader(bytes));
+    }
+
+    static <T> Codec<T> of(BiConsumer<ByteWriter, T> encoder, Function<ByteReader, T> decoder) {
+        return new Codec<>() {
+            @Override
+            public void encode(ByteWriter writer, T value) {
+                encoder.accept(writer, value);
+            }
+
+            @Override
+            public T decode(ByteReader reader) {
+                return decoder.apply(reader);
+            }
+        };
+    }
+}
