@@ -1,0 +1,155 @@
+package io.stratagraph.model;
+
+import io.stratagraph.model.codec.ByteReader;
+import io.stratagraph.model.codec.ByteWriter;
+import io.stratagraph.model.codec.Codec;
+import io.stratagraph.model.codec.MalformedDataException;
+import io.stratagraph.model.value.GremlinValues;
+import java.nio.charset.StandardCharsets;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The id of a vertex, or the supplied id of an edge: an integer or a string.
+ *
+ * <p>The encoding is prefix-free and its unsigned byte order equals {@link #compareTo}, so it can be part of a key. The
+ * first byte is 0 for a negative integer (8 bytes follow), 1 + n for a non-negative integer of n big-endian bytes, or 10
+ * for a string (its length and UTF-8 bytes follow).
+ */
+public final class ElementId implements Comparable<ElementId> {
+    public static final int MAX_STRING_BYTES = 1024;
+    public static final Codec<ElementId> CODEC = Codec.of((writer, id) -> id.writeTo(writer), ElementId::readFrom);
+
+    private static final int NEGATIVE_TAG = 0;
+    private static final int ZERO_TAG = 1;
+    private static final int STRING_TAG = 10;
+
+    /** The integer, or the hash of {@code utf8} when that is not null. */
+    private final long bits;
+
+    private final byte @Nullable [] utf8;
+
+    private ElementId(long bits, byte @Nullable [] utf8) {
+        this.bits = bits;
+        this.utf8 = utf8;
+    }
+
+    public static ElementId of(long value) {
+        return new ElementId(value, null);
+    }
+
+    public static ElementId of(String value) {
+        byte[] utf8 = value.getBytes(StandardCharsets.UTF_8);
+        if (utf8.length > MAX_STRING_BYTES) {
+            throw StratagraphException.invalidRequest(
+                    "An id of byteCount=%d exceeds maxBytes=%d".formatted(utf8.length, MAX_STRING_BYTES));
+        }
+        return fromUtf8(utf8);
+    }
+
+    /** Converts a string or a number that equals a long; returns null for any other value, which no element has as id. */
+    public static @Nullable ElementId tryConvert(@Nullable Object value) {
+        return switch (value) {
+            case ElementId id -> id;
+            case Long number -> of(number);
+            case Integer number -> of(number);
+            case String text -> of(text);
+            case Number number -> GremlinValues.areEqual(number, number.longValue()) ? of(number.longValue()) : null;
+            case null, default -> null;
+        };
+    }
+
+    private static ElementId fromUtf8(byte[] utf8) {
+        return new ElementId(Slots.hash(utf8, 0, utf8.length), utf8);
+    }
+
+    public static ElementId readFrom(ByteReader reader) {
+        int tag = reader.readByte();
+        if (tag == STRING_TAG) {
+            return fromUtf8(reader.readBytes());
+        }
+        int byteCount = getIntegerByteCount(tag);
+        byte[] buffer = reader.getBuffer();
+        int start = reader.skip(byteCount);
+        long value = 0;
+        for (int i = start; i < start + byteCount; i++) {
+            value = (value << 8) | (buffer[i] & 0xFF);
+        }
+        return of(value);
+    }
+
+    /** Advances {@code reader} past one id without allocating. */
+    public static void skip(ByteReader reader) {
+        int tag = reader.readByte();
+        reader.skip(tag == STRING_TAG ? reader.readVarInt() : getIntegerByteCount(tag));
+    }
+
+    private static int getIntegerByteCount(int tag) {
+        if (tag > STRING_TAG) {
+            throw new MalformedDataException("Unknown id tag=" + tag);
+        }
+        return tag == NEGATIVE_TAG ? Long.BYTES : tag - ZERO_TAG;
+    }
+
+    public void writeTo(ByteWriter writer) {
+        if (utf8 != null) {
+            writer.writeByte(STRING_TAG);
+            writer.writeBytes(utf8);
+            return;
+        }
+        int byteCount = Long.BYTES - Long.numberOfLeadingZeros(bits) / 8;
+        writer.writeByte(bits < 0 ? NEGATIVE_TAG : ZERO_TAG + byteCount);
+        int end = writer.getSize() + byteCount;
+        writer.writeLong(bits << (Long.SIZE - 8 * byteCount));
+        writer.truncate(end);
+    }
+
+    public boolean isString() {
+        return utf8 != null;
+    }
+
+    /** Returns the integer; the id must not be a string. */
+    public long getLong() {
+        return bits;
+    }
+
+    /** Returns the {@code Long} or {@code String} that a client sees. */
+    public Object toValue() {
+        return utf8 == null ? (Object) bits : new String(utf8, StandardCharsets.UTF_8);
+    }
+
+    /** Returns a hash whose top bits are the slot. */
+    public long getHash() {
+        return utf8 == null ? Slots.hash(bits) : bits;
+    }
+
+    public int getSlot() {
+        return Slots.getSlot(getHash());
+    }
+
+    @Override
+    public int compareTo(ElementId other) {
+        if (utf8 == null || other.utf8 == null) {
+            int order = Boolean.compare(isString(), other.isString());
+            return order != 0 ? order : Long.compare(bits, other.bits);
+        }
+        return utf8.length == other.utf8.length
+                ? Arrays.compareUnsigned(utf8, other.utf8)
+                : Arrays.compareUnsigned(CODEC.toBytes(this), CODEC.toBytes(other));
+    }
+
+    @Override
+    public boolean equals(@Nullable Object other) {
+        return other instanceof ElementId id && bits == id.bits && Arrays.equals(utf8, id.utf8);
+    }
+
+    @Override
+    public int hashCode() {
+        return (int) getHash();
+    }
+
+    @Override
+    public String toString() {
+        return toValue().toString();
+    }
+}

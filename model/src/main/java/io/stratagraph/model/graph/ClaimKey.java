@@ -1,0 +1,76 @@
+package io.stratagraph.model.graph;
+
+import io.stratagraph.model.ElementId;
+import io.stratagraph.model.Slots;
+import io.stratagraph.model.codec.ByteWriter;
+import io.stratagraph.model.codec.Codec;
+import java.util.Arrays;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** The key of a claim: something that at most one owner holds in the whole cluster. It lives in its own slot. */
+public final class ClaimKey {
+    public static final Codec<ClaimKey> CODEC =
+            Codec.of((writer, key) -> writer.writeBytes(key.bytes), reader -> new ClaimKey(reader.readBytes()));
+
+    private static final int UNIQUE_VALUE = 0;
+    private static final int EDGE_ID = 1;
+    private static final int IDEMPOTENCY_KEY = 2;
+
+    private final byte[] bytes;
+    private final long hash;
+
+    public ClaimKey(byte[] bytes) {
+        this.bytes = bytes;
+        this.hash = Slots.hash(bytes, 0, bytes.length);
+    }
+
+    /** The claim's value is the encoded id of the vertex. Equal values must have equal {@code encodedValue}. */
+    public static ClaimKey forUniqueValue(int indexId, byte[] encodedValue) {
+        return create(UNIQUE_VALUE, writer -> {
+            writer.writeVarInt(indexId);
+            writer.writeRaw(encodedValue);
+        });
+    }
+
+    /** The claim's value is the encoded {@link EdgeKey}. */
+    public static ClaimKey forEdgeId(ElementId suppliedId) {
+        return create(EDGE_ID, suppliedId::writeTo);
+    }
+
+    /** The claim's value is the result of the request that used the key first. */
+    public static ClaimKey forIdempotencyKey(String key) {
+        return create(IDEMPOTENCY_KEY, writer -> writer.writeString(key));
+    }
+
+    private static ClaimKey create(int kind, Consumer<ByteWriter> suffixWriter) {
+        ByteWriter writer = new ByteWriter();
+        writer.writeByte(kind);
+        suffixWriter.accept(writer);
+        return new ClaimKey(writer.toByteArray());
+    }
+
+    public byte[] getBytes() {
+        return bytes;
+    }
+
+    public int getSlot() {
+        return Slots.getSlot(hash);
+    }
+
+    @Override
+    public boolean equals(@Nullable Object other) {
+        return other instanceof ClaimKey key && Arrays.equals(bytes, key.bytes);
+    }
+
+    @Override
+    public int hashCode() {
+        return (int) hash;
+    }
+
+    /** Shows only the hash, because the key holds a property value. */
+    @Override
+    public String toString() {
+        return "ClaimKey[hash=" + Long.toHexString(hash) + "]";
+    }
+}

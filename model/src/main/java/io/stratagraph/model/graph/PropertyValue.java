@@ -1,0 +1,45 @@
+package io.stratagraph.model.graph;
+
+import io.stratagraph.model.codec.ByteReader;
+import io.stratagraph.model.codec.ByteWriter;
+import io.stratagraph.model.codec.Codec;
+import io.stratagraph.model.codec.ValueCodec;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One value of a vertex property.
+ *
+ * @param id the id of the vertex property, or null when the front server derives it from the vertex, key and position
+ */
+public record PropertyValue(Object value, @Nullable Object id, Map<String, Object> metaProperties) {
+    private static final int HAS_ID = 1;
+    private static final int HAS_META_PROPERTIES = 2;
+
+    /** A flags byte, the value, and then the id and the meta-properties where the flags say so. */
+    public static final Codec<PropertyValue> CODEC = Codec.of(PropertyValue::write, PropertyValue::read);
+
+    public static PropertyValue of(Object value) {
+        return new PropertyValue(value, null, Map.of());
+    }
+
+    private static void write(ByteWriter writer, PropertyValue property) {
+        boolean hasMetaProperties = !property.metaProperties.isEmpty();
+        writer.writeByte((property.id == null ? 0 : HAS_ID) | (hasMetaProperties ? HAS_META_PROPERTIES : 0));
+        ValueCodec.INSTANCE.encode(writer, property.value);
+        if (property.id != null) {
+            ValueCodec.INSTANCE.encode(writer, property.id);
+        }
+        if (hasMetaProperties) {
+            EdgeRecord.PROPERTIES_CODEC.encode(writer, property.metaProperties);
+        }
+    }
+
+    private static PropertyValue read(ByteReader reader) {
+        int flags = reader.readByte();
+        return new PropertyValue(
+                ValueCodec.INSTANCE.decode(reader),
+                (flags & HAS_ID) == 0 ? null : ValueCodec.INSTANCE.decode(reader),
+                (flags & HAS_META_PROPERTIES) == 0 ? Map.of() : EdgeRecord.PROPERTIES_CODEC.decode(reader));
+    }
+}

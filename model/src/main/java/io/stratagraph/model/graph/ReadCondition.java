@@ -1,0 +1,70 @@
+package io.stratagraph.model.graph;
+
+import io.stratagraph.model.ElementId;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Something that a transaction read, present or absent. It is valid when no write to it is pending or newer than the
+ * start timestamp, and is read-locked from validation until the transaction is resolved.
+ */
+public sealed interface ReadCondition
+        permits ReadCondition.VertexExistence,
+                ReadCondition.Property,
+                ReadCondition.AllProperties,
+                ReadCondition.Adjacency,
+                ReadCondition.Claim {
+    int getSlot();
+
+    /** Whether the vertex exists, and its label. Only creating and dropping it write this. */
+    record VertexExistence(ElementId vertex) implements ReadCondition {
+        @Override
+        public int getSlot() {
+            return vertex.getSlot();
+        }
+    }
+
+    /** The values of one key. */
+    record Property(ElementId vertex, String key) implements ReadCondition {
+        @Override
+        public int getSlot() {
+            return vertex.getSlot();
+        }
+    }
+
+    /** Every key but {@code excludedKeys}, which the transaction overwrote before it read the others. */
+    record AllProperties(ElementId vertex, List<String> excludedKeys) implements ReadCondition {
+        @Override
+        public int getSlot() {
+            return vertex.getSlot();
+        }
+    }
+
+    /** The edge halves of one direction, with their properties; a null {@code label} or {@code neighbor} means any. */
+    record Adjacency(
+            ElementId vertex,
+            Direction direction,
+            @Nullable String label,
+            @Nullable ElementId neighbor) implements ReadCondition {
+        @Override
+        public int getSlot() {
+            return vertex.getSlot();
+        }
+
+        /** Returns whether a write of the given half of {@code edge} changes what was read. */
+        public boolean covers(Direction half, EdgeKey edge) {
+            return half == direction
+                    && edge.getVertex(half).equals(vertex)
+                    && (label == null || label.equals(edge.label()))
+                    && (neighbor == null || neighbor.equals(edge.getVertex(half.getOpposite())));
+        }
+    }
+
+    /** One claim. */
+    record Claim(ClaimKey key) implements ReadCondition {
+        @Override
+        public int getSlot() {
+            return key.getSlot();
+        }
+    }
+}

@@ -1,0 +1,30 @@
+package io.stratagraph.model.graph;
+
+import io.stratagraph.model.ElementId;
+import io.stratagraph.model.codec.Codec;
+import io.stratagraph.model.codec.Codecs;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * A vertex, or the part of it that a read asked for.
+ *
+ * @param properties the values of each key; no list is empty
+ */
+public record VertexRecord(ElementId id, String label, Map<String, List<PropertyValue>> properties) {
+    public static final Codec<Map<String, List<PropertyValue>>> PROPERTIES_CODEC =
+            Codecs.forMap(Codecs.STRING, Codecs.forList(PropertyValue.CODEC));
+
+    public static final Codec<VertexRecord> CODEC = Codec.of(
+            (writer, vertex) -> {
+                vertex.id.writeTo(writer);
+                writer.writeString(vertex.label);
+                PROPERTIES_CODEC.encode(writer, vertex.properties);
+            },
+            reader ->
+                    new VertexRecord(ElementId.readFrom(reader), reader.readString(), PROPERTIES_CODEC.decode(reader)));
+
+    public List<PropertyValue> getValues(String key) {
+        return properties.getOrDefault(key, List.of());
+    }
+}

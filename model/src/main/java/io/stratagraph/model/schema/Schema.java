@@ -1,0 +1,33 @@
+package io.stratagraph.model.schema;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The indexes and edge orders of a cluster.
+ *
+ * @param version grows by one with each change
+ * @param nextIndexId above the id of every index that ever existed
+ */
+public record Schema(long version, int nextIndexId, List<IndexDefinition> indexes, List<EdgeOrder> edgeOrders) {
+    public static final Schema EMPTY = new Schema(0, 0, List.of(), List.of());
+
+    /** Returns the index on {@code property} of {@code label}; there is at most one. */
+    public @Nullable IndexDefinition findIndex(String label, String property) {
+        for (IndexDefinition index : indexes) {
+            if (index.property().equals(property) && index.label().equals(label)) {
+                return index;
+            }
+        }
+        return null;
+    }
+
+    public @Nullable EdgeOrder findEdgeOrder(String label) {
+        for (EdgeOrder order : edgeOrders) {
+            if (order.label().equals(label)) {
+                return order;
+            }
+        }
+        return null;
+    }
+}

@@ -1,0 +1,33 @@
+package io.stratagraph.protocol.storage;
+
+import io.stratagraph.model.ElementId;
+import io.stratagraph.model.graph.ClaimKey;
+import io.stratagraph.model.query.AdjacencyQuery;
+import io.stratagraph.model.query.PropertyFilter;
+import io.stratagraph.model.query.VertexQuery;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** One read of a frontier, limited to the keys of one partition. */
+public sealed interface ReadOperation
+        permits ReadOperation.Vertices,
+                ReadOperation.Adjacency,
+                ReadOperation.Claims,
+                ReadOperation.VertexScan,
+                ReadOperation.EdgeScan {
+    /** Answered by {@link ReadResult.Vertices}. */
+    record Vertices(VertexQuery query, List<ElementId> ids) implements ReadOperation {}
+
+    /** Answered by {@link ReadResult.Adjacency}. A {@code cursor} continues the read of a single vertex. */
+    record Adjacency(AdjacencyQuery query, List<ElementId> ids, byte @Nullable [] cursor) implements ReadOperation {}
+
+    /** Answered by {@link ReadResult.Claims}. */
+    record Claims(List<ClaimKey> keys) implements ReadOperation {}
+
+    /** Examines at most {@code maxExamined} vertices; answered by {@link ReadResult.VertexScan}. */
+    record VertexScan(VertexQuery query, int maxExamined, byte @Nullable [] cursor) implements ReadOperation {}
+
+    /** Examines at most {@code maxExamined} outgoing halves; answered by {@link ReadResult.EdgeScan}. */
+    record EdgeScan(List<String> labels, List<PropertyFilter> filters, int maxExamined, byte @Nullable [] cursor)
+            implements ReadOperation {}
+}
