@@ -1,0 +1,27 @@
+package io.stratagraph.runtime;
+
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * One flat directory of files, used from the event loop. File names match {@code [A-Za-z0-9._-]+}.
+ *
+ * <p>An I/O error takes the node out of service ({@link NodeRuntime#failNode}) and is also reported to the caller as
+ * an {@link java.io.UncheckedIOException}.
+ */
+public interface Disk {
+    /** Opens the file, creating it empty if it is absent. A new file is durable after its first {@link DiskFile#sync}. */
+    DiskFile open(String name);
+
+    /** Returns the names of all files in ascending order. */
+    List<String> listFiles();
+
+    /**
+     * Atomically renames {@code source}, replacing {@code target}. The change is visible at once and durable when the
+     * future completes. Open handles of {@code source} stay valid.
+     */
+    CompletableFuture<Void> rename(String source, String target);
+
+    /** Deletes the file if it exists. The change is visible at once and durable when the future completes. */
+    CompletableFuture<Void> delete(String name);
+}

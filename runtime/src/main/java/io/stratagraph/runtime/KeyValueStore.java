@@ -1,0 +1,27 @@
+package io.stratagraph.runtime;
+
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * An ordered byte store without a write-ahead log.
+ *
+ * <p>Invariant: a crash keeps a prefix of the written batches, and that prefix includes every batch written before the
+ * last completed {@link #flush} was called. Corruption or a full disk takes the node out of service and is reported to
+ * the caller as an {@link java.io.UncheckedIOException}.
+ */
+public interface KeyValueStore extends KeyValueReader, AutoCloseable {
+    /** Applies {@code batch} atomically; it is visible on return. The caller may then clear and reuse the batch. */
+    void write(WriteBatch batch);
+
+    /** Completes on the loop when every batch written before this call is durable. Writes a file: call it rarely. */
+    CompletableFuture<Void> flush();
+
+    KeyValueSnapshot createSnapshot();
+
+    /** Returns true while flushes or compactions are so far behind that new bulk writes should be refused. */
+    boolean isOverloaded();
+
+    /** Releases the store without a flush. Closing the runtime closes its stores. */
+    @Override
+    void close();
+}
