@@ -23,6 +23,16 @@ public final class RpcException extends RuntimeException {
         this.kind = kind;
     }
 
+    public static RpcException createTimeout(RpcMethod<?, ?> method, NodeAddress address, long timeoutNanos) {
+        return new RpcException(
+                Kind.TIMEOUT,
+                "No response to " + method + " from " + address + " within timeoutMillis=" + timeoutNanos / 1_000_000);
+    }
+
+    public static RpcException createNoHandler(int methodId) {
+        return new RpcException(Kind.NOT_SENT, "The node does not serve methodId=" + methodId);
+    }
+
     public Kind getKind() {
         return kind;
     }

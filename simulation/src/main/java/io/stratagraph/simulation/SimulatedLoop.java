@@ -1,0 +1,159 @@
+package io.stratagraph.simulation;
+
+import io.stratagraph.runtime.Cancellable;
+import io.stratagraph.runtime.EventLoop;
+import java.util.ArrayDeque;
+import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
+import java.util.random.RandomGenerator;
+
+/** The event loop of one process: a drifting clock over the shared scheduler, which can be paused and stopped. */
+final class SimulatedLoop implements EventLoop {
+    /** An iteration lasts up to this long, so that the batches of {@link #runBeforeFlush} vary in size. */
+    private static final long MAX_ITERATION_NANOS = 200_000;
+
+    private static final long MAX_BACKGROUND_NANOS = 2_000_000;
+    private static final long MAX_CLOCK_ORIGIN_NANOS = 1L << 50;
+
+    private final Scheduler scheduler;
+    private final RandomGenerator random;
+    private final ArrayDeque<Runnable> beforeFlushTasks = new ArrayDeque<>();
+    private final ArrayDeque<Scheduler.Event> deferredEvents = new ArrayDeque<>();
+    private Runnable flushAction = () -> {};
+    private boolean isFlushScheduled;
+    private boolean isPaused;
+    private boolean isStopped;
+
+    /** The local time is {@code localBaseNanos + (trueNanos - trueBaseNanos) * clockRate}. */
+    private long localBaseNanos;
+
+    private long trueBaseNanos;
+    private double clockRate = 1;
+
+    SimulatedLoop(Scheduler scheduler, RandomGenerator random) {
+        this.scheduler = scheduler;
+        this.random = random;
+        this.localBaseNanos = random.nextLong(MAX_CLOCK_ORIGIN_NANOS);
+        this.trueBaseNanos = scheduler.getNanos();
+    }
+
+    @Override
+    public long getNanos() {
+        return localBaseNanos + (long) ((scheduler.getNanos() - trueBaseNanos) * clockRate);
+    }
+
+    @Override
+    public void execute(Runnable task) {
+        post(0, task);
+    }
+
+    @Override
+    public Cancellable schedule(long delayNanos, Runnable task) {
+        // Rounds up, so that the local clock has reached the deadline when the task runs.
+        long trueDelayNanos = clockRate == 1 ? delayNanos : (long) ((delayNanos + 2.0) / clockRate + 1);
+        return scheduler.schedule(trueDelayNanos, this, true, task);
+    }
+
+    @Override
+    public Cancellable scheduleRepeating(long periodNanos, Runnable task) {
+        return RepeatingTask.start(this, periodNanos, task);
+    }
+
+    @Override
+    public void runBeforeFlush(Runnable task) {
+        beforeFlushTasks.add(task);
+        requestFlush();
+    }
+
+    @Override
+    public <T> CompletableFuture<T> runInBackground(Callable<T> work) {
+        CompletableFuture<T> future = new CompletableFuture<>();
+        post(random.nextLong(MAX_BACKGROUND_NANOS), () -> {
+            Runnable completion;
+            try {
+                T result = work.call();
+                completion = () -> future.complete(result);
+            } catch (Exception e) {
+                completion = () -> future.completeExceptionally(e);
+            }
+            post(random.nextLong(MAX_ITERATION_NANOS), completion);
+        });
+        return future;
+    }
+
+    @Override
+    public RandomGenerator getRandom() {
+        return random;
+    }
+
+    /** Runs {@code task} on this loop after a delay in true time. */
+    void post(long delayNanos, Runnable task) {
+        scheduler.schedule(delayNanos, this, false, task);
+    }
+
+    void setFlushAction(Runnable action) {
+        flushAction = action;
+    }
+
+    void requestFlush() {
+        if (!isFlushScheduled) {
+            isFlushScheduled = true;
+            post(random.nextBoolean() ? 0 : random.nextLong(MAX_ITERATION_NANOS), this::endIteration);
+        }
+    }
+
+    void dispatch(Scheduler.Event event) {
+        if (isStopped) {
+            return;
+        }
+        if (isPaused) {
+            deferredEvents.add(event);
+        } else {
+            event.run();
+        }
+    }
+
+    void pause() {
+        isPaused = true;
+    }
+
+    void resume() {
+        scheduler.schedule(0, null, false, () -> {
+            isPaused = false;
+            while (!isPaused && !deferredEvents.isEmpty()) {
+                dispatch(deferredEvents.remove());
+            }
+        });
+    }
+
+    void stop() {
+        isStopped = true;
+        deferredEvents.clear();
+    }
+
+    boolean isStopped() {
+        return isStopped;
+    }
+
+    boolean isPaused() {
+        return isPaused;
+    }
+
+    void adjustClock(long jumpNanos, double newRate) {
+        double oldRate = clockRate;
+        localBaseNanos = getNanos() + jumpNanos;
+        trueBaseNanos = scheduler.getNanos();
+        clockRate = newRate;
+        scheduler.adjustTimers(this, delayNanos -> (long) ((delayNanos * oldRate - jumpNanos + 2) / newRate + 1));
+    }
+
+    private void endIteration() {
+        while (!isStopped && !beforeFlushTasks.isEmpty()) {
+            beforeFlushTasks.remove().run();
+        }
+        isFlushScheduled = false;
+        if (!isStopped) {
+            flushAction.run();
+        }
+    }
+}

@@ -1,0 +1,74 @@
+package io.stratagraph.simulation;
+
+import io.stratagraph.model.codec.Codec;
+import io.stratagraph.runtime.RpcMethod;
+import java.util.Arrays;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
+/** An encoded request or response in transit, as a {@link SimulatedNetwork.Interceptor} sees it. */
+public final class SimulatedMessage {
+    private final SimulatedNode source;
+    private final SimulatedNode target;
+    private final RpcMethod<?, ?> method;
+    private final boolean isRequest;
+    private final byte @Nullable [] payload;
+    private final Runnable delivery;
+
+    SimulatedMessage(
+            SimulatedNode source,
+            SimulatedNode target,
+            RpcMethod<?, ?> method,
+            boolean isRequest,
+            byte @Nullable [] payload,
+            Runnable delivery) {
+        this.source = source;
+        this.target = target;
+        this.method = method;
+        this.isRequest = isRequest;
+        this.payload = payload;
+        this.delivery = delivery;
+    }
+
+    public SimulatedNode getSource() {
+        return source;
+    }
+
+    public SimulatedNode getTarget() {
+        return target;
+    }
+
+    public RpcMethod<?, ?> getMethod() {
+        return method;
+    }
+
+    public boolean isRequest() {
+        return isRequest;
+    }
+
+    /** Returns the decoded request or response; empty for an error response and for {@code Void}. */
+    public Optional<Object> decodeBody() {
+        Codec<?> codec = isRequest ? method.requestCodec() : method.responseCodec();
+        return Optional.ofNullable(payload == null ? null : codec.fromBytes(payload));
+    }
+
+    /** Delivers a copy now, whatever the network conditions. May be called at any later time, and repeatedly. */
+    public void deliver() {
+        delivery.run();
+    }
+
+    @Override
+    public String toString() {
+        return "%s -> %s %s %s %s"
+                .formatted(
+                        source,
+                        target,
+                        method,
+                        isRequest ? "request" : "response",
+                        decodeBody().orElse("(none)"));
+    }
+
+    int hashPayload() {
+        return Arrays.hashCode(payload);
+    }
+}

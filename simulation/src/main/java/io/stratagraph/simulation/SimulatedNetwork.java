@@ -1,0 +1,156 @@
+package io.stratagraph.simulation;
+
+import io.stratagraph.runtime.Cancellable;
+import io.stratagraph.runtime.NodeAddress;
+import io.stratagraph.runtime.RpcMethod;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.Collection;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+
+/** The links between nodes. A blocked link drops messages silently, in one direction. */
+public final class SimulatedNetwork {
+    /** Sees each message as it leaves its node, for tracing and for directed scenarios. */
+    @FunctionalInterface
+    public interface Interceptor {
+        /** Returns true to take {@code message} off the network; {@link SimulatedMessage#deliver} delivers it later. */
+        boolean intercept(SimulatedMessage message);
+    }
+
+    private record Link(String source, String target) {}
+
+    private final Scheduler scheduler;
+    private final RandomGenerator random;
+    private final Map<NodeAddress, SimulatedNode> nodes = new LinkedHashMap<>();
+    private final Set<Link> blockedLinks = new HashSet<>();
+    private final List<Interceptor> interceptors = new CopyOnWriteArrayList<>();
+    private final BitSet neverDuplicatedMethods = new BitSet();
+    private NetworkConditions conditions = NetworkConditions.RELIABLE;
+
+    SimulatedNetwork(Scheduler scheduler, RandomGenerator random) {
+        this.scheduler = scheduler;
+        this.random = random;
+    }
+
+    public void setConditions(NetworkConditions conditions) {
+        this.conditions = conditions;
+    }
+
+    /** Exempts a method whose callers rely on the real transport delivering each call at most once. */
+    public void disableDuplication(RpcMethod<?, ?> method) {
+        neverDuplicatedMethods.set(method.id());
+    }
+
+    /** Drops what {@code source} sends to {@code target}. */
+    public void block(SimulatedNode source, SimulatedNode target) {
+        blockedLinks.add(new Link(source.getName(), target.getName()));
+    }
+
+    public void unblock(SimulatedNode source, SimulatedNode target) {
+        blockedLinks.remove(new Link(source.getName(), target.getName()));
+    }
+
+    /** Blocks both directions between the two sides. */
+    public void partition(Collection<SimulatedNode> side, Collection<SimulatedNode> otherSide) {
+        for (SimulatedNode node : side) {
+            for (SimulatedNode other : otherSide) {
+                block(node, other);
+                block(other, node);
+            }
+        }
+    }
+
+    /** Blocks both directions between {@code node} and every other node. */
+    public void isolate(SimulatedNode node) {
+        partition(List.of(node), nodes.values());
+        unblock(node, node);
+    }
+
+    /** Unblocks every link. Conditions and interceptors stay. */
+    public void heal() {
+        blockedLinks.clear();
+    }
+
+    /** Adds {@code interceptor} until the returned handle is cancelled. */
+    public Cancellable addInterceptor(Interceptor interceptor) {
+        interceptors.add(interceptor);
+        return () -> interceptors.remove(interceptor);
+    }
+
+    void addNode(SimulatedNode node) {
+        if (nodes.putIfAbsent(node.getAddress(), node) != null) {
+            throw new IllegalArgumentException("Duplicate node name=" + node.getName());
+        }
+    }
+
+    @Nullable
+    SimulatedNode findNode(NodeAddress address) {
+        return nodes.get(address);
+    }
+
+    /** Sends one frame. Its messages arrive together and after {@code previousArrivalNanos}; returns their arrival time. */
+    long transmit(List<SimulatedMessage> frame, long previousArrivalNanos) {
+        long delayNanos = Math.max(drawLatencyNanos(), previousArrivalNanos - scheduler.getNanos());
+        List<SimulatedMessage> inOrder = new ArrayList<>(frame.size());
+        for (SimulatedMessage message : frame) {
+            scheduler.addToDigest(message.hashPayload());
+            if (isIntercepted(message)
+                    || isBlocked(message.getSource(), message.getTarget())
+                    || drawEvent(conditions.dropProbability())) {
+                continue;
+            }
+            if (drawEvent(conditions.duplicateProbability())
+                    && !neverDuplicatedMethods.get(message.getMethod().id())) {
+                deliverLate(message, delayNanos);
+            }
+            if (drawEvent(conditions.reorderProbability())) {
+                deliverLate(message, delayNanos);
+            } else {
+                inOrder.add(message);
+            }
+        }
+        scheduler.schedule(delayNanos, null, false, () -> inOrder.forEach(SimulatedMessage::deliver));
+        return scheduler.getNanos() + delayNanos;
+    }
+
+    /** Sends a connection reset, which only a blocked link loses. */
+    void transmitReset(SimulatedNode source, SimulatedNode target, Runnable delivery) {
+        if (!isBlocked(source, target)) {
+            scheduler.schedule(drawLatencyNanos(), null, false, delivery);
+        }
+    }
+
+    private boolean isIntercepted(SimulatedMessage message) {
+        for (Interceptor interceptor : interceptors) {
+            if (interceptor.intercept(message)) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    private boolean isBlocked(SimulatedNode source, SimulatedNode target) {
+        return !blockedLinks.isEmpty() && blockedLinks.contains(new Link(source.getName(), target.getName()));
+    }
+
+    private void deliverLate(SimulatedMessage message, long delayNanos) {
+        long extraNanos = random.nextLong(conditions.maxReorderDelay().toNanos() + 1);
+        scheduler.schedule(delayNanos + extraNanos, null, false, message::deliver);
+    }
+
+    private boolean drawEvent(double probability) {
+        return probability > 0 && random.nextDouble() < probability;
+    }
+
+    private long drawLatencyNanos() {
+        return random.nextLong(
+                conditions.minLatency().toNanos(), conditions.maxLatency().toNanos() + 1);
+    }
+}

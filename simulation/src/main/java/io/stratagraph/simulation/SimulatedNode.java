@@ -1,0 +1,197 @@
+package io.stratagraph.simulation;
+
+import io.stratagraph.runtime.NodeAddress;
+import io.stratagraph.runtime.NodeRuntime;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.time.Duration;
+import java.util.Optional;
+import java.util.SplittableRandom;
+import org.jspecify.annotations.Nullable;
+
+/** One machine: an address, a disk that outlives processes, and at most one running process. */
+public final class SimulatedNode {
+    /** The durable content of a disk at one moment. It can be restored any number of times. */
+    public static final class DiskImage {
+        private final SimulatedVolume volume;
+
+        private DiskImage(SimulatedVolume volume) {
+            this.volume = volume;
+        }
+    }
+
+    private final Simulation simulation;
+    private final NodeAddress address;
+    private final SplittableRandom random;
+    private SimulatedVolume volume = new SimulatedVolume();
+    private @Nullable SimulatedRuntime process;
+    private @Nullable String failureMessage;
+    private boolean isFailureExpected;
+    private boolean isPoweredOn = true;
+    private boolean isDiskFull;
+    private long minSyncNanos = 100_000;
+    private long maxSyncNanos = 2_000_000;
+
+    SimulatedNode(Simulation simulation, NodeAddress address, SplittableRandom random) {
+        this.simulation = simulation;
+        this.address = address;
+        this.random = random;
+    }
+
+    public String getName() {
+        return address.host();
+    }
+
+    public NodeAddress getAddress() {
+        return address;
+    }
+
+    /** Starts a new process and returns its runtime. Objects of an earlier process never run again. */
+    public NodeRuntime start() {
+        checkStopped();
+        isPoweredOn = true;
+        failureMessage = null;
+        process = new SimulatedRuntime(simulation, this, random.split());
+        return process;
+    }
+
+    public boolean isRunning() {
+        return process != null;
+    }
+
+    /** Acts like {@code kill -9}: connections close and stores lose unflushed batches, but the page cache survives. */
+    public void kill() {
+        if (process != null) {
+            process.stop(true);
+            process = null;
+            volume.loseUnflushedBatches(random);
+        }
+    }
+
+    /** Cuts the power: peers hear nothing, and unsynced writes are lost or torn. */
+    public void crash() {
+        if (process != null) {
+            process.stop(false);
+            process = null;
+        }
+        isPoweredOn = false;
+        volume.loseUnflushedBatches(random);
+        volume.loseUnsyncedWrites(random);
+    }
+
+    /** Freezes the process. Its messages queue up and its clock keeps running. */
+    public void pause() {
+        if (process != null) {
+            process.getLoop().pause();
+        }
+    }
+
+    public void resume() {
+        if (process != null) {
+            process.getLoop().resume();
+        }
+    }
+
+    public boolean isPaused() {
+        return process != null && process.getLoop().isPaused();
+    }
+
+    /** Moves the process's clock forward by {@code jump} and lets it run at {@code rate} times the true rate. */
+    public void adjustClock(Duration jump, double rate) {
+        if (process != null) {
+            process.getLoop().adjustClock(jump.toNanos(), rate);
+        }
+    }
+
+    /** Closes every connection of the process, as a middlebox would. */
+    public void resetConnections() {
+        if (process != null) {
+            process.getRpc().closeConnections();
+        }
+    }
+
+    public DiskImage captureDisk() {
+        return new DiskImage(volume.copyDurableState());
+    }
+
+    /** Replaces the disk of this stopped node with an old one. */
+    public void restoreDisk(DiskImage image) {
+        checkStopped();
+        volume = image.volume.copyDurableState();
+    }
+
+    /** Replaces the disk of this stopped node with an empty one. */
+    public void wipeDisk() {
+        checkStopped();
+        volume = new SimulatedVolume();
+    }
+
+    /** Inverts one byte of a file, on disk and in the page cache. */
+    public void corruptFile(String name, long position) {
+        volume.openFile(name).invertByte(position);
+    }
+
+    /** While {@code isFull}, every write fails and takes the node out of service. */
+    public void setDiskFull(boolean isFull) {
+        isDiskFull = isFull;
+    }
+
+    public void setSyncLatency(Duration min, Duration max) {
+        minSyncNanos = min.toNanos();
+        maxSyncNanos = max.toNanos();
+    }
+
+    /** Makes {@link NodeRuntime#failNode} kill only this node, where it would otherwise fail the simulation. */
+    public void expectFailure() {
+        isFailureExpected = true;
+    }
+
+    /** Returns the message with which the last process took itself out of service, if it did. */
+    public Optional<String> getFailureMessage() {
+        return Optional.ofNullable(failureMessage);
+    }
+
+    @Override
+    public String toString() {
+        return getName();
+    }
+
+    void fail(String message, @Nullable Throwable cause) {
+        failureMessage = message;
+        kill();
+        if (!isFailureExpected) {
+            simulation.reportFailure("Node %s failed: %s".formatted(getName(), message), cause);
+        }
+    }
+
+    void checkDiskSpace() {
+        if (isDiskFull) {
+            IOException cause = new IOException("No space left on device");
+            fail("Cannot write to the data directory: " + cause.getMessage(), cause);
+            throw new UncheckedIOException(cause);
+        }
+    }
+
+    long drawSyncNanos() {
+        return random.nextLong(minSyncNanos, maxSyncNanos + 1);
+    }
+
+    @Nullable
+    SimulatedRuntime getProcess() {
+        return process;
+    }
+
+    SimulatedVolume getVolume() {
+        return volume;
+    }
+
+    boolean isPoweredOn() {
+        return isPoweredOn;
+    }
+
+    private void checkStopped() {
+        if (process != null) {
+            throw new IllegalStateException("Node %s is running: kill or crash it first".formatted(getName()));
+        }
+    }
+}

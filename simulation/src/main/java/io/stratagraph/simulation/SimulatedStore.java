@@ -1,0 +1,77 @@
+package io.stratagraph.simulation;
+
+import io.stratagraph.runtime.KeyValueIterator;
+import io.stratagraph.runtime.KeyValueSnapshot;
+import io.stratagraph.runtime.KeyValueStore;
+import io.stratagraph.runtime.WriteBatch;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/** An in-memory {@link KeyValueStore} with one version per batch, of which a crash keeps a random prefix. */
+final class SimulatedStore implements KeyValueStore {
+    /** A flush writes a table and a manifest, so it takes several syncs. */
+    private static final int SYNCS_PER_FLUSH = 8;
+
+    private final SimulatedNode node;
+    private final SimulatedLoop loop;
+    private final VersionHistory<ImmutableTree> history;
+
+    SimulatedStore(SimulatedNode node, SimulatedLoop loop, VersionHistory<ImmutableTree> history) {
+        this.node = node;
+        this.loop = loop;
+        this.history = history;
+    }
+
+    @Override
+    public void write(WriteBatch batch) {
+        if (!loop.isStopped()) {
+            node.checkDiskSpace();
+            history.add(history.getCurrent().apply(batch));
+        }
+    }
+
+    @Override
+    public CompletableFuture<Void> flush() {
+        long number = history.getCurrentNumber();
+        CompletableFuture<Void> future = new CompletableFuture<>();
+        loop.post(SYNCS_PER_FLUSH * node.drawSyncNanos(), () -> {
+            history.markDurable(number);
+            future.complete(null);
+        });
+        return future;
+    }
+
+    @Override
+    public KeyValueSnapshot createSnapshot() {
+        return history.getCurrent();
+    }
+
+    @Override
+    public boolean isOverloaded() {
+        return false;
+    }
+
+    @Override
+    public byte @Nullable [] get(byte[] key) {
+        return history.getCurrent().get(key);
+    }
+
+    @Override
+    public List<byte @Nullable []> multiGet(List<byte[]> keys) {
+        return history.getCurrent().multiGet(keys);
+    }
+
+    @Override
+    public KeyValueIterator scan(byte[] fromKey, byte[] toKey) {
+        return history.getCurrent().scan(fromKey, toKey);
+    }
+
+    @Override
+    public KeyValueIterator scanReverse(byte[] fromKey, byte[] toKey) {
+        return history.getCurrent().scanReverse(fromKey, toKey);
+    }
+
+    @Override
+    public void close() {}
+}
