@@ -2,6 +2,7 @@ package io.stratagraph.simulation;
 
 import io.stratagraph.runtime.Cancellable;
 import io.stratagraph.runtime.EventLoop;
+import io.stratagraph.runtime.RepeatingTask;
 import java.util.ArrayDeque;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;

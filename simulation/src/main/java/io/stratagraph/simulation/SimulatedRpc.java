@@ -1,6 +1,7 @@
 package io.stratagraph.simulation;
 
 import io.stratagraph.model.codec.ByteReader;
+import io.stratagraph.runtime.HandlerTable;
 import io.stratagraph.runtime.NodeAddress;
 import io.stratagraph.runtime.Rpc;
 import io.stratagraph.runtime.RpcException;
