@@ -7,10 +7,10 @@ import io.stratagraph.runtime.RpcException;
 import io.stratagraph.runtime.RpcMethod;
 import io.stratagraph.runtime.RpcPeer;
 import java.util.ArrayList;
-import java.util.LinkedHashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -48,10 +48,11 @@ final class SimulatedConnection implements RpcPeer {
     private final SimulatedRpc client;
     private final SimulatedNode target;
     private final Pipe requests;
-    private final Set<CompletableFuture<?>> pendingCalls = new LinkedHashSet<>();
+    private final Map<Long, CompletableFuture<?>> pendingCalls = new LinkedHashMap<>();
     private @Nullable SimulatedRpc server;
     private @Nullable Pipe responses;
     private long connectionId;
+    private long nextCallId;
     private boolean isRefused;
     private boolean isClosedAtClient;
     private boolean isClosedAtServer;
@@ -76,7 +77,8 @@ final class SimulatedConnection implements RpcPeer {
     <Q, R> CompletableFuture<R> call(RpcMethod<Q, R> method, Q request, long timeoutNanos) {
         CompletableFuture<R> future = new CompletableFuture<>();
         send(method, request, future);
-        pendingCalls.add(future);
+        long callId = nextCallId++;
+        pendingCalls.put(callId, future);
         Cancellable timer = client.getLoop()
                 .schedule(
                         timeoutNanos,
@@ -84,7 +86,7 @@ final class SimulatedConnection implements RpcPeer {
                                 RpcException.createTimeout(method, target.getAddress(), timeoutNanos)));
         future.whenComplete((response, error) -> {
             timer.cancel();
-            pendingCalls.remove(future);
+            pendingCalls.remove(callId);
         });
         return future;
     }
@@ -194,7 +196,7 @@ final class SimulatedConnection implements RpcPeer {
         isClosedAtClient = true;
         client.removeOutbound(target.getAddress());
         RpcException.Kind kind = server == null ? RpcException.Kind.NOT_SENT : RpcException.Kind.CONNECTION_LOST;
-        for (CompletableFuture<?> future : List.copyOf(pendingCalls)) {
+        for (CompletableFuture<?> future : List.copyOf(pendingCalls.values())) {
             future.completeExceptionally(new RpcException(kind, "Connection to " + target.getAddress() + " closed"));
         }
         client.notifyOutboundClosed(target.getAddress());
