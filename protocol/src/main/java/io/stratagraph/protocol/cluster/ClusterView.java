@@ -1,0 +1,182 @@
+package io.stratagraph.protocol.cluster;
+
+import io.stratagraph.model.ErrorCode;
+import io.stratagraph.model.StratagraphException;
+import io.stratagraph.protocol.cluster.MetadataProtocol.Heartbeat;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * One event loop's connection to the metadata partition: timestamps, the cluster map and heartbeats.
+ *
+ * <p>A map arrives only with a confirmed timestamp. When {@link #getTimestamp} completes, {@link #getMap} therefore
+ * includes every change that was committed before the call.
+ */
+public final class ClusterView implements AutoCloseable {
+    private static final Logger LOG = LoggerFactory.getLogger(ClusterView.class);
+    private static final long HEARTBEAT_NANOS = TimeUnit.SECONDS.toNanos(1);
+    private static final long STARTING_HEARTBEAT_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
+    private static final long LEADER_CALL_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(5);
+
+    private final NodeRuntime runtime;
+    private final NodeConfig config;
+    private final TimestampClient timestamps;
+    private final PartitionRouter router;
+    private final List<Consumer<ClusterMap>> listeners = new ArrayList<>();
+    private final Map<String, NodeAddress> addresses;
+
+    private volatile ClusterMap map = ClusterMap.EMPTY;
+    private boolean closed;
+
+    public ClusterView(NodeRuntime runtime, NodeConfig config) {
+        this.runtime = runtime;
+        this.config = config;
+        this.addresses = new HashMap<>(config.metadataVoters());
+        this.timestamps = new TimestampClient(runtime, this);
+        this.router = new PartitionRouter(runtime, this);
+    }
+
+    /** Registers the node and reports {@code statusSupplier} in heartbeats. One view per process does so. */
+    public void start(Supplier<NodeStatus> statusSupplier) {
+        if (closed) {
+            return;
+        }
+        NodeStatus status = statusSupplier.get();
+        CompletableFuture<?> leaderKnown =
+                timestamps.getLeaderName() == null ? getTimestamp() : CompletableFuture.completedFuture(null);
+        leaderKnown
+                .thenCompose(ignored -> callKnownLeader(
+                        MetadataProtocol.HEARTBEAT, new Heartbeat(config.node(), status), HEARTBEAT_NANOS))
+                .whenComplete((mapVersion, error) -> {
+                    if (error != null
+                            && Futures.unwrap(error) instanceof StratagraphException refusal
+                            && refusal.getCode() == ErrorCode.INVALID_REQUEST) {
+                        runtime.failNode(refusal.getDetail(), null);
+                        return;
+                    }
+                    if (error != null || mapVersion > map.version()) {
+                        getTimestamp();
+                    }
+                    long delayNanos = status.ready() && error == null ? HEARTBEAT_NANOS : STARTING_HEARTBEAT_NANOS;
+                    runtime.getLoop().schedule(delayNanos, () -> start(statusSupplier));
+                });
+    }
+
+    /** Fetches the first placed map without registering the node. Later maps arrive with timestamps. */
+    public void start() {
+        if (!closed && !isReady()) {
+            getTimestamp()
+                    .whenComplete(
+                            (timestamp, error) -> runtime.getLoop().schedule(STARTING_HEARTBEAT_NANOS, this::start));
+        }
+    }
+
+    /** Returns whether a map with partitions has arrived. Thread-safe. */
+    public boolean isReady() {
+        return map.isPlaced();
+    }
+
+    /** Returns the newest map, which has no partitions until {@link #isReady}. Thread-safe. */
+    public ClusterMap getMap() {
+        return map;
+    }
+
+    public NodeConfig getConfig() {
+        return config;
+    }
+
+    public PartitionRouter getRouter() {
+        return router;
+    }
+
+    /** Calls {@code listener} with each later map that has partitions. Versions may be skipped. */
+    public void addListener(Consumer<ClusterMap> listener) {
+        listeners.add(listener);
+    }
+
+    public @Nullable NodeAddress findAddress(String nodeName) {
+        return addresses.get(nodeName);
+    }
+
+    /**
+     * Returns a timestamp above every timestamp, and every commit timestamp, from before this call. Concurrent callers
+     * may share one. Fails as retryable after a few seconds without a metadata leader.
+     */
+    public CompletableFuture<Long> getTimestamp() {
+        return timestamps.getTimestampAbove(0);
+    }
+
+    /** Like {@link #getTimestamp}, and this and every later timestamp are above {@code floor}. */
+    public CompletableFuture<Long> advancePast(long floor) {
+        return timestamps.getTimestampAbove(floor);
+    }
+
+    /** Returns the highest timestamp that this view has obtained, or 0. */
+    public long getLatestTimestamp() {
+        return timestamps.getLatestTimestamp();
+    }
+
+    /** Finds the metadata leader and calls it once. Every failure to reach it is retryable, so be idempotent. */
+    public <Q, R> CompletableFuture<R> callMetadataLeader(RpcMethod<Q, R> method, Q request) {
+        return getTimestamp().thenCompose(ignored -> callKnownLeader(method, request, LEADER_CALL_TIMEOUT_NANOS));
+    }
+
+    @Override
+    public void close() {
+        closed = true;
+        listeners.clear();
+    }
+
+    private <Q, R> CompletableFuture<R> callKnownLeader(RpcMethod<Q, R> method, Q request, long timeoutNanos) {
+        String leaderName = timestamps.getLeaderName();
+        return runtime.getRpc()
+                .call(Objects.requireNonNull(addresses.get(leaderName)), method, request, timeoutNanos)
+                .exceptionallyCompose(error -> CompletableFuture.failedFuture(
+                        Futures.unwrap(error) instanceof RpcException failure
+                                ? StratagraphException.retryable("Metadata leader=%s did not answer method=%s: %s"
+                                        .formatted(leaderName, method, failure.getMessage()))
+                                : error));
+    }
+
+    Set<String> getMetadataCandidates() {
+        Set<String> candidates = new LinkedHashSet<>(config.metadataVoters().keySet());
+        candidates.addAll(map.metadataReplicas());
+        return candidates;
+    }
+
+    /** Takes the addresses of unknown nodes from a map that is not confirmed, to reach the voters that can confirm it. */
+    void learnAddresses(@Nullable ClusterMap unconfirmedMap) {
+        if (unconfirmedMap != null) {
+            unconfirmedMap.nodes().forEach(node -> addresses.putIfAbsent(node.name(), node.address()));
+        }
+    }
+
+    void install(ClusterMap newMap) {
+        if (newMap.version() <= map.version()) {
+            return;
+        }
+        LOG.debug("Installing cluster map version={}", newMap.version());
+        newMap.nodes().forEach(node -> addresses.put(node.name(), node.address()));
+        map = newMap;
+        if (newMap.isPlaced()) {
+            router.update(newMap);
+            try {
+                List.copyOf(listeners).forEach(listener -> listener.accept(newMap));
+            } catch (RuntimeException e) {
+                runtime.failNode("Cannot apply cluster map version=" + newMap.version(), e);
+            }
+        }
+    }
+}

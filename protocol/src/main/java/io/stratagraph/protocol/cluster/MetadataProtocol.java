@@ -1,0 +1,44 @@
+package io.stratagraph.protocol.cluster;
+
+import io.stratagraph.model.schema.Schema;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** The calls that replicas of the metadata partition serve. */
+public final class MetadataProtocol {
+    /** Answered by every replica; see {@link TimestampClient}. */
+    public static final RpcMethod<TimestampRequest, TimestampResponse> GET_TIMESTAMP =
+            RpcMethod.of(20, "getTimestamp", TimestampRequest.class, TimestampResponse.class);
+
+    /** Registers the node if necessary, and returns the version of the leader's map. */
+    public static final RpcMethod<Heartbeat, Long> HEARTBEAT =
+            RpcMethod.of(21, "heartbeat", Heartbeat.class, Long.class);
+
+    public static final RpcMethod<Void, ClusterStatus> GET_STATUS =
+            RpcMethod.of(22, "getClusterStatus", Void.class, ClusterStatus.class);
+
+    /** Stores the schema if its version follows the stored one. Returns whether the stored schema now equals it. */
+    public static final RpcMethod<Schema, Boolean> SET_SCHEMA =
+            RpcMethod.of(23, "setSchema", Schema.class, Boolean.class);
+
+    private MetadataProtocol() {}
+
+    /** Asks for a timestamp above {@code floor}, and for the map if it is newer than {@code mapVersion}. */
+    public record TimestampRequest(long floor, long mapVersion) {}
+
+    /**
+     * One replica's answer.
+     *
+     * @param active false for a recovering replica, whose term confirms nothing
+     * @param grant null unless the replica believes that it leads
+     */
+    public record TimestampResponse(
+            long term, boolean active, @Nullable Grant grant) {}
+
+    /** A timestamp that is valid once a majority of {@code voters} has reported no higher term. */
+    public record Grant(
+            long timestamp, List<String> voters, @Nullable ClusterMap map) {}
+
+    /** Sent by every node about once a second. */
+    public record Heartbeat(NodeInfo node, NodeStatus status) {}
+}

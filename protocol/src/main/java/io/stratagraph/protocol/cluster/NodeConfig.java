@@ -1,0 +1,20 @@
+package io.stratagraph.protocol.cluster;
+
+import java.util.Map;
+
+/**
+ * What a node knows before it has reached the cluster.
+ *
+ * @param metadataVoters the initial voters of the metadata partition by name, in the same order on every node
+ * @param shape used only by a metadata leader, and only to create the first placement
+ * @param cacheBytes the memory for this node's own caches and buffers, apart from those of the state store
+ */
+public record NodeConfig(NodeInfo node, Map<String, NodeAddress> metadataVoters, ClusterShape shape, long cacheBytes) {
+    public String name() {
+        return node.name();
+    }
+
+    public NodeAddress address() {
+        return node.address();
+    }
+}

@@ -1,0 +1,19 @@
+package io.stratagraph.protocol.cluster;
+
+import java.util.List;
+
+/**
+ * What a node reports in each heartbeat.
+ *
+ * @param replicas the Raft replicas of a storage node
+ * @param indexLag the intent records that an index node knows to be unapplied
+ * @param problems sentences for the operator, each saying what is wrong and what to do
+ */
+public record NodeStatus(boolean ready, List<Replica> replicas, long indexLag, List<String> problems) {
+    /** One Raft replica. Without a leader, {@code awaitedVoters} are the voters that do not answer. */
+    public record Replica(int partition, boolean leader, boolean active, List<String> awaitedVoters) {}
+
+    public static NodeStatus of(boolean ready) {
+        return new NodeStatus(ready, List.of(), 0, List.of());
+    }
+}

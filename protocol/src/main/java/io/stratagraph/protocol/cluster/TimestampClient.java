@@ -1,0 +1,207 @@
+package io.stratagraph.protocol.cluster;
+
+import io.stratagraph.model.StratagraphException;
+import io.stratagraph.protocol.cluster.MetadataProtocol.Grant;
+import io.stratagraph.protocol.cluster.MetadataProtocol.TimestampRequest;
+import io.stratagraph.protocol.cluster.MetadataProtocol.TimestampResponse;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Obtains timestamps from the metadata leader, one for all callers that wait.
+ *
+ * <p>A round asks every replica at once, after its callers arrived. It accepts a leader's grant when a majority of that
+ * leader's voters is active and reports no higher term. A leader that was elected before the round began would have
+ * raised the term of one of them, so the timestamp is above every timestamp issued before the round. No clock is used.
+ */
+final class TimestampClient {
+    private static final int MAX_ROUNDS_IN_FLIGHT = 2;
+    private static final long MIN_ROUND_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(150);
+    private static final long MAX_ROUND_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(1);
+    private static final long MIN_RETRY_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
+    private static final long MAX_RETRY_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+    private static final long GIVE_UP_NANOS = TimeUnit.SECONDS.toNanos(3);
+
+    private final EventLoop loop;
+    private final Rpc rpc;
+    private final ClusterView view;
+
+    /** The callers that no round has been started for. */
+    private @Nullable Batch waiting;
+
+    private int batchesInFlight;
+    private boolean startScheduled;
+
+    /** The voters of the last grant, which may be ahead of the map. */
+    private List<String> knownVoters = List.of();
+
+    private @Nullable String leaderName;
+    private long latestTimestamp;
+
+    TimestampClient(NodeRuntime runtime, ClusterView view) {
+        this.loop = runtime.getLoop();
+        this.rpc = runtime.getRpc();
+        this.view = view;
+    }
+
+    CompletableFuture<Long> getTimestampAbove(long floor) {
+        if (waiting == null) {
+            waiting = new Batch(loop.getNanos() + GIVE_UP_NANOS);
+        }
+        CompletableFuture<Long> result = new CompletableFuture<>();
+        waiting.floor = Math.max(waiting.floor, floor);
+        waiting.callers.add(result);
+        scheduleStart();
+        return result;
+    }
+
+    @Nullable
+    String getLeaderName() {
+        return leaderName;
+    }
+
+    long getLatestTimestamp() {
+        return latestTimestamp;
+    }
+
+    private void scheduleStart() {
+        if (startScheduled || waiting == null || batchesInFlight >= MAX_ROUNDS_IN_FLIGHT) {
+            return;
+        }
+        startScheduled = true;
+        loop.runBeforeFlush(() -> {
+            Batch batch = Objects.requireNonNull(waiting);
+            waiting = null;
+            startScheduled = false;
+            batchesInFlight++;
+            new Round(batch).start();
+        });
+    }
+
+    private void finishBatch() {
+        batchesInFlight--;
+        scheduleStart();
+    }
+
+    private static final class Batch {
+        final List<CompletableFuture<Long>> callers = new ArrayList<>();
+        final long deadlineNanos;
+        long floor;
+        int failedRoundCount;
+
+        Batch(long deadlineNanos) {
+            this.deadlineNanos = deadlineNanos;
+        }
+
+        long backOff(long minNanos, long maxNanos) {
+            return Math.min(maxNanos, minNanos << Math.min(failedRoundCount / 2, 8));
+        }
+    }
+
+    private record Answer(String nodeName, TimestampResponse response) {}
+
+    private final class Round {
+        private final Batch batch;
+        private final List<Answer> answers = new ArrayList<>(5);
+        private int unansweredCount;
+        private boolean accepted;
+
+        Round(Batch batch) {
+            this.batch = batch;
+        }
+
+        void start() {
+            Collection<String> replicas = knownVoters;
+            if (replicas.isEmpty() || batch.failedRoundCount > 0) {
+                replicas = new LinkedHashSet<>(knownVoters);
+                replicas.addAll(view.getMetadataCandidates());
+            }
+            TimestampRequest request =
+                    new TimestampRequest(batch.floor, view.getMap().version());
+            long timeoutNanos = batch.backOff(MIN_ROUND_TIMEOUT_NANOS, MAX_ROUND_TIMEOUT_NANOS);
+            for (String name : replicas) {
+                NodeAddress address = view.findAddress(name);
+                if (address != null) {
+                    unansweredCount++;
+                    rpc.call(address, MetadataProtocol.GET_TIMESTAMP, request, timeoutNanos)
+                            .whenComplete((response, error) -> onAnswer(name, response));
+                }
+            }
+            if (unansweredCount == 0) {
+                retry();
+            }
+        }
+
+        private void onAnswer(String nodeName, @Nullable TimestampResponse response) {
+            unansweredCount--;
+            if (accepted) {
+                return;
+            }
+            if (response != null) {
+                answers.add(new Answer(nodeName, response));
+                for (Answer answer : answers) {
+                    Grant grant = answer.response.grant();
+                    if (grant != null && isConfirmed(grant, answer.response.term())) {
+                        accept(answer.nodeName, grant);
+                        return;
+                    }
+                }
+                if (response.grant() != null) {
+                    knownVoters = response.grant().voters();
+                    view.learnAddresses(response.grant().map());
+                }
+            }
+            if (unansweredCount == 0) {
+                retry();
+            }
+        }
+
+        private boolean isConfirmed(Grant grant, long term) {
+            int confirmationCount = 0;
+            for (Answer answer : answers) {
+                if (answer.response.active()
+                        && answer.response.term() <= term
+                        && grant.voters().contains(answer.nodeName)) {
+                    confirmationCount++;
+                }
+            }
+            return confirmationCount > grant.voters().size() / 2;
+        }
+
+        private void accept(String nodeName, Grant grant) {
+            accepted = true;
+            leaderName = nodeName;
+            knownVoters = grant.voters();
+            latestTimestamp = Math.max(latestTimestamp, grant.timestamp());
+            finishBatch();
+            if (grant.map() != null) {
+                view.install(grant.map());
+            }
+            Long timestamp = grant.timestamp();
+            for (CompletableFuture<Long> caller : batch.callers) {
+                caller.complete(timestamp);
+            }
+        }
+
+        private void retry() {
+            batch.failedRoundCount++;
+            if (loop.getNanos() - batch.deadlineNanos < 0) {
+                loop.schedule(batch.backOff(MIN_RETRY_DELAY_NANOS, MAX_RETRY_DELAY_NANOS), new Round(batch)::start);
+                return;
+            }
+            finishBatch();
+            StratagraphException error = StratagraphException.retryable(
+                    "The metadata partition has no confirmed leader: of voters=%s, only %s answered"
+                            .formatted(
+                                    view.getMetadataCandidates(),
+                                    answers.stream().map(Answer::nodeName).toList()));
+            batch.callers.forEach(caller -> caller.completeExceptionally(error));
+        }
+    }
+}
