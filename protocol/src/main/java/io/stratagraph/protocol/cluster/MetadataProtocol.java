@@ -1,6 +1,7 @@
 package io.stratagraph.protocol.cluster;
 
 import io.stratagraph.model.schema.Schema;
+import io.stratagraph.runtime.RpcMethod;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 

@@ -1,5 +1,6 @@
 package io.stratagraph.protocol.cluster;
 
+import io.stratagraph.runtime.NodeAddress;
 import java.util.Map;
 
 /**

@@ -1,5 +1,7 @@
 package io.stratagraph.protocol.cluster;
 
+import io.stratagraph.runtime.NodeAddress;
+
 /**
  * A member of the cluster.
  *

@@ -1,6 +1,11 @@
 package io.stratagraph.protocol.cluster;
 
 import io.stratagraph.model.StratagraphException;
+import io.stratagraph.runtime.Futures;
+import io.stratagraph.runtime.NodeAddress;
+import io.stratagraph.runtime.NodeRuntime;
+import io.stratagraph.runtime.RpcException;
+import io.stratagraph.runtime.RpcMethod;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
