@@ -25,6 +25,11 @@
       <artifactId>gremlin-util</artifactId>
     </dependency>
     <dependency>
+      <!-- subgraph() collects its result in a TinkerGraph. -->
+      <groupId>org.apache.tinkerpop</groupId>
+      <artifactId>tinkergraph-gremlin</artifactId>
+    </dependency>
+    <dependency>
       <groupId>com.github.ben-manes.caffeine</groupId>
       <artifactId>caffeine</artifactId>
     </dependency>

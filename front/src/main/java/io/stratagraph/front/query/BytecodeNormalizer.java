@@ -1,0 +1,237 @@
+package io.stratagraph.front.query;
+
+import io.stratagraph.model.StratagraphException;
+import java.lang.reflect.Field;
+import java.math.BigDecimal;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import org.apache.commons.configuration2.Configuration;
+import org.apache.tinkerpop.gremlin.process.traversal.Bytecode;
+import org.apache.tinkerpop.gremlin.process.traversal.NotP;
+import org.apache.tinkerpop.gremlin.process.traversal.P;
+import org.apache.tinkerpop.gremlin.process.traversal.dsl.graph.GraphTraversal;
+import org.apache.tinkerpop.gremlin.process.traversal.lambda.CardinalityValueTraversal;
+import org.apache.tinkerpop.gremlin.process.traversal.step.util.BulkSet;
+import org.apache.tinkerpop.gremlin.process.traversal.strategy.TraversalStrategyProxy;
+import org.apache.tinkerpop.gremlin.process.traversal.strategy.decoration.OptionsStrategy;
+import org.apache.tinkerpop.gremlin.process.traversal.util.ConnectiveP;
+import org.apache.tinkerpop.gremlin.util.function.Lambda;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Checks the bytecode of one request against the allowlists and limits, and reduces it to one dialect: bindings become
+ * their values, {@code g.with()} options move out of the bytecode, and TinkerPop 3.7 steps become their 3.8 forms.
+ * TinkerPop invokes operators by reflection, so nothing may reach it that did not pass through here.
+ */
+final class BytecodeNormalizer {
+    private enum StepKind {
+        READING,
+        MUTATING,
+        /** Has a form that only TinkerPop 3.7 accepts. */
+        LEGACY,
+        UNSUPPORTED
+    }
+
+    private static final Map<String, StepKind> STEP_KINDS = classifySteps();
+    private static final Set<String> PLAIN_SOURCES =
+            Set.of("withBulk", "withPath", "withSack", "withSideEffect", "withoutStrategies");
+
+    private Map<String, Object> options = Map.of();
+    private int stepCount;
+    private boolean mutating;
+    private boolean hasRegex;
+
+    boolean isMutating() {
+        return mutating;
+    }
+
+    boolean hasRegex() {
+        return hasRegex;
+    }
+
+    Map<String, Object> getOptions() {
+        return options;
+    }
+
+    Bytecode normalizeRoot(Bytecode bytecode) {
+        List<Bytecode.Instruction> sources = bytecode.getSourceInstructions();
+        if (!sources.isEmpty()) {
+            List<Bytecode.Instruction> original = List.copyOf(sources);
+            sources.clear();
+            original.forEach(source -> addSource(bytecode, source.getOperator(), source.getArguments()));
+        }
+        return normalizeSteps(bytecode, 0);
+    }
+
+    private void addSource(Bytecode target, String operator, Object[] arguments) {
+        countStep();
+        normalizeArguments(arguments, 0);
+        if (operator.equals("withStrategies")) {
+            addStrategies(target, arguments);
+        } else if (operator.equals("with") && arguments.length > 0 && arguments.length <= 2) {
+            setOption(String.valueOf(arguments[0]), arguments.length == 2 ? arguments[1] : true);
+        } else if (PLAIN_SOURCES.contains(operator)) {
+            target.addSource(operator, arguments);
+        } else {
+            throw StratagraphException.invalidRequest("g." + operator + "() is not supported");
+        }
+    }
+
+    private void addStrategies(Bytecode target, Object[] arguments) {
+        for (Object argument : arguments) {
+            if (!(argument instanceof TraversalStrategyProxy<?> strategy)) {
+                throw StratagraphException.invalidRequest("withStrategies() takes traversal strategies");
+            }
+            if (strategy.getStrategyClass() == OptionsStrategy.class) {
+                Configuration configuration = strategy.getConfiguration();
+                configuration.getKeys().forEachRemaining(key -> setOption(key, configuration.getProperty(key)));
+            } else {
+                target.addSource("withStrategies", strategy);
+            }
+        }
+    }
+
+    private void setOption(String key, Object value) {
+        if (options.isEmpty()) {
+            options = new HashMap<>();
+        }
+        options.put(key, value);
+    }
+
+    private Bytecode normalizeSteps(Bytecode bytecode, int depth) {
+        boolean hasLegacyStep = false;
+        for (Bytecode.Instruction step : bytecode.getStepInstructions()) {
+            countStep();
+            normalizeArguments(step.getArguments(), depth);
+            switch (STEP_KINDS.get(step.getOperator())) {
+                case READING -> {}
+                case MUTATING -> mutating = true;
+                case LEGACY -> hasLegacyStep |= LegacySteps.isLegacy(step);
+                case UNSUPPORTED ->
+                    throw StratagraphException.invalidRequest(step.getOperator()
+                            + "() is not supported: the server has no GraphComputer and reads or writes no files");
+                case null -> throw StratagraphException.invalidRequest("unknown step " + step.getOperator() + "()");
+            }
+        }
+        return hasLegacyStep ? LegacySteps.rewrite(bytecode) : bytecode;
+    }
+
+    private void countStep() {
+        if (++stepCount > QueryLimits.MAX_STEP_COUNT) {
+            throw QueryLimits.newLimitError("steps", QueryLimits.MAX_STEP_COUNT);
+        }
+    }
+
+    private void normalizeArguments(@Nullable Object[] arguments, int depth) {
+        for (int index = 0; index < arguments.length; index++) {
+            if (!(arguments[index] instanceof String)) {
+                arguments[index] = normalizeValue(arguments[index], depth + 1);
+            }
+        }
+    }
+
+    private @Nullable Object normalizeValue(@Nullable Object value, int depth) {
+        QueryLimits.checkDepth(depth);
+        return switch (value) {
+            case null -> null;
+            case BigDecimal decimal -> checkScale(decimal);
+            case Number _, String _ -> value;
+            case Bytecode child -> normalizeChild(child, depth);
+            case P<?> predicate -> normalizePredicate(predicate, depth);
+            case Bytecode.Binding<?> binding -> normalizeValue(binding.value(), depth + 1);
+            case BulkSet<?> _ -> throw StratagraphException.invalidRequest("a BulkSet is not supported as an argument");
+            case Map<?, ?> map -> normalizeMap(map, depth);
+            case Set<?> set -> normalizeItems(set, new LinkedHashSet<>(), depth);
+            case List<?> list -> normalizeItems(list, new ArrayList<>(list.size()), depth);
+            case TraversalStrategyProxy<?> strategy -> normalizeStrategy(strategy, depth);
+            case Lambda _ -> throw StratagraphException.invalidRequest("lambdas are not supported");
+            default -> value;
+        };
+    }
+
+    /** Arithmetic on a decimal costs time and memory in proportion to its exponent. */
+    private static BigDecimal checkScale(BigDecimal decimal) {
+        if (Math.abs((long) decimal.scale()) > QueryLimits.MAX_NUMBER_DIGITS) {
+            throw QueryLimits.newLimitError("digits in a number", QueryLimits.MAX_NUMBER_DIGITS);
+        }
+        return decimal;
+    }
+
+    private Bytecode normalizeChild(Bytecode child, int depth) {
+        for (Bytecode.Instruction source : child.getSourceInstructions()) {
+            if (!source.getOperator().equals(CardinalityValueTraversal.class.getSimpleName())) {
+                throw StratagraphException.invalidRequest("a child traversal must be anonymous: start it with __");
+            }
+            normalizeArguments(source.getArguments(), depth);
+        }
+        return normalizeSteps(child, depth);
+    }
+
+    private P<?> normalizePredicate(P<?> predicate, int depth) {
+        String name = predicate.getPredicateName();
+        if (predicate instanceof ConnectiveP<?> connective) {
+            List<@Nullable Object> operands = new ArrayList<>();
+            normalizeItems(connective.getPredicates(), operands, depth);
+            return Predicates.create(name, operands);
+        }
+        if (predicate instanceof NotP<?>) {
+            return P.not((P<?>) normalizeValue(predicate.negate(), depth + 1));
+        }
+        if (name.equals("regex") || name.equals("notRegex")) {
+            hasRegex = true;
+            return Predicates.create(name, Arrays.asList((Object) predicate.getValue()));
+        }
+        Object operand = predicate.getValue();
+        Object normalized = normalizeValue(operand, depth + 1);
+        return Objects.equals(normalized, operand) ? predicate : Predicates.create(name, Arrays.asList(normalized));
+    }
+
+    private Map<?, ?> normalizeMap(Map<?, ?> map, int depth) {
+        Map<@Nullable Object, @Nullable Object> copy = LinkedHashMap.newLinkedHashMap(map.size());
+        map.forEach((key, value) -> copy.put(normalizeValue(key, depth + 1), normalizeValue(value, depth + 1)));
+        return copy;
+    }
+
+    private Collection<?> normalizeItems(Collection<?> items, Collection<@Nullable Object> copy, int depth) {
+        for (Object item : items) {
+            copy.add(normalizeValue(item, depth + 1));
+        }
+        return copy;
+    }
+
+    private TraversalStrategyProxy<?> normalizeStrategy(TraversalStrategyProxy<?> strategy, int depth) {
+        AllowedClasses.checkStrategy(strategy);
+        Configuration configuration = strategy.getConfiguration();
+        Map<String, @Nullable Object> normalized = new LinkedHashMap<>();
+        configuration
+                .getKeys()
+                .forEachRemaining(
+                        key -> normalized.put(key, normalizeValue(configuration.getProperty(key), depth + 1)));
+        return AllowedClasses.createStrategy(strategy.getStrategyClass().getSimpleName(), normalized);
+    }
+
+    private static Map<String, StepKind> classifySteps() {
+        Map<String, StepKind> kinds = new HashMap<>();
+        for (Field symbol : GraphTraversal.Symbols.class.getFields()) {
+            try {
+                kinds.put((String) symbol.get(null), StepKind.READING);
+            } catch (IllegalAccessException e) {
+                throw new IllegalStateException("Cannot read step name " + symbol, e);
+            }
+        }
+        List.of("addV", "addE", "mergeV", "mergeE", "property", "drop")
+                .forEach(name -> kinds.put(name, StepKind.MUTATING));
+        List.of("none", "store", "aggregate", "has").forEach(name -> kinds.put(name, StepKind.LEGACY));
+        List.of("io", "read", "write", "program", "pageRank", "peerPressure", "connectedComponent", "shortestPath")
+                .forEach(name -> kinds.put(name, StepKind.UNSUPPORTED));
+        return kinds;
+    }
+}

@@ -1,0 +1,151 @@
+package io.stratagraph.front.query;
+
+import io.stratagraph.model.StratagraphException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import org.apache.tinkerpop.gremlin.process.traversal.Bytecode;
+import org.apache.tinkerpop.gremlin.process.traversal.GraphOp;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The checked statements of one request. Every operator, strategy and predicate in them is on an allowlist, so running
+ * them executes no client code. Can be evaluated repeatedly, once per transaction attempt.
+ */
+public final class Query {
+    private final BytecodeNormalizer normalizer = new BytecodeNormalizer();
+    private final List<Statement> statements = new ArrayList<>(1);
+    private final @Nullable String script;
+    private final Map<String, ?> bindings;
+    private boolean hasArgumentStatements;
+    private boolean beginsTransaction;
+    private @Nullable TransactionControl transactionEnd;
+
+    private Query(@Nullable String script, Map<String, ?> bindings) {
+        this.script = script;
+        this.bindings = bindings;
+    }
+
+    /** Checks {@code bytecode}, whose arguments it may replace. */
+    public static Query fromBytecode(Bytecode bytecode) {
+        Query query = new Query(null, Map.of());
+        if (!bytecode.getStepInstructions().isEmpty()) {
+            query.statements.add(new Statement(query.normalizer.normalizeRoot(bytecode)));
+        } else if (GraphOp.TX_COMMIT.equals(bytecode)) {
+            query.transactionEnd = TransactionControl.COMMIT;
+        } else if (GraphOp.TX_ROLLBACK.equals(bytecode)) {
+            query.transactionEnd = TransactionControl.ROLLBACK;
+        } else {
+            throw StratagraphException.invalidRequest("the bytecode has no steps");
+        }
+        return query;
+    }
+
+    public static Query fromScript(String script, Map<String, ?> bindings) {
+        Query query = new Query(script, bindings);
+        new ScriptParser(script, bindings, query.new StatementCollector()).parseScript(query::addTransactionControl);
+        return query;
+    }
+
+    /** Passes the statements to {@code evaluator}. */
+    public void evaluate(StatementEvaluator evaluator) {
+        if (script != null && hasArgumentStatements) {
+            // The arguments depend on the graph, so the script is parsed again while it runs.
+            new ScriptParser(script, bindings, new NormalizingEvaluator(evaluator)).parseScript(_ -> {});
+            return;
+        }
+        for (int index = 0; index < statements.size(); index++) {
+            evaluator.evaluateStatement(statements.get(index), index == statements.size() - 1);
+        }
+    }
+
+    /** Returns the only traversal if the query is exactly that and is safe to run on an event loop, or else null. */
+    public @Nullable Bytecode getPlainTraversal() {
+        boolean plain = statements.size() == 1
+                && !hasArgumentStatements
+                && !normalizer.hasRegex()
+                && statements.getFirst().returnsAllResults();
+        return plain ? statements.getFirst().bytecode() : null;
+    }
+
+    public boolean hasStatements() {
+        return !statements.isEmpty();
+    }
+
+    public boolean isScript() {
+        return script != null;
+    }
+
+    public boolean isMutating() {
+        return normalizer.isMutating();
+    }
+
+    /** Returns the options set by {@code g.with()}. */
+    public Map<String, Object> getOptions() {
+        return normalizer.getOptions();
+    }
+
+    public boolean beginsTransaction() {
+        return beginsTransaction;
+    }
+
+    /** Returns the commit or rollback that follows the statements, if any. */
+    public @Nullable TransactionControl getTransactionEnd() {
+        return transactionEnd;
+    }
+
+    /** Returns the steps without any argument value, for logs. */
+    public String describeShape() {
+        return QueryShape.describe(statements);
+    }
+
+    private void addTransactionControl(TransactionControl control) {
+        boolean begin = control == TransactionControl.BEGIN;
+        if (transactionEnd != null || (begin && hasStatements())) {
+            throw newControlOrderError();
+        }
+        if (begin) {
+            beginsTransaction = true;
+        } else {
+            transactionEnd = control;
+        }
+    }
+
+    private static StratagraphException newControlOrderError() {
+        return StratagraphException.invalidRequest(
+                "g.tx().begin() must be the first statement of a script, and commit() or rollback() the last");
+    }
+
+    private final class StatementCollector implements StatementEvaluator {
+        @Override
+        public @Nullable Object evaluateArgument(Statement statement) {
+            hasArgumentStatements = true;
+            normalizer.normalizeRoot(statement.bytecode());
+            return "";
+        }
+
+        @Override
+        public void evaluateStatement(Statement statement, boolean last) {
+            if (transactionEnd != null) {
+                throw newControlOrderError();
+            }
+            statements.add(statement.withBytecode(normalizer.normalizeRoot(statement.bytecode())));
+        }
+    }
+
+    private record NormalizingEvaluator(StatementEvaluator delegate) implements StatementEvaluator {
+        @Override
+        public @Nullable Object evaluateArgument(Statement statement) {
+            return delegate.evaluateArgument(normalize(statement));
+        }
+
+        @Override
+        public void evaluateStatement(Statement statement, boolean last) {
+            delegate.evaluateStatement(normalize(statement), last);
+        }
+
+        private static Statement normalize(Statement statement) {
+            return statement.withBytecode(new BytecodeNormalizer().normalizeRoot(statement.bytecode()));
+        }
+    }
+}

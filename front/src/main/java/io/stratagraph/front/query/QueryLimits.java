@@ -1,0 +1,30 @@
+package io.stratagraph.front.query;
+
+import io.stratagraph.model.StratagraphException;
+
+/** The fixed limits of one request; docs/queries.md lists them. */
+public final class QueryLimits {
+    /** Bytes of one WebSocket message or HTTP body. */
+    public static final int MAX_REQUEST_BYTES = 16 << 20;
+    /** Depth of nested traversals, predicates and collections. */
+    public static final int MAX_NESTING_DEPTH = 64;
+    /** Steps and modulators of one request, child traversals included. */
+    public static final int MAX_STEP_COUNT = 20_000;
+    /** Items of all range literals of one script. */
+    public static final int MAX_RANGE_ITEMS = 100_000;
+    /** Digits of one number, and the magnitude of a decimal's exponent. */
+    public static final int MAX_NUMBER_DIGITS = 1_000;
+
+    private QueryLimits() {}
+
+    /** Returns the refusal of a request that needs more than {@code limit} of {@code subject}. */
+    public static StratagraphException newLimitError(String subject, long limit) {
+        return StratagraphException.invalidRequest("the request exceeds the limit of " + limit + " " + subject);
+    }
+
+    public static void checkDepth(int depth) {
+        if (depth > MAX_NESTING_DEPTH) {
+            throw newLimitError("nesting levels", MAX_NESTING_DEPTH);
+        }
+    }
+}

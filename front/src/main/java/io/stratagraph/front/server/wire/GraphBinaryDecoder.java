@@ -1,0 +1,195 @@
+package io.stratagraph.front.server.wire;
+
+import io.netty.buffer.ByteBuf;
+import io.stratagraph.front.query.AllowedClasses;
+import io.stratagraph.front.query.Predicates;
+import io.stratagraph.front.query.QueryLimits;
+import io.stratagraph.model.StratagraphException;
+import java.io.IOException;
+import java.math.BigDecimal;
+import java.math.BigInteger;
+import java.net.InetAddress;
+import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.UUID;
+import org.apache.tinkerpop.gremlin.process.traversal.Bytecode;
+import org.apache.tinkerpop.gremlin.structure.io.Buffer;
+import org.apache.tinkerpop.gremlin.structure.io.binary.DataType;
+import org.apache.tinkerpop.gremlin.structure.io.binary.GraphBinaryReader;
+import org.apache.tinkerpop.gremlin.structure.io.binary.TypeSerializerRegistry;
+import org.apache.tinkerpop.gremlin.util.ser.NettyBufferFactory;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Decodes one GraphBinary request.
+ *
+ * <p>TinkerPop's reader allocates whatever length a message declares, recurses without bound, and loads classes and
+ * calls methods by name. So this class decodes every type that has a length or a name, and hands only the others to
+ * TinkerPop's serializers, which call back into it for their parts.
+ */
+final class GraphBinaryDecoder extends GraphBinaryReader {
+    private static final NettyBufferFactory BUFFER_FACTORY = new NettyBufferFactory();
+    private static final @Nullable DataType[] TYPES_BY_CODE = new DataType[256];
+    private static final int MAX_INITIAL_CAPACITY = 64;
+    /** A decimal digit takes more than 3 bits. */
+    private static final int MAX_NUMBER_BYTES = QueryLimits.MAX_NUMBER_DIGITS / 2;
+
+    static {
+        for (DataType type : DataType.values()) {
+            TYPES_BY_CODE[type.getCode()] = type;
+        }
+    }
+
+    private final ByteBuf input;
+    private int depth;
+
+    GraphBinaryDecoder(ByteBuf input) {
+        this.input = input;
+    }
+
+    WireRequest decodeRequest() {
+        UUID requestId = null;
+        try {
+            int version = input.readUnsignedByte();
+            if (version != 0x81) {
+                throw new IOException("GraphBinary version byte is " + version + ", expected 129");
+            }
+            requestId = new UUID(input.readLong(), input.readLong());
+            String operation = readString();
+            // The processor is implied by the operation and the session argument.
+            input.skipBytes(readLength());
+            return new WireRequest(requestId, operation, readMap());
+        } catch (IOException | RuntimeException e) {
+            throw new MalformedRequestException(requestId, e);
+        }
+    }
+
+    @Override
+    @SuppressWarnings({"unchecked", "TypeParameterUnusedInFormals"})
+    public <T> @Nullable T read(Buffer buffer) throws IOException {
+        return (T) readQualifiedValue();
+    }
+
+    @Override
+    public <T> @Nullable T readValue(Buffer buffer, Class<T> type, boolean nullable) throws IOException {
+        return type == String.class && !nullable ? type.cast(readString()) : super.readValue(buffer, type, nullable);
+    }
+
+    private @Nullable Object readQualifiedValue() throws IOException {
+        int code = input.readUnsignedByte();
+        DataType type = TYPES_BY_CODE[code];
+        if (type == null || type == DataType.CUSTOM) {
+            throw new IOException("unknown GraphBinary type code " + code);
+        }
+        if ((input.readByte() & 1) != 0 || type == DataType.UNSPECIFIED_NULL) {
+            return null;
+        }
+        QueryLimits.checkDepth(depth++ - 2);
+        Object value = readBareValue(type);
+        depth--;
+        return value;
+    }
+
+    private @Nullable Object readBareValue(DataType type) throws IOException {
+        return switch (type) {
+            case STRING -> readString();
+            case INT -> input.readInt();
+            case LONG -> input.readLong();
+            case DOUBLE -> input.readDouble();
+            case BOOLEAN -> input.readBoolean();
+            case LIST -> readList();
+            case SET -> new LinkedHashSet<>(readList());
+            case MAP -> readMap();
+            case BYTECODE -> readBytecode();
+            case P, TEXTP -> Predicates.create(readString(), readList());
+            case CLASS -> AllowedClasses.findClass(readString());
+            case TRAVERSALSTRATEGY -> AllowedClasses.createStrategy(readString(), readMap());
+            case BYTEBUFFER -> ByteBuffer.wrap(readBytes());
+            case INETADDRESS -> InetAddress.getByAddress(readBytes());
+            case BIGINTEGER -> readBigInteger();
+            case BIGDECIMAL -> readBigDecimal();
+            case LAMBDA -> throw StratagraphException.invalidRequest("lambdas are not supported");
+            case GRAPH, TREE, BULKSET, TRAVERSER, METRICS, TRAVERSALMETRICS ->
+                throw StratagraphException.invalidRequest("a value of type " + type + " is not supported in a request");
+            default ->
+                TypeSerializerRegistry.INSTANCE
+                        .getSerializer(type)
+                        .readValue(BUFFER_FACTORY.create(input), this, false);
+        };
+    }
+
+    /** Reads a count of bytes or items. An item takes at least one byte. */
+    private int readLength() throws IOException {
+        int length = input.readInt();
+        if (length < 0 || length > input.readableBytes()) {
+            throw new IOException("length " + length + " exceeds the remaining " + input.readableBytes() + " bytes");
+        }
+        return length;
+    }
+
+    private byte[] readBytes() throws IOException {
+        byte[] bytes = new byte[readLength()];
+        input.readBytes(bytes);
+        return bytes;
+    }
+
+    private String readString() throws IOException {
+        return input.readCharSequence(readLength(), StandardCharsets.UTF_8).toString();
+    }
+
+    private BigInteger readBigInteger() throws IOException {
+        byte[] bytes = readBytes();
+        if (bytes.length > MAX_NUMBER_BYTES) {
+            throw QueryLimits.newLimitError("digits in a number", QueryLimits.MAX_NUMBER_DIGITS);
+        }
+        return new BigInteger(bytes);
+    }
+
+    private BigDecimal readBigDecimal() throws IOException {
+        int scale = input.readInt();
+        return new BigDecimal(readBigInteger(), scale);
+    }
+
+    private List<@Nullable Object> readList() throws IOException {
+        int itemCount = readLength();
+        List<@Nullable Object> items = new ArrayList<>(Math.min(itemCount, MAX_INITIAL_CAPACITY));
+        for (int index = 0; index < itemCount; index++) {
+            items.add(readQualifiedValue());
+        }
+        return items;
+    }
+
+    private Map<@Nullable Object, @Nullable Object> readMap() throws IOException {
+        int entryCount = readLength();
+        Map<@Nullable Object, @Nullable Object> map =
+                LinkedHashMap.newLinkedHashMap(Math.min(entryCount, MAX_INITIAL_CAPACITY));
+        for (int index = 0; index < entryCount; index++) {
+            map.put(readQualifiedValue(), readQualifiedValue());
+        }
+        return map;
+    }
+
+    private Bytecode readBytecode() throws IOException {
+        Bytecode bytecode = new Bytecode();
+        for (int remaining = readInstructionCount(); remaining > 0; remaining--) {
+            bytecode.addStep(readString(), readList().toArray());
+        }
+        for (int remaining = readInstructionCount(); remaining > 0; remaining--) {
+            bytecode.addSource(readString(), readList().toArray());
+        }
+        return bytecode;
+    }
+
+    private int readInstructionCount() throws IOException {
+        int count = readLength();
+        if (count > QueryLimits.MAX_STEP_COUNT) {
+            throw QueryLimits.newLimitError("steps", QueryLimits.MAX_STEP_COUNT);
+        }
+        return count;
+    }
+}

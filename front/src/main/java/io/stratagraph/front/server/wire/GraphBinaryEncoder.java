@@ -1,0 +1,112 @@
+package io.stratagraph.front.server.wire;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
+import java.io.IOException;
+import java.util.List;
+import java.util.Map;
+import java.util.UUID;
+import org.apache.tinkerpop.gremlin.process.traversal.Traverser;
+import org.apache.tinkerpop.gremlin.process.traversal.step.util.Tree;
+import org.apache.tinkerpop.gremlin.structure.T;
+import org.apache.tinkerpop.gremlin.structure.io.Buffer;
+import org.apache.tinkerpop.gremlin.structure.io.binary.DataType;
+import org.apache.tinkerpop.gremlin.structure.io.binary.GraphBinaryWriter;
+import org.apache.tinkerpop.gremlin.util.ser.NettyBufferFactory;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Encodes one GraphBinary response. Writes the frequent types directly, without a serializer look-up or a copy per
+ * string, and hands the others to TinkerPop's serializers, which call back into it for their parts.
+ */
+final class GraphBinaryEncoder extends GraphBinaryWriter {
+    private static final NettyBufferFactory BUFFER_FACTORY = new NettyBufferFactory();
+    private static final int PRESENT = 0;
+    private static final int ABSENT = 1;
+
+    private final ByteBuf output;
+
+    GraphBinaryEncoder(ByteBuf output) {
+        this.output = output;
+    }
+
+    void encodeResponse(WireResponse response, boolean resultsAsStrings) throws IOException {
+        output.writeByte(VERSION_BYTE);
+        UUID requestId = response.requestId();
+        output.writeByte(requestId == null ? ABSENT : PRESENT);
+        if (requestId != null) {
+            output.writeLong(requestId.getMostSignificantBits()).writeLong(requestId.getLeastSignificantBits());
+        }
+        output.writeInt(response.status().getValue()).writeByte(PRESENT);
+        writeString(response.message());
+        writeMap(response.attributes());
+        writeMap(Map.of());
+        List<?> results = response.results();
+        if (results == null) {
+            writeQualifiedValue(null);
+            return;
+        }
+        writeHeader(DataType.LIST).writeInt(results.size());
+        for (Object result : results) {
+            Object value = result instanceof Traverser<?> traverser ? traverser.get() : result;
+            if (response.asTraversers()) {
+                writeHeader(DataType.TRAVERSER).writeLong(result instanceof Traverser<?> bulked ? bulked.bulk() : 1);
+            }
+            writeQualifiedValue(resultsAsStrings ? String.valueOf(value) : value);
+        }
+    }
+
+    @Override
+    public <V> void write(@Nullable V value, Buffer buffer) throws IOException {
+        writeQualifiedValue(value);
+    }
+
+    private void writeQualifiedValue(@Nullable Object value) throws IOException {
+        switch (value) {
+            case null -> output.writeByte(DataType.UNSPECIFIED_NULL.getCode()).writeByte(ABSENT);
+            case String text -> {
+                writeHeader(DataType.STRING);
+                writeString(text);
+            }
+            case Long number -> writeHeader(DataType.LONG).writeLong(number);
+            case Integer number -> writeHeader(DataType.INT).writeInt(number);
+            case Double number -> writeHeader(DataType.DOUBLE).writeDouble(number);
+            case Boolean flag -> writeHeader(DataType.BOOLEAN).writeBoolean(flag);
+            case T token -> {
+                writeHeader(DataType.T);
+                writeQualifiedValue(token.name());
+            }
+            case Map<?, ?> map
+            when !(map instanceof Tree) -> {
+                writeHeader(DataType.MAP);
+                writeMap(map);
+            }
+            case List<?> list -> {
+                writeHeader(DataType.LIST).writeInt(list.size());
+                for (Object item : list) {
+                    writeQualifiedValue(item);
+                }
+            }
+            default -> super.write(value, BUFFER_FACTORY.create(output));
+        }
+    }
+
+    private ByteBuf writeHeader(DataType type) {
+        return output.writeShort(type.getCode() << Byte.SIZE | PRESENT);
+    }
+
+    private void writeString(String text) {
+        int lengthIndex = output.writerIndex();
+        output.writeInt(0);
+        int length = ByteBufUtil.writeUtf8(output, text);
+        output.setInt(lengthIndex, length);
+    }
+
+    private void writeMap(Map<?, ?> map) throws IOException {
+        output.writeInt(map.size());
+        for (Map.Entry<?, ?> entry : map.entrySet()) {
+            writeQualifiedValue(entry.getKey());
+            writeQualifiedValue(entry.getValue());
+        }
+    }
+}

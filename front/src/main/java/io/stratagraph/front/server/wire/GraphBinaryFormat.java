@@ -1,0 +1,34 @@
+package io.stratagraph.front.server.wire;
+
+import io.netty.buffer.ByteBuf;
+import java.io.IOException;
+
+/** GraphBinary 1, and the variant for Gremlin Console in which every result is its string form. */
+public final class GraphBinaryFormat implements WireFormat {
+    static final String MIME_TYPE = "application/vnd.graphbinary-v1.0";
+    static final String STRING_RESULTS_MIME_TYPE = MIME_TYPE + "-stringd";
+
+    public static final GraphBinaryFormat STANDARD = new GraphBinaryFormat(false);
+    static final GraphBinaryFormat STRING_RESULTS = new GraphBinaryFormat(true);
+
+    private final boolean resultsAsStrings;
+
+    private GraphBinaryFormat(boolean resultsAsStrings) {
+        this.resultsAsStrings = resultsAsStrings;
+    }
+
+    @Override
+    public String getMimeType() {
+        return resultsAsStrings ? STRING_RESULTS_MIME_TYPE : MIME_TYPE;
+    }
+
+    @Override
+    public WireRequest decodeRequest(ByteBuf input) {
+        return new GraphBinaryDecoder(input).decodeRequest();
+    }
+
+    @Override
+    public void encodeResponse(WireResponse response, ByteBuf output) throws IOException {
+        new GraphBinaryEncoder(output).encodeResponse(response, resultsAsStrings);
+    }
+}

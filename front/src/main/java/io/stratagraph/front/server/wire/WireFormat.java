@@ -1,0 +1,32 @@
+package io.stratagraph.front.server.wire;
+
+import io.netty.buffer.ByteBuf;
+import java.io.IOException;
+import org.jspecify.annotations.Nullable;
+
+/** Decodes requests and encodes responses for one MIME type. Thread-safe. */
+public interface WireFormat {
+    String getMimeType();
+
+    /**
+     * Decodes the readable bytes of {@code input}. Memory use is proportional to their count, whatever lengths they
+     * declare.
+     *
+     * @throws MalformedRequestException for any invalid input
+     */
+    WireRequest decodeRequest(ByteBuf input);
+
+    void encodeResponse(WireResponse response, ByteBuf output) throws IOException;
+
+    /** Returns the format of {@code mimeType}, or null if it is not supported. */
+    static @Nullable WireFormat findFormat(String mimeType) {
+        return switch (mimeType) {
+            case GraphBinaryFormat.MIME_TYPE -> GraphBinaryFormat.STANDARD;
+            case GraphBinaryFormat.STRING_RESULTS_MIME_TYPE -> GraphBinaryFormat.STRING_RESULTS;
+            case GraphSonFormat.MIME_TYPE, GraphSonFormat.MIME_TYPE + ";types=true", "application/json" ->
+                GraphSonFormat.TYPED;
+            case GraphSonFormat.UNTYPED_MIME_TYPE -> GraphSonFormat.UNTYPED;
+            default -> null;
+        };
+    }
+}

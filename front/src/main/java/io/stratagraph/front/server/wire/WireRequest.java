@@ -1,0 +1,7 @@
+package io.stratagraph.front.server.wire;
+
+import java.util.Map;
+import java.util.UUID;
+
+/** A decoded request message, whose arguments are not checked yet. */
+public record WireRequest(UUID id, String operation, Map<?, ?> arguments) {}
