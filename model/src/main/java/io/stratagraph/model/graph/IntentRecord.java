@@ -1,12 +1,13 @@
 package io.stratagraph.model.graph;
 
 import io.stratagraph.model.ElementId;
-import io.stratagraph.model.Version;
-import java.util.List;
 
 /**
- * The change that one write makes to the postings of one vertex in one index. Each value names a posting; the highest
- * version of a posting wins. No value is in both lists.
+ * One entry of a partition's intent log: it sets the posting (index, key, vertex) to live or retired.
+ *
+ * <p>Invariant: for one posting, log order is version order, so the record with the highest position wins.
+ *
+ * @param key in the format of {@code IndexKeys}
+ * @param timestamp the commit timestamp from which the posting has this state
  */
-public record IntentRecord(
-        int indexId, ElementId vertex, List<Object> retiredValues, List<Object> liveValues, Version version) {}
+public record IntentRecord(int indexId, ElementId vertexId, byte[] key, boolean live, long timestamp) {}

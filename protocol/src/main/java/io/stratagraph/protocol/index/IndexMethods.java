@@ -1,0 +1,35 @@
+package io.stratagraph.protocol.index;
+
+import io.stratagraph.runtime.RpcMethod;
+
+/** The RPC methods of the index tier. All are idempotent. */
+public final class IndexMethods {
+    // Served by storage nodes.
+
+    public static final RpcMethod<PullRequest, PullResponse> PULL =
+            RpcMethod.of(70, "index.pull", PullRequest.class, PullResponse.class);
+
+    public static final RpcMethod<PostingScanRequest, PostingScanPage> SCAN_POSTINGS =
+            RpcMethod.of(71, "index.scanPostings", PostingScanRequest.class, PostingScanPage.class);
+
+    /** One-way. Releases the snapshot with this {@link PostingScanRequest#scanId}. */
+    public static final RpcMethod<Long, Void> CLOSE_SCAN = RpcMethod.of(72, "index.closeScan", Long.class, Void.class);
+
+    // Served by index nodes.
+
+    public static final RpcMethod<SearchRequest, SearchPage> SEARCH =
+            RpcMethod.of(73, "index.search", SearchRequest.class, SearchPage.class);
+
+    /** Delivers intent records ahead of the replica's own pull. */
+    public static final RpcMethod<IntentBatch, Void> PUSH =
+            RpcMethod.of(74, "index.push", IntentBatch.class, Void.class);
+
+    /** Takes a shard id. Never triggers a pull. */
+    public static final RpcMethod<Integer, ReplicaStatus> GET_STATUS =
+            RpcMethod.of(75, "index.getStatus", Integer.class, ReplicaStatus.class);
+
+    /** Takes a shard id. The replica discards its postings and builds them again from storage. */
+    public static final RpcMethod<Integer, Void> REBUILD = RpcMethod.of(76, "index.rebuild", Integer.class, Void.class);
+
+    private IndexMethods() {}
+}

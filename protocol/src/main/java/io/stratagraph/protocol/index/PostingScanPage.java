@@ -1,0 +1,14 @@
+package io.stratagraph.protocol.index;
+
+import io.stratagraph.model.graph.IntentRecord;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Answers a {@link PostingScanRequest}.
+ *
+ * @param logEnd the snapshot reflects exactly the intent records up to this position
+ * @param postings a live record with timestamp 0 for every key that {@code IndexDefinition.encodeKeys} returns
+ * @param nextCursor null after the last page
+ */
+public record PostingScanPage(long logEnd, List<IntentRecord> postings, byte @Nullable [] nextCursor) {}

@@ -1,0 +1,22 @@
+package io.stratagraph.protocol.index;
+
+import java.util.List;
+
+/**
+ * Asks one storage node for the intent records of partitions that it leads.
+ *
+ * @param replicaName the index node whose durable positions these are; {@link #NO_REPLICA} for a front server
+ * @param readTimestamp {@link #NO_TIMESTAMP}, or the timestamp at which the pull counts as a read: the leader needs
+ *     its timestamp lease, raises {@code maxTimestamp} and reports its pending writes
+ * @param maxRecordCount per partition; may be 0. The leader may return fewer to bound the size of the response
+ */
+public record PullRequest(String replicaName, long readTimestamp, int maxRecordCount, List<Partition> partitions) {
+    public static final String NO_REPLICA = "";
+    public static final long NO_TIMESTAMP = 0;
+
+    /**
+     * @param appliedPosition the response starts with the record after it. Positions start at 1
+     * @param durablePosition the replica needs no record up to it again, even after a crash
+     */
+    public record Partition(int partitionId, long appliedPosition, long durablePosition) {}
+}

@@ -1,0 +1,28 @@
+package io.stratagraph.protocol.index;
+
+import io.stratagraph.model.graph.IntentRecord;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Answers a {@link PullRequest}, with one entry per requested partition in the same order. It never blocks. */
+public record PullResponse(List<Partition> partitions) {
+
+    /** The result for one partition. */
+    public sealed interface Partition permits Intents, Trimmed, Unavailable {}
+
+    /**
+     * {@code logEnd} and {@code pending} are captured atomically, after {@code maxTimestamp} was raised.
+     *
+     * @param logEnd the position of the last record in the log; may be below the applied position on a deposed leader
+     * @param records the records that follow the applied position, without a gap
+     * @param pending a live record for every key of every value that a pending write with {@code minCommitTimestamp <=
+     *     readTimestamp} would store in an indexed property; empty without a read timestamp
+     */
+    public record Intents(long logEnd, List<IntentRecord> records, List<IntentRecord> pending) implements Partition {}
+
+    /** The record after the applied position is no longer in the log, so the replica must rebuild. */
+    public record Trimmed(long logEnd) implements Partition {}
+
+    /** The node does not lead the partition, or its timestamp lease does not cover the read timestamp yet. */
+    public record Unavailable(@Nullable String leaderName) implements Partition {}
+}

@@ -1,0 +1,19 @@
+package io.stratagraph.protocol.index;
+
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Asks one replica of a shard for a superset of the postings that were live at {@code readTimestamp}. A replica that
+ * lags, builds the index or no longer knows that snapshot fails it at once as retryable.
+ *
+ * @param ranges for a later page, only what remains after the previous one
+ * @param fuzzyWord if set, only word keys that match it qualify
+ */
+public record SearchRequest(
+        int shardId,
+        int indexId,
+        long readTimestamp,
+        KeyRanges ranges,
+        @Nullable FuzzyWord fuzzyWord,
+        boolean descending,
+        int maxPostingCount) {}
