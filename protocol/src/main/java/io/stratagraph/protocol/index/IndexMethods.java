@@ -9,8 +9,8 @@ public final class IndexMethods {
     public static final RpcMethod<PullRequest, PullResponse> PULL =
             RpcMethod.of(70, "index.pull", PullRequest.class, PullResponse.class);
 
-    public static final RpcMethod<PostingScanRequest, PostingScanPage> SCAN_POSTINGS =
-            RpcMethod.of(71, "index.scanPostings", PostingScanRequest.class, PostingScanPage.class);
+    public static final RpcMethod<PostingScanRequest, PostingScanResponse> SCAN_POSTINGS =
+            RpcMethod.of(71, "index.scanPostings", PostingScanRequest.class, PostingScanResponse.class);
 
     /** One-way. Releases the snapshot with this {@link PostingScanRequest#scanId}. */
     public static final RpcMethod<Long, Void> CLOSE_SCAN = RpcMethod.of(72, "index.closeScan", Long.class, Void.class);

@@ -7,7 +7,7 @@ import java.util.List;
  *
  * @param replicaName the index node whose durable positions these are; {@link #NO_REPLICA} for a front server
  * @param readTimestamp {@link #NO_TIMESTAMP}, or the timestamp at which the pull counts as a read: the leader needs
- *     its timestamp lease, raises {@code maxTimestamp} and reports its pending writes
+ *     its timestamp lease, raises its highest read timestamp and reports its pending writes
  * @param maxRecordCount per partition; may be 0. The leader may return fewer to bound the size of the response
  */
 public record PullRequest(String replicaName, long readTimestamp, int maxRecordCount, List<Partition> partitions) {
@@ -15,6 +15,8 @@ public record PullRequest(String replicaName, long readTimestamp, int maxRecordC
     public static final long NO_TIMESTAMP = 0;
 
     /**
+     * The positions in the log of one partition.
+     *
      * @param appliedPosition the response starts with the record after it. Positions start at 1
      * @param durablePosition the replica needs no record up to it again, even after a crash
      */
