@@ -1,5 +1,6 @@
 package io.stratagraph.protocol.index;
 
+import io.stratagraph.model.Slots;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -30,6 +31,11 @@ public record KeyRanges(List<KeyRange> ranges) {
 
     public boolean isEmpty() {
         return ranges.isEmpty();
+    }
+
+    /** Returns a hash that is the same in every process. */
+    public long getContentHash() {
+        return isEmpty() ? 0 : Slots.hash(Arrays.hashCode(ranges.getFirst().from()));
     }
 
     public KeyRanges union(KeyRanges other) {

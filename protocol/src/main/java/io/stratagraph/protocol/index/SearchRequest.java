@@ -7,7 +7,7 @@ import org.jspecify.annotations.Nullable;
  * lags, builds the index or no longer knows that snapshot fails it at once as retryable.
  *
  * @param ranges for a later page, only what remains after the previous one
- * @param fuzzyWord if set, only word keys that match it qualify
+ * @param fuzzyWord if set, only word keys that match it qualify, and the direction is ascending
  */
 public record SearchRequest(
         int shardId,
@@ -16,4 +16,6 @@ public record SearchRequest(
         KeyRanges ranges,
         @Nullable FuzzyWord fuzzyWord,
         boolean descending,
-        int maxPostingCount) {}
+        int maxPostingCount) {
+    public static final int MAX_POSTING_COUNT = 4096;
+}

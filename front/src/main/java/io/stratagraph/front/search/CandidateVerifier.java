@@ -1,0 +1,80 @@
+package io.stratagraph.front.search;
+
+import io.stratagraph.model.ElementId;
+import io.stratagraph.model.graph.PropertyValue;
+import io.stratagraph.model.graph.VertexRecord;
+import io.stratagraph.model.query.VertexQuery;
+import io.stratagraph.model.schema.IndexDefinition;
+import io.stratagraph.protocol.index.Postings;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
+
+/**
+ * Turns candidate postings into results.
+ *
+ * <p>Invariant: a posting is accepted only if its vertex matches the search at the snapshot, and its key is the first
+ * of that vertex's keys that the scan visits. So a vertex with stale postings or several values appears once, at the
+ * position of its stored value, and no set of earlier results is needed.
+ */
+final class CandidateVerifier {
+    private final VertexReader reader;
+    private final VertexQuery query;
+    private final IndexDefinition index;
+    private final Predicate<byte[]> keyCondition;
+    private final Predicate<VertexRecord> termCondition;
+    private final boolean descending;
+
+    CandidateVerifier(
+            VertexReader reader,
+            VertexQuery query,
+            IndexScan scan,
+            Predicate<VertexRecord> termCondition,
+            boolean descending) {
+        this.reader = reader;
+        this.query = query;
+        this.index = scan.index();
+        this.keyCondition = scan.createKeyCondition();
+        this.termCondition = termCondition;
+        this.descending = descending;
+    }
+
+    /** Returns the vertices of the accepted {@code postings}, in their order. */
+    CompletableFuture<List<VertexRecord>> verify(List<byte[]> postings) {
+        if (postings.isEmpty()) {
+            return CompletableFuture.completedFuture(new ArrayList<>());
+        }
+        List<ElementId> ids = postings.stream().map(Postings::getVertexId).toList();
+        return reader.readVertices(List.copyOf(new LinkedHashSet<>(ids)), query).thenApply(vertices -> {
+            Map<ElementId, VertexRecord> verticesById = HashMap.newHashMap(vertices.size());
+            vertices.forEach(vertex -> verticesById.put(vertex.id(), vertex));
+            List<VertexRecord> accepted = new ArrayList<>(vertices.size());
+            for (int i = 0; i < postings.size(); i++) {
+                VertexRecord vertex = verticesById.get(ids.get(i));
+                if (vertex != null && isFirstPosting(postings.get(i), vertex) && termCondition.test(vertex)) {
+                    accepted.add(vertex);
+                }
+            }
+            return accepted;
+        });
+    }
+
+    private boolean isFirstPosting(byte[] posting, VertexRecord vertex) {
+        List<Object> values = new ArrayList<>(1);
+        for (PropertyValue property : vertex.getValues(index.property())) {
+            values.add(property.value());
+        }
+        List<byte[]> keys = index.encodeKeys(values);
+        for (byte[] key : descending ? keys.reversed() : keys) {
+            if (keyCondition.test(key)) {
+                return Arrays.mismatch(key, posting) == key.length;
+            }
+        }
+        return false;
+    }
+}

@@ -1,0 +1,157 @@
+package io.stratagraph.front.search;
+
+import io.stratagraph.front.search.CandidateSource.Order;
+import io.stratagraph.model.StratagraphException;
+import io.stratagraph.model.graph.VertexRecord;
+import io.stratagraph.model.query.PropertyOrder;
+import io.stratagraph.model.value.GremlinValues;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BiFunction;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The verified results of one search at one snapshot, each exactly once. It holds nothing on other nodes, so it needs
+ * no closing.
+ *
+ * <p>With several usable indexes, it first reads a page of each and continues with the one that has the fewest
+ * postings, or with the planner's default if none ends within that page.
+ */
+public final class SearchCursor {
+    private static final int PROBE_POSTING_COUNT = 512;
+    private static final int MAX_CANDIDATE_COUNT = 4096;
+
+    private final SearchPlan plan;
+    private final @Nullable List<String> propertyKeys;
+    private final VertexReader reader;
+    private final List<CandidateSource> sources = new ArrayList<>();
+    private final ArrayDeque<VertexRecord> results = new ArrayDeque<>();
+    private @Nullable Selection selection;
+    private long candidateCount;
+    private long acceptedCount;
+
+    /** The scan in use. With {@code needsSort} its order is not the plan's, and its postings are all buffered. */
+    private record Selection(CandidateSource source, CandidateVerifier verifier, boolean needsSort) {}
+
+    SearchCursor(
+            SearchPlan plan,
+            @Nullable List<String> propertyKeys,
+            VertexReader reader,
+            BiFunction<IndexScan, Order, CandidateSource> sourceFactory) {
+        this.plan = plan;
+        this.propertyKeys = propertyKeys;
+        this.reader = reader;
+        for (IndexScan scan : plan.getScans()) {
+            sources.add(sourceFactory.apply(scan, sources.isEmpty() ? getPlanOrder() : Order.NONE));
+        }
+        if (sources.size() == 1 || plan.getScans().getFirst().shape() == IndexScan.Shape.UNIQUE_VALUES) {
+            select(0);
+        }
+    }
+
+    /**
+     * Returns between 1 and {@code maxCount} results, or none at the end. Pass the number that the query still needs:
+     * about that many candidates are verified. One call may be in progress at a time, and none may follow a failure.
+     */
+    public CompletableFuture<List<VertexRecord>> next(int maxCount) {
+        Selection current = selection;
+        if (current == null) {
+            return probeAndSelect().thenCompose(ignored -> next(maxCount));
+        }
+        if (!results.isEmpty() || isExhausted()) {
+            List<VertexRecord> page = new ArrayList<>(Math.min(maxCount, results.size()));
+            while (page.size() < maxCount && !results.isEmpty()) {
+                page.add(results.remove());
+            }
+            return CompletableFuture.completedFuture(page);
+        }
+        return current.source()
+                .take(current.needsSort() ? Integer.MAX_VALUE : estimateCandidateCount(maxCount))
+                .thenCompose(postings -> {
+                    candidateCount += postings.size();
+                    return current.verifier().verify(postings);
+                })
+                .thenCompose(vertices -> {
+                    addResults(vertices, current.needsSort());
+                    return next(maxCount);
+                });
+    }
+
+    /** Returns true if {@link #next} is known to return nothing. */
+    public boolean isExhausted() {
+        return results.isEmpty() && selection != null && selection.source().getRemainingCount() == 0;
+    }
+
+    /** Returns the number of postings that have been verified against storage. */
+    public long getCandidateCount() {
+        return candidateCount;
+    }
+
+    /** Scales {@code resultCount} by the share of candidates that was rejected so far. */
+    private int estimateCandidateCount(int resultCount) {
+        double estimate = Math.ceil((double) resultCount * (candidateCount + 1) / (acceptedCount + 1));
+        return (int) Math.min(estimate, MAX_CANDIDATE_COUNT);
+    }
+
+    private CompletableFuture<Void> probeAndSelect() {
+        return CompletableFuture.allOf(sources.stream()
+                        .map(source -> source.probe(PROBE_POSTING_COUNT))
+                        .toArray(CompletableFuture<?>[]::new))
+                .thenRun(() -> {
+                    int smallest = 0;
+                    for (int i = 1; i < sources.size(); i++) {
+                        if (sources.get(i).getRemainingCount()
+                                < sources.get(smallest).getRemainingCount()) {
+                            smallest = i;
+                        }
+                    }
+                    select(smallest);
+                });
+    }
+
+    private void select(int sourceIndex) {
+        CandidateSource source = sources.get(sourceIndex);
+        CandidateVerifier verifier = new CandidateVerifier(
+                reader,
+                plan.createVerificationQuery(source.getScan(), propertyKeys),
+                source.getScan(),
+                plan.getTermCondition(),
+                sourceIndex == 0 && getPlanOrder() == Order.DESCENDING);
+        selection = new Selection(source, verifier, sourceIndex > 0 && plan.isOrdered());
+    }
+
+    private void addResults(List<VertexRecord> vertices, boolean needsSort) {
+        acceptedCount += vertices.size();
+        PropertyOrder order = plan.getOrder();
+        if (order != null) {
+            vertices.removeIf(vertex -> !hasOrderValue(vertex, order.key()));
+            if (needsSort) {
+                Comparator<VertexRecord> ascending = Comparator.comparing(
+                        vertex -> vertex.getValues(order.key()).getFirst().value(), GremlinValues::compareForOrder);
+                vertices.sort(order.descending() ? ascending.reversed() : ascending);
+            }
+        }
+        results.addAll(vertices);
+    }
+
+    /** Throws for several values, as {@code order().by(key)} does. */
+    private static boolean hasOrderValue(VertexRecord vertex, String key) {
+        int valueCount = vertex.getValues(key).size();
+        if (valueCount > 1) {
+            throw StratagraphException.invalidRequest(
+                    "Multiple properties exist for the provided key, use Vertex.properties(%s)".formatted(key));
+        }
+        return valueCount == 1;
+    }
+
+    private Order getPlanOrder() {
+        PropertyOrder order = plan.getOrder();
+        if (order == null) {
+            return Order.NONE;
+        }
+        return order.descending() ? Order.DESCENDING : Order.ASCENDING;
+    }
+}

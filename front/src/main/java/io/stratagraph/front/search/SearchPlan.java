@@ -1,0 +1,78 @@
+package io.stratagraph.front.search;
+
+import io.stratagraph.model.graph.VertexRecord;
+import io.stratagraph.model.query.PropertyFilter;
+import io.stratagraph.model.query.PropertyOrder;
+import io.stratagraph.model.query.VertexQuery;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/** How the index tier answers one search. It holds operands and index ids, so it serves one request. */
+public final class SearchPlan {
+    private final VertexQuery conditions;
+    private final Predicate<VertexRecord> termCondition;
+    private final List<IndexScan> scans;
+    private final @Nullable PropertyOrder order;
+
+    /**
+     * Creates a plan.
+     *
+     * @param termCondition what a result must satisfy besides {@code filters}, and storage cannot evaluate
+     * @param scans the alternatives, the default first; with an {@code order}, the first is on its key
+     */
+    SearchPlan(
+            String label,
+            List<PropertyFilter> filters,
+            Predicate<VertexRecord> termCondition,
+            List<IndexScan> scans,
+            @Nullable PropertyOrder order) {
+        this.conditions = new VertexQuery(List.of(label), filters, true, null);
+        this.termCondition = termCondition;
+        this.scans = scans;
+        this.order = order;
+    }
+
+    /** Returns whether the cursor yields the order that the planner was given; if not, the caller sorts. */
+    public boolean isOrdered() {
+        return order != null;
+    }
+
+    /** Returns whether a vertex with all its properties is a result, as for one that the transaction has written. */
+    public boolean matches(VertexRecord vertex) {
+        return conditions.matches(vertex) && termCondition.test(vertex);
+    }
+
+    /** Returns the indexes that the search may read, as {@code label.property}. */
+    public List<String> getIndexNames() {
+        return scans.stream().map(scan -> scan.index().getName()).distinct().toList();
+    }
+
+    List<IndexScan> getScans() {
+        return scans;
+    }
+
+    @Nullable
+    PropertyOrder getOrder() {
+        return order;
+    }
+
+    Predicate<VertexRecord> getTermCondition() {
+        return termCondition;
+    }
+
+    /** Returns the read that verifies the candidates of {@code scan} and also returns {@code propertyKeys}. */
+    VertexQuery createVerificationQuery(IndexScan scan, @Nullable List<String> propertyKeys) {
+        if (propertyKeys == null) {
+            return conditions;
+        }
+        List<String> keys = new ArrayList<>(propertyKeys);
+        for (IndexScan source : List.of(scan, scans.getFirst())) {
+            if (!keys.contains(source.index().property())) {
+                keys.add(source.index().property());
+            }
+        }
+        return new VertexQuery(conditions.labels(), conditions.filters(), true, keys);
+    }
+}

@@ -1,0 +1,108 @@
+package io.stratagraph.front.search;
+
+import io.stratagraph.front.search.IndexScan.Shape;
+import io.stratagraph.model.query.PropertyFilter;
+import io.stratagraph.model.query.PropertyOrder;
+import io.stratagraph.model.query.ValuePredicate;
+import io.stratagraph.model.schema.IndexDefinition;
+import io.stratagraph.model.schema.IndexKeys;
+import io.stratagraph.model.schema.Schema;
+import io.stratagraph.protocol.index.KeyRange;
+import io.stratagraph.protocol.index.KeyRanges;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Chooses the indexes and key ranges that can answer a search by property values. */
+public final class SearchPlanner {
+    private static final KeyRanges MULTI_VALUED =
+            KeyRanges.of(KeyRange.ofPrefix(IndexKeys.encodeTag(IndexKeys.MULTI_VALUED)));
+
+    private SearchPlanner() {}
+
+    /**
+     * Plans the search for the vertices with {@code label} that pass all {@code filters}. Returns null if no index that
+     * is ready at {@code timestamp} covers a filter or the order. An index covers one label, so a search without a
+     * label has no plan.
+     *
+     * @param limited whether the caller needs only a prefix of the results
+     */
+    public static @Nullable SearchPlan plan(
+            Schema schema,
+            long timestamp,
+            @Nullable String label,
+            List<PropertyFilter> filters,
+            @Nullable PropertyOrder order,
+            boolean limited) {
+        if (label == null) {
+            return null;
+        }
+        List<IndexScan> scans = new ArrayList<>();
+        IndexScan orderScan = null;
+        for (IndexDefinition index : schema.indexes()) {
+            if (!index.label().equals(label) || !index.isReadyAt(timestamp)) {
+                continue;
+            }
+            boolean ordersResults = order != null && order.key().equals(index.property());
+            IndexScan scan = planScan(index, filters, ordersResults);
+            if (ordersResults) {
+                orderScan = scan;
+            } else if (scan != null) {
+                scans.add(scan);
+            }
+        }
+        scans.sort(Comparator.comparing(IndexScan::shape));
+        if (orderScan != null || (!scans.isEmpty() && scans.getFirst().shape() != Shape.ALL_VALUES)) {
+            scans.removeIf(scan -> scan.shape() == Shape.ALL_VALUES);
+        }
+        // Without a limit, sorting the matches of a filter costs less than reading a whole index in order.
+        boolean ordered = orderScan != null && (limited || scans.isEmpty() || orderScan.shape() != Shape.ALL_VALUES);
+        if (ordered) {
+            scans.addFirst(orderScan);
+        }
+        return scans.isEmpty() ? null : new SearchPlan(label, filters, vertex -> true, scans, ordered ? order : null);
+    }
+
+    private static @Nullable IndexScan planScan(
+            IndexDefinition index, List<PropertyFilter> filters, boolean ordersResults) {
+        KeyRanges ranges = ValueRanges.ALL;
+        List<ValuePredicate> predicates = new ArrayList<>();
+        int filterCount = 0;
+        for (PropertyFilter filter : filters) {
+            if (filter.key().equals(index.property())) {
+                ranges = ranges.intersect(ValueRanges.forFilter(index.type(), filter));
+                predicates.addAll(filter.predicates());
+                filterCount++;
+            }
+        }
+        if (filterCount == 0 && !ordersResults) {
+            return null;
+        }
+        // Different values of one vertex may satisfy different filters, with none of them in the intersection.
+        return new IndexScan(index, filterCount > 1 ? ranges.union(MULTI_VALUED) : ranges, classify(index, predicates));
+    }
+
+    private static Shape classify(IndexDefinition index, List<ValuePredicate> predicates) {
+        boolean hasLowerBound = false;
+        boolean hasUpperBound = false;
+        for (ValuePredicate predicate : predicates) {
+            switch (predicate.operator()) {
+                case EQ, WITHIN -> {
+                    return index.unique() ? Shape.UNIQUE_VALUES : Shape.VALUES;
+                }
+                case GT, GTE -> hasLowerBound = true;
+                case LT, LTE -> hasUpperBound = true;
+                case STARTING_WITH -> {
+                    hasLowerBound = true;
+                    hasUpperBound = true;
+                }
+                case EXISTS, NEQ, WITHOUT -> {}
+            }
+        }
+        if (hasLowerBound && hasUpperBound) {
+            return Shape.BOUNDED_RANGE;
+        }
+        return hasLowerBound || hasUpperBound ? Shape.OPEN_RANGE : Shape.ALL_VALUES;
+    }
+}

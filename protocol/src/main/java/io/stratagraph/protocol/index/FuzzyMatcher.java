@@ -1,0 +1,66 @@
+package io.stratagraph.protocol.index;
+
+import io.stratagraph.model.schema.IndexKeys;
+import org.apache.lucene.util.automaton.Automaton;
+import org.apache.lucene.util.automaton.LevenshteinAutomata;
+import org.apache.lucene.util.automaton.Operations;
+import org.apache.lucene.util.automaton.Transition;
+import org.jspecify.annotations.Nullable;
+
+/** Tests word keys against a {@link FuzzyWord}, and tells an ascending scan which keys it can skip. */
+public final class FuzzyMatcher {
+    private static final int NO_STATE = -1;
+
+    /** Deterministic, over code points. */
+    private final Automaton automaton;
+
+    public FuzzyMatcher(FuzzyWord fuzzyWord) {
+        automaton = new LevenshteinAutomata(fuzzyWord.word(), true).toAutomaton(fuzzyWord.maxEditCount());
+    }
+
+    /** Returns whether the word key with which {@code bytes} begin matches. */
+    public boolean matches(byte[] bytes) {
+        return Operations.run(automaton, IndexKeys.decodeString(bytes));
+    }
+
+    /**
+     * Returns null if the word key of {@code posting} matches, and otherwise a higher byte string such that no posting
+     * between the two matches.
+     */
+    public byte @Nullable [] findSkipTarget(byte[] posting) {
+        String word = IndexKeys.decodeString(posting);
+        int state = 0;
+        for (int offset = 0; offset < word.length(); ) {
+            int codePoint = word.codePointAt(offset);
+            int nextState = automaton.step(state, codePoint);
+            if (nextState == NO_STATE) {
+                return skipPastCharacter(word, offset, state);
+            }
+            state = nextState;
+            offset += Character.charCount(codePoint);
+        }
+        return automaton.isAccept(state) ? null : IndexKeys.getPrefixEnd(Postings.getKey(posting));
+    }
+
+    /** Returns the next prefix that can match, when the character at {@code offset} has no transition. */
+    private byte[] skipPastCharacter(String word, int offset, int state) {
+        int codePoint = word.codePointAt(offset);
+        String prefix = word.substring(0, offset);
+        // Keys are in code unit order, which is code point order only below the surrogates.
+        if (codePoint >= Character.MIN_SURROGATE) {
+            return IndexKeys.getPrefixEnd(encodePrefix(prefix + Character.toString(codePoint)));
+        }
+        Transition transition = new Transition();
+        for (int remaining = automaton.initTransition(state, transition); remaining > 0; remaining--) {
+            automaton.getNextTransition(transition);
+            if (transition.min > codePoint) {
+                return encodePrefix(prefix + (char) Math.min(transition.min, Character.MIN_SURROGATE));
+            }
+        }
+        return IndexKeys.getPrefixEnd(encodePrefix(prefix));
+    }
+
+    private static byte[] encodePrefix(String prefix) {
+        return IndexKeys.encodeStringPrefix(IndexKeys.WORD, prefix);
+    }
+}
