@@ -1,0 +1,78 @@
+package io.stratagraph.front.query;
+
+import io.stratagraph.model.ElementId;
+import io.stratagraph.model.Slots;
+import io.stratagraph.model.graph.EdgeKey;
+import io.stratagraph.model.graph.EdgeRecord;
+import io.stratagraph.model.graph.PropertyValue;
+import io.stratagraph.model.graph.VertexRecord;
+import java.nio.charset.StandardCharsets;
+import java.util.List;
+import org.apache.tinkerpop.gremlin.structure.Edge;
+import org.apache.tinkerpop.gremlin.structure.Vertex;
+import org.apache.tinkerpop.gremlin.structure.util.detached.DetachedEdge;
+import org.apache.tinkerpop.gremlin.structure.util.detached.DetachedProperty;
+import org.apache.tinkerpop.gremlin.structure.util.detached.DetachedVertex;
+import org.apache.tinkerpop.gremlin.structure.util.detached.DetachedVertexProperty;
+import org.apache.tinkerpop.gremlin.structure.util.reference.ReferenceEdge;
+import org.apache.tinkerpop.gremlin.structure.util.reference.ReferenceVertex;
+
+/** Converts stored records into the elements that a response carries. */
+public final class DetachedElements {
+    private DetachedElements() {}
+
+    /** Returns the id of {@code value}, which is at {@code index} among the values of {@code key}. */
+    public static Object getPropertyId(ElementId vertex, String key, int index, PropertyValue value) {
+        if (value.id() != null) {
+            return value.id();
+        }
+        byte[] keyBytes = key.getBytes(StandardCharsets.UTF_8);
+        return Slots.hash(vertex.getHash() + Slots.hash(keyBytes, 0, keyBytes.length) + index) >>> 1;
+    }
+
+    /** Converts {@code record}; without {@code withProperties} the result has only its id and label. */
+    public static Vertex toVertex(VertexRecord record, boolean withProperties) {
+        if (!withProperties) {
+            return new ReferenceVertex(record.id().toValue(), record.label());
+        }
+        DetachedVertex.Builder vertex = newVertexBuilder(record.id(), record.label());
+        record.properties().forEach((key, values) -> addProperties(vertex, record.id(), key, values));
+        return vertex.create();
+    }
+
+    private static void addProperties(
+            DetachedVertex.Builder vertex, ElementId id, String key, List<PropertyValue> values) {
+        for (int index = 0; index < values.size(); index++) {
+            PropertyValue value = values.get(index);
+            DetachedVertexProperty.Builder property = DetachedVertexProperty.build()
+                    .setId(getPropertyId(id, key, index, value))
+                    .setLabel(key)
+                    .setValue(value.value());
+            value.metaProperties().forEach((name, meta) -> property.addProperty(new DetachedProperty<>(name, meta)));
+            vertex.addProperty(property.create());
+        }
+    }
+
+    /** Converts {@code record}, whose endpoints have the given labels. */
+    public static Edge toEdge(EdgeRecord record, String outLabel, String inLabel, boolean withProperties) {
+        EdgeKey key = record.key();
+        if (!withProperties) {
+            return new ReferenceEdge(
+                    key.toClientId(),
+                    key.label(),
+                    new ReferenceVertex(key.inVertex().toValue(), inLabel),
+                    new ReferenceVertex(key.outVertex().toValue(), outLabel));
+        }
+        DetachedEdge.Builder edge = DetachedEdge.build()
+                .setId(key.toClientId())
+                .setLabel(key.label())
+                .setOutV(newVertexBuilder(key.outVertex(), outLabel).create())
+                .setInV(newVertexBuilder(key.inVertex(), inLabel).create());
+        record.properties().forEach((name, value) -> edge.addProperty(new DetachedProperty<>(name, value)));
+        return edge.create();
+    }
+
+    private static DetachedVertex.Builder newVertexBuilder(ElementId id, String label) {
+        return DetachedVertex.build().setId(id.toValue()).setLabel(label);
+    }
+}

@@ -1,0 +1,30 @@
+package io.stratagraph.front.server;
+
+import io.stratagraph.front.server.access.AccessOptions;
+import java.time.Duration;
+
+/**
+ * The settings of the Gremlin port.
+ *
+ * @param port 0 picks a free port
+ * @param defaultTimeout the deadline of a request without {@code evaluationTimeout}
+ * @param slowQueryThreshold a request that takes longer is logged, without its values
+ */
+public record ServerOptions(
+        String host,
+        int port,
+        AccessOptions access,
+        Duration defaultTimeout,
+        Duration slowQueryThreshold,
+        int maxConnections) {
+
+    public static final Duration DEFAULT_TIMEOUT = Duration.ofSeconds(30);
+    public static final Duration DEFAULT_SLOW_QUERY_THRESHOLD = Duration.ofSeconds(1);
+    public static final int DEFAULT_MAX_CONNECTIONS = 10_000;
+
+    /** Returns the default settings. */
+    public static ServerOptions of(String host, int port, AccessOptions access) {
+        return new ServerOptions(
+                host, port, access, DEFAULT_TIMEOUT, DEFAULT_SLOW_QUERY_THRESHOLD, DEFAULT_MAX_CONNECTIONS);
+    }
+}

@@ -1,0 +1,121 @@
+package io.stratagraph.front.server.access;
+
+import com.github.benmanes.caffeine.cache.Cache;
+import com.github.benmanes.caffeine.cache.Caffeine;
+import io.stratagraph.front.server.access.UserFile.User;
+import io.stratagraph.model.StratagraphException;
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
+import java.security.MessageDigest;
+import java.security.NoSuchAlgorithmException;
+import java.security.SecureRandom;
+import java.util.HexFormat;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Verifies passwords against a {@link UserFile}, which it reloads when it changes. Thread-safe.
+ *
+ * <p>Hashing runs on one thread behind a bounded queue, so password guessing takes at most one core. A verdict is
+ * cached under a salted digest of the credentials, because HTTP clients send them with every request.
+ */
+public final class Authenticator implements AutoCloseable {
+    private static final Logger LOG = LoggerFactory.getLogger(Authenticator.class);
+    private static final int MAX_QUEUED_VERIFICATIONS = 64;
+    private static final int MAX_CACHED_VERDICTS = 10_000;
+    private static final long RELOAD_PERIOD_SECONDS = 2;
+
+    /** One version of the file and the verdicts reached under it. */
+    private record Users(
+            FileTime modifiedAt, Map<String, User> byName, Cache<String, CompletableFuture<Optional<Role>>> verdicts) {
+        static Users load(Path file) throws IOException {
+            return new Users(
+                    Files.getLastModifiedTime(file),
+                    UserFile.read(file),
+                    Caffeine.newBuilder().maximumSize(MAX_CACHED_VERDICTS).build());
+        }
+    }
+
+    private final Path file;
+    private final byte[] cacheSalt = new byte[32];
+    private final Semaphore queueSlots = new Semaphore(MAX_QUEUED_VERIFICATIONS);
+    private final ScheduledExecutorService hasher = Executors.newSingleThreadScheduledExecutor(
+            Thread.ofPlatform().name("authenticator").daemon().factory());
+    private volatile Users users;
+
+    public Authenticator(Path file) throws IOException {
+        this.file = file;
+        this.users = Users.load(file);
+        new SecureRandom().nextBytes(cacheSalt);
+        hasher.scheduleWithFixedDelay(
+                this::reloadIfChanged, RELOAD_PERIOD_SECONDS, RELOAD_PERIOD_SECONDS, TimeUnit.SECONDS);
+    }
+
+    /** Completes, on any thread, with the user's role, or empty if {@code credentials} are absent or wrong. */
+    public CompletableFuture<Optional<Role>> authenticate(@Nullable Credentials credentials) {
+        if (credentials == null) {
+            return CompletableFuture.completedFuture(Optional.empty());
+        }
+        Users current = users;
+        try {
+            return current.verdicts().get(computeCacheKey(credentials), _ -> startVerification(current, credentials));
+        } catch (StratagraphException overload) {
+            return CompletableFuture.failedFuture(overload);
+        }
+    }
+
+    private CompletableFuture<Optional<Role>> startVerification(Users current, Credentials credentials) {
+        if (!queueSlots.tryAcquire()) {
+            throw StratagraphException.retryable(
+                    "more than " + MAX_QUEUED_VERIFICATIONS + " password verifications are waiting");
+        }
+        return CompletableFuture.supplyAsync(
+                () -> {
+                    queueSlots.release();
+                    User user = current.byName().get(credentials.userName());
+                    PasswordHash hash = user == null ? PasswordHash.UNMATCHABLE : user.passwordHash();
+                    return hash.matches(credentials.password())
+                            ? Optional.ofNullable(user).map(User::role)
+                            : Optional.empty();
+                },
+                hasher);
+    }
+
+    private String computeCacheKey(Credentials credentials) {
+        try {
+            MessageDigest digest = MessageDigest.getInstance("SHA-256");
+            digest.update(cacheSalt);
+            byte[] passwordDigest = digest.digest(credentials.password().getBytes(StandardCharsets.UTF_8));
+            return HexFormat.of().formatHex(passwordDigest) + credentials.userName();
+        } catch (NoSuchAlgorithmException e) {
+            throw new IllegalStateException("The JDK lacks SHA-256", e);
+        }
+    }
+
+    void reloadIfChanged() {
+        try {
+            if (!Files.getLastModifiedTime(file).equals(users.modifiedAt())) {
+                users = Users.load(file);
+                LOG.info("Reloaded {} users from {}", users.byName().size(), file);
+            }
+        } catch (IOException e) {
+            LOG.warn("Keeping the previous users: {}", e.toString());
+        }
+    }
+
+    @Override
+    public void close() {
+        hasher.shutdownNow();
+    }
+}

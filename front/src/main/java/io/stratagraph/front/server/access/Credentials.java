@@ -1,0 +1,42 @@
+package io.stratagraph.front.server.access;
+
+import java.nio.charset.StandardCharsets;
+import java.util.Base64;
+import org.jspecify.annotations.Nullable;
+
+/** A user name and a password as a client presents them. */
+public record Credentials(String userName, String password) {
+    private static final String BASIC_PREFIX = "Basic ";
+    private static final int MAX_ENCODED_LENGTH = 2_048;
+
+    /** Parses an HTTP {@code Authorization} header; returns null if it is absent or malformed. */
+    public static @Nullable Credentials fromBasicHeader(@Nullable String header) {
+        if (header == null || !header.regionMatches(true, 0, BASIC_PREFIX, 0, BASIC_PREFIX.length())) {
+            return null;
+        }
+        String[] fields =
+                decodeBase64(header.substring(BASIC_PREFIX.length()).trim()).split(":", 2);
+        return fields.length == 2 ? new Credentials(fields[0], fields[1]) : null;
+    }
+
+    /** Parses a SASL PLAIN response (RFC 4616) in Base64; returns null if it is malformed. */
+    public static @Nullable Credentials fromSaslPlain(@Nullable Object response) {
+        String[] fields = response instanceof String text ? decodeBase64(text).split("\0", -1) : new String[0];
+        return fields.length == 3 ? new Credentials(fields[1], fields[2]) : null;
+    }
+
+    private static String decodeBase64(String text) {
+        try {
+            return text.length() > MAX_ENCODED_LENGTH
+                    ? ""
+                    : new String(Base64.getDecoder().decode(text), StandardCharsets.UTF_8);
+        } catch (IllegalArgumentException e) {
+            return "";
+        }
+    }
+
+    @Override
+    public String toString() {
+        return "Credentials[userName=" + userName + "]";
+    }
+}

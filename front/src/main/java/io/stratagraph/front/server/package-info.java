@@ -1,0 +1,2 @@
+/** The Gremlin port of a front server: WebSocket, HTTP and operator commands. A connection stays on one lane. */
+package io.stratagraph.front.server;
