@@ -25,6 +25,7 @@
     <module>front</module>
     <module>cli</module>
     <module>bench</module>
+    <module>distribution</module>
     <module>verification</module>
   </modules>
 

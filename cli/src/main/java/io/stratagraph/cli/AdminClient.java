@@ -1,0 +1,146 @@
+package io.stratagraph.cli;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.stratagraph.model.ErrorCode;
+import io.stratagraph.model.StratagraphException;
+import io.stratagraph.runtime.NodeAddress;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.net.ConnectException;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpConnectTimeoutException;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.nio.charset.StandardCharsets;
+import java.time.Duration;
+import java.util.Map;
+import javax.net.ssl.SSLHandshakeException;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Calls one front server over HTTP. Thread-safe.
+ *
+ * <p>A refusal is a {@link StratagraphException} with the server's code. A server that cannot be reached gives {@code
+ * RETRYABLE}, and a connection that breaks gives {@code UNKNOWN_OUTCOME}.
+ */
+public final class AdminClient {
+    private static final Duration CONNECT_TIMEOUT = Duration.ofSeconds(10);
+    private static final Duration RESPONSE_TIMEOUT = Duration.ofMinutes(10);
+    private static final String PLAIN_JSON = "application/vnd.gremlin-v3.0+json;types=false";
+
+    private final HttpClient http;
+    private final String scheme;
+    private final NodeAddress endpoint;
+    private final @Nullable String authorization;
+
+    /** Creates a client without TLS and credentials. */
+    public AdminClient(NodeAddress endpoint) {
+        this(createHttpBuilder().build(), "http", endpoint, null);
+    }
+
+    AdminClient(HttpClient http, String scheme, NodeAddress endpoint, @Nullable String authorization) {
+        this.http = http;
+        this.scheme = scheme;
+        this.endpoint = endpoint;
+        this.authorization = authorization;
+    }
+
+    public static HttpClient.Builder createHttpBuilder() {
+        return HttpClient.newBuilder()
+                .version(HttpClient.Version.HTTP_1_1)
+                .proxy(HttpClient.Builder.NO_PROXY)
+                .connectTimeout(CONNECT_TIMEOUT);
+    }
+
+    public NodeAddress getEndpoint() {
+        return endpoint;
+    }
+
+    /** Returns a client of another front server with the same credentials. */
+    public AdminClient withEndpoint(NodeAddress otherEndpoint) {
+        return new AdminClient(http, scheme, otherEndpoint, authorization);
+    }
+
+    /** Runs the operator command {@code operation} and returns its response body. */
+    public byte[] call(String operation, byte[] body) {
+        return post("/admin/" + operation, "application/octet-stream", body);
+    }
+
+    /** Sends {@code request} as JSON and parses the response as JSON. */
+    public JsonNode callJson(String operation, Object request) {
+        return parse(call(operation, toJson(request)));
+    }
+
+    /** Runs a gremlin-lang script and returns the array of its results as plain JSON. */
+    public JsonNode runQuery(String script) {
+        return parse(post("/gremlin", "application/json", toJson(Map.of("gremlin", script))))
+                .path("result")
+                .path("data");
+    }
+
+    private byte[] post(String path, String contentType, byte[] body) {
+        HttpRequest.Builder request = HttpRequest.newBuilder(URI.create(scheme + "://" + endpoint + path))
+                .timeout(RESPONSE_TIMEOUT)
+                .header("Content-Type", contentType)
+                .header("Accept", PLAIN_JSON)
+                .POST(HttpRequest.BodyPublishers.ofByteArray(body));
+        if (authorization != null) {
+            request.header("Authorization", authorization);
+        }
+        HttpResponse<byte[]> response;
+        try {
+            response = http.send(request.build(), HttpResponse.BodyHandlers.ofByteArray());
+        } catch (ConnectException | HttpConnectTimeoutException e) {
+            throw StratagraphException.retryable(
+                    "No front server accepts connections at endpoint=%s; check --endpoint and that the cluster runs"
+                            .formatted(endpoint));
+        } catch (SSLHandshakeException e) {
+            throw new CommandException(
+                    "The TLS handshake with endpoint=%s failed: %s".formatted(endpoint, e.getMessage()), e);
+        } catch (IOException e) {
+            throw StratagraphException.unknownOutcome(
+                    "The connection to endpoint=%s failed: %s".formatted(endpoint, e));
+        } catch (InterruptedException e) {
+            Thread.currentThread().interrupt();
+            throw new CommandException("Interrupted while waiting for endpoint=" + endpoint, e);
+        }
+        if (response.statusCode() != 200) {
+            throw createError(response);
+        }
+        return response.body();
+    }
+
+    private RuntimeException createError(HttpResponse<byte[]> response) {
+        boolean isJson =
+                response.headers().firstValue("Content-Type").orElse("").contains("json");
+        String message = isJson
+                ? parse(response.body()).path("message").asText()
+                : new String(response.body(), StandardCharsets.UTF_8);
+        for (ErrorCode code : ErrorCode.values()) {
+            if (message.startsWith(code + ": ")) {
+                return new StratagraphException(
+                        code, message.substring(code.name().length() + 2));
+            }
+        }
+        return new CommandException(
+                "endpoint=%s answered status=%d: %s".formatted(endpoint, response.statusCode(), message));
+    }
+
+    private static byte[] toJson(Object value) {
+        try {
+            return Json.MAPPER.writeValueAsBytes(value);
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    private JsonNode parse(byte[] body) {
+        try {
+            return Json.MAPPER.readTree(body);
+        } catch (IOException e) {
+            throw new CommandException(
+                    "endpoint=%s did not answer with JSON: %s".formatted(endpoint, e.getMessage()), e);
+        }
+    }
+}

@@ -1,0 +1,56 @@
+package io.stratagraph.cli;
+
+import io.netty.handler.ssl.JdkSslContext;
+import io.netty.handler.ssl.SslContextBuilder;
+import io.netty.handler.ssl.SslProvider;
+import io.stratagraph.runtime.NodeAddress;
+import java.net.http.HttpClient;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Path;
+import java.util.Base64;
+import javax.net.ssl.SSLException;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Option;
+
+/** How a command authenticates a front server, and itself to that server. */
+public final class CredentialOptions {
+    private static final String PASSWORD_VARIABLE = "STRATAGRAPH_PASSWORD";
+
+    @Option(names = "--user", description = "The user name. The password is read from " + PASSWORD_VARIABLE + ".")
+    private @Nullable String user;
+
+    @Option(
+            names = "--tls-ca",
+            paramLabel = "FILE",
+            description = "Connect with TLS and trust the certificates in this PEM file.")
+    private @Nullable Path trustedCertificates;
+
+    public AdminClient createClient(NodeAddress endpoint) {
+        HttpClient.Builder builder = AdminClient.createHttpBuilder();
+        if (trustedCertificates != null) {
+            try {
+                builder.sslContext(((JdkSslContext) SslContextBuilder.forClient()
+                                .sslProvider(SslProvider.JDK)
+                                .trustManager(trustedCertificates.toFile())
+                                .build())
+                        .context());
+            } catch (SSLException | IllegalArgumentException e) {
+                throw new CommandException(
+                        "Cannot read --tls-ca=%s: %s".formatted(trustedCertificates, e.getMessage()), e);
+            }
+        }
+        return new AdminClient(
+                builder.build(), trustedCertificates == null ? "http" : "https", endpoint, getAuthorization());
+    }
+
+    private @Nullable String getAuthorization() {
+        if (user == null) {
+            return null;
+        }
+        String password = System.getenv(PASSWORD_VARIABLE);
+        if (password == null) {
+            throw new CommandException("--user needs the password in the environment variable " + PASSWORD_VARIABLE);
+        }
+        return "Basic " + Base64.getEncoder().encodeToString((user + ":" + password).getBytes(StandardCharsets.UTF_8));
+    }
+}

@@ -1,0 +1,58 @@
+package io.stratagraph.cli;
+
+import io.stratagraph.cli.cluster.ClusterCommand;
+import io.stratagraph.model.StratagraphException;
+import io.stratagraph.runtime.Futures;
+import io.stratagraph.runtime.NodeAddress;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.ServiceLoader;
+import picocli.CommandLine;
+import picocli.CommandLine.Command;
+
+/** The {@code stratagraph} command. It exits with 0 on success, 1 on failure and 2 on a usage error. */
+@Command(
+        name = "stratagraph",
+        description = "A distributed graph database that speaks Gremlin.",
+        version = "Stratagraph 0.1.0",
+        mixinStandardHelpOptions = true,
+        scope = CommandLine.ScopeType.INHERIT,
+        subcommands = {
+            ClusterCommand.class,
+            QueryCommand.class,
+        })
+public final class Main {
+    private Main() {}
+
+    public static void main(String[] arguments) {
+        System.exit(createCommandLine().execute(arguments));
+    }
+
+    public static CommandLine createCommandLine() {
+        CommandLine commandLine = new CommandLine(new Main());
+        for (CommandProvider provider : ServiceLoader.load(CommandProvider.class)) {
+            provider.createCommands().forEach(commandLine::addSubcommand);
+        }
+        return configure(commandLine);
+    }
+
+    /** Applies the conventions that all commands share. */
+    public static CommandLine configure(CommandLine commandLine) {
+        return commandLine
+                .registerConverter(NodeAddress.class, NodeAddress::parse)
+                .setCaseInsensitiveEnumValuesAllowed(true)
+                .setExpandAtFiles(false)
+                .setExecutionExceptionHandler((error, command, parseResult) -> reportFailure(error, command));
+    }
+
+    private static int reportFailure(Exception error, CommandLine command) {
+        Throwable cause = Futures.unwrap(error);
+        switch (cause) {
+            case CommandException _, StratagraphException _ -> command.getErr().println(cause.getMessage());
+            case UncheckedIOException unchecked -> command.getErr().println(unchecked.getCause());
+            case IOException _ -> command.getErr().println(cause);
+            default -> cause.printStackTrace(command.getErr());
+        }
+        return CommandLine.ExitCode.SOFTWARE;
+    }
+}

@@ -1,0 +1,63 @@
+package io.stratagraph.cli.cluster;
+
+import io.stratagraph.cli.CommandException;
+import io.stratagraph.cli.Json;
+import io.stratagraph.protocol.cluster.ClusterShape;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.nio.file.StandardOpenOption;
+import java.util.List;
+
+/**
+ * The content of {@code cluster.json}.
+ *
+ * @param metadataVoters the initial voters as {@code NAME=HOST:PORT}
+ * @param memoryBytes the memory of all nodes together
+ * @param nodeArguments appended to the {@code node run} command of every node
+ */
+record ClusterFile(
+        int formatVersion,
+        ClusterShape shape,
+        List<String> metadataVoters,
+        long memoryBytes,
+        List<String> nodeArguments,
+        List<LocalNode> nodes) {
+    static final int FORMAT_VERSION = 1;
+    static final String NAME = "cluster.json";
+
+    static ClusterFile read(Path directory) {
+        Path path = directory.resolve(NAME);
+        if (!Files.exists(path)) {
+            throw new CommandException("directory=%s holds no cluster: %s is missing".formatted(directory, NAME));
+        }
+        try {
+            int formatVersion =
+                    Json.MAPPER.readTree(path.toFile()).path("format_version").asInt();
+            if (formatVersion != FORMAT_VERSION) {
+                throw new CommandException("%s has format_version=%d; this release reads format_version=%d"
+                        .formatted(path, formatVersion, FORMAT_VERSION));
+            }
+            return Json.MAPPER.readValue(path.toFile(), ClusterFile.class);
+        } catch (IOException e) {
+            throw new CommandException("Cannot read %s: %s".formatted(path, e.getMessage()), e);
+        }
+    }
+
+    /** Replaces the file atomically, so that a concurrent reader sees a whole one. */
+    void write(Path directory) throws IOException {
+        Path temporary = directory.resolve(NAME + ".tmp");
+        Files.write(
+                temporary,
+                Json.MAPPER.writerWithDefaultPrettyPrinter().writeValueAsBytes(this),
+                StandardOpenOption.CREATE,
+                StandardOpenOption.TRUNCATE_EXISTING,
+                StandardOpenOption.SYNC);
+        Files.move(temporary, directory.resolve(NAME), StandardCopyOption.ATOMIC_MOVE);
+    }
+
+    ClusterFile withNodes(List<LocalNode> newNodes) {
+        return new ClusterFile(formatVersion, shape, metadataVoters, memoryBytes, nodeArguments, newNodes);
+    }
+}

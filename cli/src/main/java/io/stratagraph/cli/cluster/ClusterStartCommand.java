@@ -1,0 +1,108 @@
+package io.stratagraph.cli.cluster;
+
+import io.stratagraph.cli.CommandException;
+import io.stratagraph.cli.OutputOptions;
+import io.stratagraph.cli.node.ShapeOptions;
+import io.stratagraph.runtime.NodeAddress;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.ParameterException;
+import picocli.CommandLine.Spec;
+
+@Command(
+        name = "start",
+        description =
+                "Start one process per node on loopback and return when all serve. In an existing cluster directory,"
+                        + " restart the nodes that are down.")
+@SuppressWarnings("NullAway.Init")
+final class ClusterStartCommand implements Callable<Integer> {
+    @Option(
+            names = "--directory",
+            required = true,
+            paramLabel = "D",
+            description = "Holds the data and logs of all nodes.")
+    private Path directory;
+
+    @Option(
+            names = "--front",
+            paramLabel = "N",
+            description = "Front servers of a new cluster (default: ${DEFAULT-VALUE}).")
+    private int frontCount = 2;
+
+    @Mixin
+    private ShapeOptions shape;
+
+    @Option(
+            names = "--base-port",
+            paramLabel = "PORT",
+            description = "The first port; each node takes two (default: ${DEFAULT-VALUE}).")
+    private int basePort = 8182;
+
+    @Option(
+            names = "--memory-mib",
+            paramLabel = "MIB",
+            description = "Memory of all nodes together (default: 60%% of the host's).")
+    private long memoryMebibytes;
+
+    @Option(
+            names = "--node-option",
+            paramLabel = "OPTION",
+            description = "A `node run` option for every node of a new cluster, as --node-option=--NAME=VALUE.")
+    private List<String> nodeArguments = new ArrayList<>();
+
+    @Option(names = "--node", paramLabel = "NAME", description = "Restart only this node.")
+    private @Nullable String nodeName;
+
+    @Mixin
+    private OutputOptions output;
+
+    @Spec
+    private CommandSpec command;
+
+    @Override
+    public Integer call() throws IOException, InterruptedException {
+        LocalCluster cluster;
+        if (nodeName != null) {
+            cluster = LocalCluster.open(directory);
+            cluster.startNode(nodeName);
+        } else if (LocalCluster.exists(directory)) {
+            output.printProgress("Starting the nodes of " + directory + " that are down");
+            cluster = LocalCluster.open(directory).start();
+        } else {
+            cluster = startNewCluster();
+        }
+        List<String> endpoints =
+                cluster.getEndpoints().stream().map(NodeAddress::toString).toList();
+        output.printResult(
+                Map.of("endpoints", endpoints, "nodes", cluster.getNodes()),
+                nodeName != null ? nodeName + " is ready" : "Ready. Gremlin endpoints: " + String.join(",", endpoints));
+        return 0;
+    }
+
+    private LocalCluster startNewCluster() throws IOException, InterruptedException {
+        ClusterLayout layout;
+        try {
+            layout = new ClusterLayout(frontCount, shape.toShape(), basePort, memoryMebibytes << 20, nodeArguments);
+        } catch (IllegalArgumentException e) {
+            throw new ParameterException(command.commandLine(), e.getMessage(), e);
+        }
+        LocalCluster cluster = LocalCluster.create(directory, layout);
+        output.printProgress(
+                "Starting %d nodes in %s".formatted(cluster.getNodes().size(), directory));
+        try {
+            return cluster.start();
+        } catch (CommandException e) {
+            cluster.close();
+            throw e;
+        }
+    }
+}

@@ -1,0 +1,77 @@
+package io.stratagraph.cli.cluster;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.stratagraph.cli.AdminClient;
+import io.stratagraph.cli.CommandException;
+import io.stratagraph.cli.EndpointOptions;
+import io.stratagraph.cli.OutputOptions;
+import io.stratagraph.protocol.cluster.NodeRole;
+import io.stratagraph.runtime.NodeAddress;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.Map;
+import java.util.concurrent.Callable;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+@Command(name = "status", description = "Show nodes, leaders, replicas, index lag and what needs attention.")
+@SuppressWarnings("NullAway.Init")
+final class ClusterStatusCommand implements Callable<Integer> {
+    private static final String ROW_FORMAT = "%-12s %-8s %-22s %-9s %7s %8s %9s%n";
+
+    @Mixin
+    private EndpointOptions endpoint;
+
+    @Option(
+            names = "--directory",
+            paramLabel = "D",
+            description = "Ask a running front server of this local cluster instead of --endpoint.")
+    private @Nullable Path directory;
+
+    @Mixin
+    private OutputOptions output;
+
+    @Override
+    public Integer call() throws IOException {
+        AdminClient client = endpoint.createClient();
+        if (directory != null) {
+            client = client.withEndpoint(findRunningFront(directory));
+        }
+        JsonNode status = client.callJson("status", Map.of());
+        output.printResult(status, formatStatus(status));
+        return 0;
+    }
+
+    private static NodeAddress findRunningFront(Path directory) throws IOException {
+        return LocalCluster.open(directory).getNodes(NodeRole.FRONT).stream()
+                .filter(node -> node.findProcess().isPresent())
+                .map(LocalNode::toAddress)
+                .findFirst()
+                .orElseThrow(() -> new CommandException(
+                        "No front server is running; start one with: cluster start --directory " + directory));
+    }
+
+    private static String formatStatus(JsonNode status) {
+        StringBuilder text = new StringBuilder(
+                String.format(ROW_FORMAT, "NODE", "ROLE", "ADDRESS", "STATE", "LEADERS", "REPLICAS", "INDEX LAG"));
+        for (JsonNode node : status.path("nodes")) {
+            text.append(String.format(
+                    ROW_FORMAT,
+                    Stream.of("name", "role", "address", "state", "leader_count", "replica_count", "index_lag")
+                            .map(field -> node.path(field).asText("-"))
+                            .toArray()));
+        }
+        text.append("%n%d partitions, %d index shards, metadata leader %s%n"
+                .formatted(
+                        status.path("partitions").size(),
+                        status.path("shards").size(),
+                        status.path("metadata_leader").asText()));
+        JsonNode problems = status.path("attention");
+        text.append(problems.isEmpty() ? "Nothing needs attention.\n" : "Needs attention:\n");
+        problems.forEach(problem -> text.append("- ").append(problem.asText()).append('\n'));
+        return text.toString();
+    }
+}

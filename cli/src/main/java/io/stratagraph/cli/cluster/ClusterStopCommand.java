@@ -1,0 +1,41 @@
+package io.stratagraph.cli.cluster;
+
+import io.stratagraph.cli.OutputOptions;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+@Command(name = "stop", description = "Stop the nodes of a local cluster and keep their data.")
+@SuppressWarnings("NullAway.Init")
+final class ClusterStopCommand implements Callable<Integer> {
+    @Option(names = "--directory", required = true, paramLabel = "D", description = "The cluster's directory.")
+    private Path directory;
+
+    @Option(names = "--node", paramLabel = "NAME", description = "Stop only this node.")
+    private @Nullable String nodeName;
+
+    @Mixin
+    private OutputOptions output;
+
+    @Override
+    public Integer call() throws IOException, InterruptedException {
+        LocalCluster cluster = LocalCluster.open(directory);
+        if (nodeName == null) {
+            cluster.stop();
+        } else {
+            cluster.stopNode(nodeName);
+        }
+        List<String> names = nodeName == null
+                ? cluster.getNodes().stream().map(LocalNode::name).toList()
+                : List.of(nodeName);
+        output.printResult(
+                Map.of("stopped", names), "Stopped " + (nodeName == null ? names.size() + " nodes" : nodeName));
+        return 0;
+    }
+}

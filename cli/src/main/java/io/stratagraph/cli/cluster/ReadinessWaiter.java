@@ -1,0 +1,70 @@
+package io.stratagraph.cli.cluster;
+
+import io.stratagraph.cli.AdminClient;
+import io.stratagraph.cli.CommandException;
+import java.io.IOException;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+
+/** Waits for local nodes to answer {@code /health} with 200. */
+final class ReadinessWaiter {
+    private static final Duration TIMEOUT = Duration.ofMinutes(10);
+    private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(2);
+    private static final Duration POLL_INTERVAL = Duration.ofMillis(100);
+    private static final int LOG_TAIL_LINES = 12;
+
+    private ReadinessWaiter() {}
+
+    /** Fails with the end of a node's log as soon as that node's process has ended. */
+    static void waitUntilReady(Path directory, List<LocalNode> nodes) throws IOException, InterruptedException {
+        long startNanos = System.nanoTime();
+        try (HttpClient http = AdminClient.createHttpBuilder().build()) {
+            for (LocalNode node : nodes) {
+                while (!isReady(http, node)) {
+                    Thread.sleep(POLL_INTERVAL);
+                    checkRunning(directory, nodes);
+                    if (System.nanoTime() - startNanos > TIMEOUT.toNanos()) {
+                        throw createFailure(directory, node, "is not ready after " + TIMEOUT.toMinutes() + " minutes");
+                    }
+                }
+            }
+        }
+        checkRunning(directory, nodes);
+    }
+
+    private static void checkRunning(Path directory, List<LocalNode> nodes) throws IOException {
+        for (LocalNode node : nodes) {
+            if (node.findProcess().isEmpty()) {
+                throw createFailure(directory, node, "exited");
+            }
+        }
+    }
+
+    private static boolean isReady(HttpClient http, LocalNode node) throws InterruptedException {
+        HttpRequest request = HttpRequest.newBuilder(URI.create("http://" + node.toAdminAddress() + "/health"))
+                .timeout(REQUEST_TIMEOUT)
+                .build();
+        try {
+            return http.send(request, HttpResponse.BodyHandlers.discarding()).statusCode() == 200;
+        } catch (IOException e) {
+            return false;
+        }
+    }
+
+    private static CommandException createFailure(Path directory, LocalNode node, String problem) throws IOException {
+        Path logFile = NodeProcessBuilder.getLogFile(directory, node);
+        List<String> lines = Files.readAllLines(logFile);
+        return new CommandException("node=%s %s. %s ends with:%n%s"
+                .formatted(
+                        node.name(),
+                        problem,
+                        logFile,
+                        String.join("\n", lines.subList(Math.max(0, lines.size() - LOG_TAIL_LINES), lines.size()))));
+    }
+}

@@ -1,0 +1,133 @@
+package io.stratagraph.front.admin;
+
+import io.stratagraph.protocol.cluster.ClusterMap;
+import io.stratagraph.protocol.cluster.ClusterStatus;
+import io.stratagraph.protocol.cluster.ClusterStatus.NodeReport;
+import io.stratagraph.protocol.cluster.NodeInfo;
+import io.stratagraph.protocol.cluster.NodeStatus;
+import io.stratagraph.protocol.cluster.PartitionPlacement;
+import io.stratagraph.protocol.cluster.ShardPlacement;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The result of {@code cluster status}.
+ *
+ * @param attention sentences that each say what is wrong and what to do
+ */
+record StatusReport(
+        String metadataLeader,
+        List<Node> nodes,
+        List<Partition> partitions,
+        List<ShardPlacement> shards,
+        List<String> attention) {
+    /** An index replica that is further behind than this needs attention. */
+    private static final long MAX_NORMAL_INDEX_LAG = 100_000;
+
+    /** One node, whose {@code state} is {@code ready}, {@code starting} or {@code down}. */
+    record Node(
+            String name,
+            String role,
+            String address,
+            String adminAddress,
+            String zone,
+            String state,
+            long leaderCount,
+            int replicaCount,
+            long indexLag) {}
+
+    /** One partition; the metadata partition is not listed. */
+    record Partition(int id, @Nullable String leader, List<String> replicas, List<String> activeReplicas) {}
+
+    static StatusReport create(ClusterStatus status) {
+        ClusterMap map = status.map();
+        List<String> attention = new ArrayList<>();
+        Map<String, NodeStatus> liveStatuses = new HashMap<>();
+        List<Node> nodes = new ArrayList<>();
+        for (NodeReport report : status.reports()) {
+            NodeStatus nodeStatus = report.isUp() ? report.status() : null;
+            if (nodeStatus != null) {
+                liveStatuses.put(report.node().name(), nodeStatus);
+            }
+            nodes.add(describeNode(report, nodeStatus, attention));
+        }
+        if (!map.isPlaced()) {
+            attention.add(
+                    "The cluster has no partitions yet. Start all storage and index nodes that --storage and --index count.");
+        }
+        List<Partition> partitions = map.partitions().stream()
+                .map(placement -> describePartition(placement, liveStatuses, attention))
+                .toList();
+        for (ShardPlacement shard : map.shards()) {
+            if (shard.replicas().stream().noneMatch(liveStatuses::containsKey)) {
+                attention.add("Index shard %d has no running replica, so searches fail. Restart one of %s."
+                        .formatted(shard.id(), shard.replicas()));
+            }
+        }
+        return new StatusReport(status.metadataLeader(), nodes, partitions, map.shards(), attention);
+    }
+
+    private static Node describeNode(NodeReport report, @Nullable NodeStatus liveStatus, List<String> attention) {
+        NodeInfo node = report.node();
+        NodeStatus status = Objects.requireNonNullElse(liveStatus, NodeStatus.of(false));
+        if (liveStatus == null) {
+            attention.add(
+                    "%s has sent no heartbeat for %d s. Restart it, or run `node decommission %s` if it is gone for good."
+                            .formatted(node.name(), report.silentMillis() / 1000, node.name()));
+        }
+        if (status.indexLag() > MAX_NORMAL_INDEX_LAG) {
+            attention.add(
+                    "%s is %d index updates behind. It catches up by itself; check its CPU and disk if the lag grows."
+                            .formatted(node.name(), status.indexLag()));
+        }
+        status.problems().forEach(problem -> attention.add(node.name() + ": " + problem));
+        String runningState = status.ready() ? "ready" : "starting";
+        return new Node(
+                node.name(),
+                node.role().toString(),
+                node.address().toString(),
+                node.adminAddress().toString(),
+                node.zone(),
+                liveStatus == null ? "down" : runningState,
+                status.replicas().stream().filter(NodeStatus.Replica::leader).count(),
+                status.replicas().size(),
+                status.indexLag());
+    }
+
+    private static Partition describePartition(
+            PartitionPlacement placement, Map<String, NodeStatus> liveStatuses, List<String> attention) {
+        String leader = null;
+        List<String> activeReplicas = new ArrayList<>();
+        Set<String> awaitedVoters = new TreeSet<>();
+        for (String name : placement.replicas()) {
+            NodeStatus status = liveStatuses.get(name);
+            if (status == null) {
+                awaitedVoters.add(name);
+                continue;
+            }
+            for (NodeStatus.Replica replica : status.replicas()) {
+                if (replica.partition() == placement.id()) {
+                    leader = replica.leader() ? name : leader;
+                    awaitedVoters.addAll(replica.awaitedVoters());
+                    if (replica.active()) {
+                        activeReplicas.add(name);
+                    }
+                }
+            }
+        }
+        if (leader == null) {
+            attention.add(
+                    awaitedVoters.isEmpty()
+                            ? "Partition %d is electing a leader.".formatted(placement.id())
+                            : "Partition %d has no leader and waits for %s. Restart them, or run `node decommission` for one that is gone for good."
+                                    .formatted(placement.id(), awaitedVoters));
+        }
+        return new Partition(placement.id(), leader, placement.replicas(), activeReplicas);
+    }
+}
