@@ -1,0 +1,81 @@
+package io.stratagraph.raft;
+
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * This node's replica of one Raft group.
+ *
+ * <p>Futures fail with a {@code StratagraphException}: {@code RETRYABLE} if nothing was appended, and {@code
+ * UNKNOWN_OUTCOME} if leadership was lost after the entry was appended.
+ */
+public interface RaftGroup {
+    /** The result of {@link #propose} for a command that was not appended and will never be applied. */
+    long NOT_APPENDED = -1;
+
+    int getGroupId();
+
+    /**
+     * Appends {@code command}, which must not change afterwards, and returns its log index. The command is committed
+     * when {@link StateMachine#apply} receives it. If {@link StateMachine#onStepDown} comes first, its outcome is
+     * unknown. No callback runs before this method returns.
+     *
+     * @return {@link #NOT_APPENDED} unless {@link #isLeaderReady}, during a leadership transfer, and while too many
+     *     bytes are uncommitted or unapplied
+     */
+    long propose(byte[] command);
+
+    /** Like {@link #propose}; completes with the log index directly after {@link StateMachine#apply} has returned. */
+    CompletableFuture<Long> replicate(byte[] command);
+
+    long getTerm();
+
+    /** Returns the name of the node that is believed to lead, or null. */
+    @Nullable
+    String getLeaderName();
+
+    /** Returns true if this replica won the election of {@link #getTerm}. It may have been deposed since. */
+    boolean isLeader();
+
+    /** Returns true between {@link StateMachine#onLeaderReady} and {@link StateMachine#onStepDown}. */
+    boolean isLeaderReady();
+
+    /** Returns false while the replica is recovering: its disk may be old, so it counts toward no majority. */
+    boolean isActive();
+
+    /** Returns the newest configuration in the log, which may be uncommitted. */
+    GroupConfiguration getConfiguration();
+
+    GroupStatus getStatus();
+
+    /**
+     * Adds a replica that receives the log without voting. Like the other membership changes, it needs a ready leader
+     * with no other change in progress, completes when applied, and succeeds at once if it would change nothing.
+     */
+    CompletableFuture<Void> addLearner(String nodeName);
+
+    /** Makes a learner a voter. Fails as retryable until the learner is active and has caught up. */
+    CompletableFuture<Void> promoteLearner(String nodeName);
+
+    /**
+     * Removes a learner or a voter other than the leader. Fails as retryable if the remaining voters have no
+     * responsive, active majority.
+     */
+    CompletableFuture<Void> removeMember(String nodeName);
+
+    /**
+     * Refuses new proposals, applies those already appended, and lets {@code nodeName} start an election. Completes
+     * when this replica steps down; fails as retryable, and accepts proposals again, after about half a second.
+     *
+     * @param nodeName an active voter, or null for the one with the longest log
+     */
+    CompletableFuture<Void> transferLeadership(@Nullable String nodeName);
+
+    /**
+     * Declares a voter lost for good, so that a unanimous election does not wait for it. Call it on every surviving
+     * replica, and again after a restart. It loses writes if a majority of the voters were lost or had old disks. If
+     * the remaining voters are no majority, the winner removes the waived ones from the configuration. The waiver ends
+     * when the voter answers again or leaves the configuration.
+     */
+    void waiveVoter(String nodeName);
+}

@@ -1,0 +1,60 @@
+package io.stratagraph.raft;
+
+import io.stratagraph.raft.host.DefaultRaftHost;
+import io.stratagraph.runtime.NodeAddress;
+import io.stratagraph.runtime.NodeRuntime;
+import java.util.List;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The Raft replicas of one node. They share one write-ahead log, one timer and one message per peer and loop iteration.
+ * Every method of this package, callbacks included, runs on the node's event loop.
+ */
+public interface RaftHost extends AutoCloseable {
+    /**
+     * Recovers the write-ahead log from the runtime's disk (files {@code wal-*}) and registers the RPC handlers.
+     *
+     * @param address where other nodes reach this one
+     * @param addressResolver maps a node name to its address, or to null if it is unknown; an address that a peer
+     *     reports in its own messages takes precedence
+     */
+    static RaftHost open(
+            NodeRuntime runtime,
+            String nodeName,
+            NodeAddress address,
+            Function<String, @Nullable NodeAddress> addressResolver,
+            RaftOptions options) {
+        return new DefaultRaftHost(runtime, nodeName, address, addressResolver, options);
+    }
+
+    /**
+     * Starts this node's replica of {@code groupId}. No callback of {@code stateMachine} except its getters runs before
+     * this method returns.
+     *
+     * @param initialVoters the voters with which the group was created, in the same order on every node; the first one
+     *     wins the first election. It is used only while the log is empty, and only if the log of every listed node is
+     *     empty too, so an outdated list is harmless. Pass an empty list on a node that joins an existing group.
+     */
+    RaftGroup openGroup(int groupId, List<String> initialVoters, StateMachine stateMachine);
+
+    /** Returns the open replica of {@code groupId}, or null. */
+    @Nullable
+    RaftGroup getGroup(int groupId);
+
+    /** Returns the open replicas in ascending order of group id. */
+    List<RaftGroup> getGroups();
+
+    /** Returns the ids of the groups that have a log on disk, open or not, in ascending order. */
+    List<Integer> getStoredGroupIds();
+
+    /**
+     * Stops the replica, if it is open, and discards its log. The caller deletes the state machine's data; a crash
+     * between the two steps is safe in either order. The group may be opened again later.
+     */
+    void removeGroup(int groupId);
+
+    /** Stops all replicas without a sync, which is as safe as a crash. */
+    @Override
+    void close();
+}

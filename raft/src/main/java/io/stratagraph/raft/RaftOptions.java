@@ -1,0 +1,25 @@
+package io.stratagraph.raft;
+
+/**
+ * Size limits of a {@link RaftHost}.
+ *
+ * @param maxSegmentBytes size up to which write-ahead log segments grow; a node starts with small ones
+ * @param retainedLogBytes log size above which state machines are asked to checkpoint and old segments are dropped
+ * @param maxRetainedLogBytes log size up to which old segments are kept for a follower that lags
+ * @param cacheBytesPerGroup memory for recent entries that are applied but may still be needed by a follower
+ */
+public record RaftOptions(
+        int maxSegmentBytes, long retainedLogBytes, long maxRetainedLogBytes, int cacheBytesPerGroup) {
+    public static final RaftOptions DEFAULT = new RaftOptions(16 << 20, 192L << 20, 1L << 30, 16 << 20);
+
+    /** Limits so low that a few hundred entries cause truncation, disk reads and snapshots. For simulation. */
+    public static final RaftOptions MINIMAL = new RaftOptions(8 << 10, 24 << 10, 48 << 10, 2 << 10);
+
+    public RaftOptions {
+        if (maxSegmentBytes <= 0 || retainedLogBytes < maxSegmentBytes || maxRetainedLogBytes < retainedLogBytes) {
+            throw new IllegalArgumentException(
+                    "Expected 0 < maxSegmentBytes=%d <= retainedLogBytes=%d <= maxRetainedLogBytes=%d"
+                            .formatted(maxSegmentBytes, retainedLogBytes, maxRetainedLogBytes));
+        }
+    }
+}

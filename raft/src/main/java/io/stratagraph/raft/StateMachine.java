@@ -1,0 +1,74 @@
+package io.stratagraph.raft;
+
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * The state that a Raft group replicates. An exception from any method takes the node out of service.
+ *
+ * <p>Callbacks may call {@link RaftGroup#propose}.
+ */
+public interface StateMachine {
+    /**
+     * Returns the highest applied index whose effects survive a crash, or 0 for an empty state. When the group is
+     * opened, the state must reflect exactly the entries through this index. The log is truncated only behind it.
+     */
+    long getDurableAppliedIndex();
+
+    /**
+     * Asks for everything applied so far to be made durable, because the log is large. Repeated about once a second
+     * until {@link #getDurableAppliedIndex} has advanced far enough.
+     */
+    void requestCheckpoint();
+
+    /**
+     * Applies a committed entry. Indexes are consecutive. {@code command} must not be modified, and is empty for
+     * Raft's own entries, which only advance the applied index. On the leader it is normally the proposed array itself.
+     */
+    void apply(long index, long term, byte[] command);
+
+    /** Follows each run of {@link #apply} calls, in the same loop iteration. */
+    default void onBatchApplied() {}
+
+    /** Returns false to postpone applying entries, for example during a write stall. Polled. */
+    default boolean isReadyToApply() {
+        return true;
+    }
+
+    /** This replica leads {@code term} and has applied every entry of earlier terms. */
+    void onLeaderReady(long term);
+
+    /** Ends the leadership that {@link #onLeaderReady} began. Unapplied proposals may or may not be committed. */
+    void onStepDown();
+
+    /** Captures the state as of all entries applied so far. Entries continue to be applied while it is read. */
+    SnapshotSource openSnapshot();
+
+    /**
+     * Discards the whole state, in memory too, and starts to replace it with the state as of log {@code index}. No
+     * entry is applied until the sink has finished. A sink may be abandoned at any point; the next call of this method
+     * then replaces it. After a crash before {@link SnapshotSink#finish} completes, the state must be the old one, the
+     * empty one or the new one.
+     */
+    SnapshotSink installSnapshot(long index);
+
+    /** A consistent state, read as a sequence of chunks. */
+    interface SnapshotSource extends AutoCloseable {
+        /** Returns the next chunk, of about a megabyte, or an empty array at the end. Calls do not overlap. */
+        CompletableFuture<byte[]> readChunk();
+
+        /** Not called while a read is in progress. */
+        @Override
+        void close();
+    }
+
+    /** Receives the chunks of a {@link SnapshotSource}, each once and in order. Calls do not overlap. */
+    interface SnapshotSink {
+        CompletableFuture<Void> writeChunk(byte[] chunk);
+
+        /**
+         * Completes when the new state is durable and loaded, so that {@link StateMachine#getDurableAppliedIndex}
+         * returns the snapshot's index.
+         */
+        CompletableFuture<Void> finish();
+    }
+}

@@ -1,0 +1,372 @@
+package io.stratagraph.raft.core;
+
+import io.stratagraph.raft.GroupConfiguration;
+import io.stratagraph.raft.GroupStatus;
+import io.stratagraph.raft.core.Message.Append;
+import io.stratagraph.raft.core.Message.AppendAccepted;
+import io.stratagraph.raft.core.Message.AppendRejected;
+import io.stratagraph.raft.core.Message.TimeoutNow;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The leader role for one term: pipelined replication, commit, rejoin of restarted followers, check-quorum and
+ * leadership transfer.
+ *
+ * <p>An entry is committed when it is of this term and durable on active replicas that are a majority of all voters.
+ * The commit index travels on later appends and heartbeats, never in a message of its own.
+ */
+public final class Leader {
+    private static final int MAX_APPEND_BYTES = 1 << 20;
+    private static final int CAUGHT_UP_DISTANCE = 2048;
+
+    private final Replica replica;
+    private final ReplicaLog log;
+    private final ReplicaEffects effects;
+    private final long term;
+
+    /** The index of this term's first entry. */
+    private final long firstIndex;
+
+    /** One element per member of the configuration, except this replica. */
+    private final List<Progress> followers = new ArrayList<>();
+
+    private @Nullable Progress transferTarget;
+    private int transferTicks;
+    private boolean isTimeoutNowSent;
+
+    Leader(Replica replica, ReplicaLog log, ReplicaEffects effects, Election election) {
+        this.replica = replica;
+        this.log = log;
+        this.effects = effects;
+        this.term = replica.getTerm();
+        this.firstIndex = log.getLastIndex() + 1;
+        updateFollowers(firstIndex);
+        for (Progress follower : followers) {
+            follower.incarnation = election.getRequiredIncarnation(follower.name);
+            follower.isElector = follower.incarnation != Message.ANY_INCARNATION;
+            follower.activationIndex = follower.isElector ? firstIndex : 0;
+        }
+    }
+
+    /** Appends the first entry. In an empty log it carries the initial configuration. */
+    void start(@Nullable GroupConfiguration repairedConfiguration) {
+        if (repairedConfiguration != null) {
+            appendConfiguration(repairedConfiguration);
+        } else {
+            append(LogEntry.createInternal(term, firstIndex == 1 ? replica.getConfiguration() : null));
+        }
+        sendEntries();
+    }
+
+    public long getTerm() {
+        return term;
+    }
+
+    public long getFirstIndex() {
+        return firstIndex;
+    }
+
+    public long appendCommand(byte[] command) {
+        return append(new LogEntry(term, null, command));
+    }
+
+    /** Single-server changes are safe only one at a time, and only after an entry of this term is committed. */
+    public boolean canChangeConfiguration() {
+        return replica.getCommitIndex() >= Math.max(firstIndex, replica.getConfigurationIndex());
+    }
+
+    public long appendConfiguration(GroupConfiguration configuration) {
+        long index = append(LogEntry.createInternal(term, configuration));
+        updateFollowers(index);
+        return index;
+    }
+
+    /** Returns true if responsive replicas that are active, or need only catch up to be, are a majority. */
+    public boolean hasActiveMajority(GroupConfiguration configuration) {
+        int count = configuration.isVoter(replica.getName()) ? 1 : 0;
+        for (Progress follower : followers) {
+            boolean mayBeActive = follower.isActive
+                    || follower.incarnation == Message.ANY_INCARNATION
+                    || follower.getEffectiveActivationIndex(replica.getCommitIndex()) > 0;
+            if (mayBeActive && isResponsive(follower) && configuration.isVoter(follower.name)) {
+                count++;
+            }
+        }
+        return count >= configuration.getMajoritySize();
+    }
+
+    public boolean isResponsive(String nodeName) {
+        Progress follower = findFollower(nodeName);
+        return follower != null && isResponsive(follower);
+    }
+
+    public boolean isCaughtUp(String nodeName) {
+        Progress follower = findFollower(nodeName);
+        return follower != null && isCaughtUp(follower);
+    }
+
+    /** Starts a transfer to a caught-up voter, by default the one with the longest log; returns false if there is none. */
+    public boolean startTransfer(@Nullable String nodeName) {
+        transferTarget = followers.stream()
+                .filter(follower -> nodeName == null || follower.name.equals(nodeName))
+                .filter(follower -> replica.getConfiguration().isVoter(follower.name) && isCaughtUp(follower))
+                .max(Comparator.comparingLong(follower -> follower.matchIndex))
+                .orElse(null);
+        transferTicks = 0;
+        isTimeoutNowSent = false;
+        effects.requestFlush();
+        return transferTarget != null;
+    }
+
+    public boolean isTransferring() {
+        return transferTarget != null;
+    }
+
+    /** Hands over once every proposal has been applied here, so that none ends with an unknown outcome. */
+    public void continueTransfer() {
+        if (transferTarget != null
+                && !isTimeoutNowSent
+                && transferTarget.matchIndex == log.getLastIndex()
+                && replica.getAppliedIndex() == log.getLastIndex()) {
+            isTimeoutNowSent = true;
+            sendHeartbeat(transferTarget, false);
+            replica.send(transferTarget.name, transferTarget.incarnation, new TimeoutNow());
+        }
+    }
+
+    /** Returns the index after which followers still need entries; with {@code onlyStreaming}, in the next moments. */
+    public long getRetainedIndex(boolean onlyStreaming) {
+        long index = log.getLastIndex();
+        for (Progress follower : followers) {
+            if (onlyStreaming) {
+                index = isCaughtUp(follower) ? Math.min(index, follower.nextIndex - 1) : index;
+            } else if (follower.snapshotIndex > 0) {
+                index = Math.min(index, follower.snapshotIndex);
+            } else if (follower.nextIndex > log.getBaseIndex()) {
+                index = Math.min(index, follower.isProbing ? follower.nextIndex - 1 : follower.matchIndex);
+            }
+        }
+        return index;
+    }
+
+    public boolean hasEntriesToSend() {
+        for (Progress follower : followers) {
+            if (canSendEntries(follower)) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    /** Sends at most one append to each follower whose window is open. */
+    public void sendEntries() {
+        for (Progress follower : followers) {
+            if (canSendEntries(follower)) {
+                List<LogEntry> entries = log.getEntries(follower.nextIndex, log.getLastIndex(), MAX_APPEND_BYTES);
+                long byteCount = 0;
+                for (LogEntry entry : entries) {
+                    byteCount += entry.getByteCount();
+                }
+                sendAppend(follower, follower.nextIndex - 1, entries, false);
+                follower.onSent(entries.size(), byteCount);
+            }
+        }
+    }
+
+    /** Reports the end of a transfer that {@link ReplicaEffects#sendSnapshot} started. */
+    public void onSnapshotEnded(String nodeName, boolean isInstalled) {
+        Progress follower = findFollower(nodeName);
+        if (follower == null || follower.snapshotIndex == 0) {
+            return;
+        }
+        if (isInstalled) {
+            follower.isStateMissing = false;
+            follower.probeAfter(follower.snapshotIndex);
+        }
+        follower.snapshotIndex = 0;
+        follower.snapshotDelayTicks = Timing.SNAPSHOT_RETRY_TICKS;
+        sendHeartbeat(follower, true);
+    }
+
+    void tick(boolean isHeartbeatTick) {
+        for (Progress follower : followers) {
+            follower.ticksSinceResponse = Math.min(follower.ticksSinceResponse + 1, Integer.MAX_VALUE - 1);
+            follower.snapshotDelayTicks = Math.max(0, follower.snapshotDelayTicks - 1);
+            if (isHeartbeatTick) {
+                sendHeartbeat(
+                        follower,
+                        follower.ticksSinceResponse >= Timing.RESPONSE_REQUEST_TICKS
+                                || follower.isProbing
+                                || follower.matchIndex < replica.getCommitIndex());
+            }
+            startSnapshotIfNeeded(follower);
+        }
+        if (transferTarget != null && ++transferTicks > Timing.TRANSFER_TICKS) {
+            transferTarget = null;
+            effects.requestFlush();
+        }
+        if (!hasActiveMajority(replica.getConfiguration())) {
+            replica.stepDown();
+        } else if (transferTarget == null && !replica.getConfiguration().isVoter(replica.getName())) {
+            startTransfer(null);
+        }
+    }
+
+    void onResponse(String sender, Message message) {
+        Progress follower = findFollower(sender);
+        if (follower == null) {
+            return;
+        }
+        follower.ticksSinceResponse = 0;
+        if (follower.incarnation != message.fromIncarnation()) {
+            follower.replaceIncarnation(message.fromIncarnation());
+        }
+        if (message.body() instanceof AppendAccepted accepted) {
+            follower.isActive |= accepted.isActive();
+            follower.isStateMissing = accepted.isStateMissing();
+            follower.onAccepted(accepted.verifiedIndex(), accepted.matchIndex());
+        } else if (message.body() instanceof AppendRejected rejected) {
+            follower.isActive |= rejected.isActive();
+            onRejected(follower, rejected);
+        }
+        if (!follower.isActive && follower.activationIndex == 0) {
+            follower.activationIndex = append(LogEntry.createInternal(term, null));
+        }
+        effects.requestFlush();
+    }
+
+    void advanceCommitIndex() {
+        if (log.getDurableIndex() >= firstIndex) {
+            replica.activate();
+        }
+        long previousIndex = replica.getCommitIndex();
+        tryCommit(log.getDurableIndex());
+        for (Progress follower : followers) {
+            tryCommit(follower.matchIndex);
+        }
+        for (Progress follower : followers) {
+            if (follower.activationIndex > previousIndex && follower.activationIndex <= replica.getCommitIndex()) {
+                sendHeartbeat(follower, false);
+            }
+        }
+    }
+
+    List<GroupStatus.Follower> describeFollowers() {
+        return followers.stream()
+                .map(follower -> new GroupStatus.Follower(
+                        follower.name,
+                        follower.matchIndex,
+                        isResponsive(follower),
+                        follower.isActive,
+                        isCaughtUp(follower),
+                        follower.snapshotIndex > 0))
+                .toList();
+    }
+
+    private void tryCommit(long index) {
+        if (index <= replica.getCommitIndex() || index < firstIndex) {
+            return;
+        }
+        GroupConfiguration configuration = replica.getConfiguration();
+        int count = log.getDurableIndex() >= index && configuration.isVoter(replica.getName()) ? 1 : 0;
+        for (Progress follower : followers) {
+            if (follower.isActive && follower.matchIndex >= index && configuration.isVoter(follower.name)) {
+                count++;
+            }
+        }
+        if (count >= configuration.getMajoritySize()) {
+            replica.raiseCommitIndex(index);
+        }
+    }
+
+    private void onRejected(Progress follower, AppendRejected rejected) {
+        long index = rejected.rejectedIndex();
+        boolean isOutdated = index <= follower.matchIndex || (follower.isProbing && index != follower.nextIndex - 1);
+        if (!isOutdated) {
+            LogPosition hint = rejected.hint();
+            follower.probeAfter(log.findLastIndex(Math.min(hint.index(), index - 1), hint.term()));
+            if (follower.nextIndex > log.getBaseIndex()) {
+                sendHeartbeat(follower, true);
+            }
+        }
+    }
+
+    private void startSnapshotIfNeeded(Progress follower) {
+        boolean isNeeded = follower.isStateMissing || follower.nextIndex <= log.getBaseIndex();
+        if (isNeeded
+                && follower.snapshotIndex == 0
+                && follower.snapshotDelayTicks == 0
+                && follower.ticksSinceResponse < Timing.RESPONSE_TICKS
+                && replica.getAppliedIndex() > 0) {
+            follower.snapshotIndex = replica.getAppliedIndex();
+            effects.sendSnapshot(this, follower.name);
+        }
+    }
+
+    private long append(LogEntry entry) {
+        long index = log.getLastIndex() + 1;
+        replica.appendEntry(index, entry);
+        effects.requestFlush();
+        return index;
+    }
+
+    private boolean canSendEntries(Progress follower) {
+        return follower.nextIndex <= log.getLastIndex()
+                && follower.nextIndex > log.getBaseIndex()
+                && follower.isWindowOpen();
+    }
+
+    private void sendHeartbeat(Progress follower, boolean isResponseRequired) {
+        sendAppend(follower, Math.max(follower.nextIndex - 1, log.getBaseIndex()), List.of(), isResponseRequired);
+    }
+
+    private void sendAppend(Progress follower, long previousIndex, List<LogEntry> entries, boolean isResponseRequired) {
+        long commitIndex = replica.getCommitIndex();
+        replica.send(
+                follower.name,
+                follower.incarnation,
+                new Append(
+                        previousIndex,
+                        log.getTerm(previousIndex),
+                        entries,
+                        commitIndex,
+                        follower.getEffectiveActivationIndex(commitIndex),
+                        isResponseRequired));
+    }
+
+    private boolean isResponsive(Progress follower) {
+        return follower.ticksSinceResponse < Timing.RESPONSE_TICKS
+                || follower.ticksSinceResponse < Timing.RESPONSE_TICKS + effects.getOverloadTicks(follower.name);
+    }
+
+    private boolean isCaughtUp(Progress follower) {
+        return follower.isActive
+                && isResponsive(follower)
+                && !follower.isStateMissing
+                && !follower.isProbing
+                && follower.snapshotIndex == 0
+                && follower.matchIndex >= Math.max(firstIndex, replica.getCommitIndex() - CAUGHT_UP_DISTANCE);
+    }
+
+    private void updateFollowers(long nextIndex) {
+        GroupConfiguration configuration = replica.getConfiguration();
+        followers.removeIf(follower -> !configuration.isMember(follower.name));
+        for (String member : configuration.getMembers()) {
+            if (!member.equals(replica.getName()) && findFollower(member) == null) {
+                followers.add(new Progress(member, nextIndex));
+            }
+        }
+    }
+
+    private @Nullable Progress findFollower(String nodeName) {
+        for (Progress follower : followers) {
+            if (follower.name.equals(nodeName)) {
+                return follower;
+            }
+        }
+        return null;
+    }
+}

@@ -1,0 +1,59 @@
+package io.stratagraph.raft.core;
+
+import java.util.List;
+
+/**
+ * A message between two replicas of a group.
+ *
+ * @param term the sender's term; in a pre-vote request and its grant, the term that the candidate would use
+ * @param toIncarnation the receiver's incarnation as the sender knows it, or {@link #ANY_INCARNATION}
+ */
+public record Message(int groupId, long term, long fromIncarnation, long toIncarnation, Body body) {
+    /** No replica has this incarnation id. */
+    public static final long ANY_INCARNATION = 0;
+
+    /** The content of a message. */
+    public sealed interface Body
+            permits Append, AppendAccepted, AppendRejected, VoteRequest, VoteResponse, TimeoutNow {}
+
+    /**
+     * Replicates entries; without entries it is a heartbeat or a probe.
+     *
+     * @param activationIndex if positive, the addressed incarnation is active once it has stored the log through it
+     * @param isResponseRequired asks for a response even if the receiver has nothing new to report
+     */
+    public record Append(
+            long previousIndex,
+            long previousTerm,
+            List<LogEntry> entries,
+            long commitIndex,
+            long activationIndex,
+            boolean isResponseRequired)
+            implements Body {}
+
+    /**
+     * Reports a follower's progress.
+     *
+     * @param verifiedIndex the log equals the leader's through this index
+     * @param matchIndex the durable part of that prefix
+     * @param isStateMissing the state machine needs a snapshot, whatever the log holds
+     */
+    public record AppendAccepted(long verifiedIndex, long matchIndex, boolean isActive, boolean isStateMissing)
+            implements Body {}
+
+    /**
+     * Refuses the {@link Append} whose previous index was {@code rejectedIndex}.
+     *
+     * @param hint the follower's last entry that can match the leader's log
+     */
+    public record AppendRejected(long rejectedIndex, LogPosition hint, boolean isActive) implements Body {}
+
+    /** Asks for a vote, or with {@code isPreVote} whether a vote would be granted. */
+    public record VoteRequest(boolean isPreVote, LogPosition lastPosition) implements Body {}
+
+    /** Answers a {@link VoteRequest}. */
+    public record VoteResponse(boolean isPreVote, boolean isGranted, boolean isActive) implements Body {}
+
+    /** Tells the target of a leadership transfer to start an election without a pre-vote. */
+    public record TimeoutNow() implements Body {}
+}

@@ -1,0 +1,91 @@
+package io.stratagraph.raft.core;
+
+import java.util.ArrayDeque;
+
+/** A leader's knowledge of one incarnation of a follower, and the flow control towards it. */
+final class Progress {
+    private static final int MAX_IN_FLIGHT_BYTES = 8 << 20;
+    private static final int MAX_IN_FLIGHT_MESSAGES = 1024;
+
+    private record InFlight(long lastIndex, long byteCount) {}
+
+    final String name;
+
+    /** {@link Message#ANY_INCARNATION} until the follower has answered. */
+    long incarnation;
+
+    /** The follower has durably stored the leader's log through this index. Invariant: {@code matchIndex < nextIndex}. */
+    long matchIndex;
+
+    long nextIndex;
+
+    /** While set, {@code nextIndex} is a guess, and only empty appends are sent. */
+    boolean isProbing;
+
+    boolean isActive;
+    boolean isStateMissing;
+
+    /** The entry that activates this incarnation, or 0. */
+    long activationIndex;
+
+    /** Whether this incarnation voted in the leader's unanimous election, so that the entry needs no commit. */
+    boolean isElector;
+
+    int ticksSinceResponse;
+
+    /** The index of the snapshot that is being sent, or 0. */
+    long snapshotIndex;
+
+    int snapshotDelayTicks;
+
+    private final ArrayDeque<InFlight> inFlight = new ArrayDeque<>();
+    private long inFlightBytes;
+
+    Progress(String name, long nextIndex) {
+        this.name = name;
+        this.nextIndex = nextIndex;
+    }
+
+    /** Forgets everything that the previous incarnation reported. */
+    void replaceIncarnation(long newIncarnation) {
+        incarnation = newIncarnation;
+        matchIndex = 0;
+        isActive = false;
+        isStateMissing = false;
+        activationIndex = 0;
+        isElector = false;
+    }
+
+    /** Returns the activation index once the follower may be told of it, and 0 before. */
+    long getEffectiveActivationIndex(long commitIndex) {
+        return isElector || activationIndex <= commitIndex ? activationIndex : 0;
+    }
+
+    boolean isWindowOpen() {
+        return !isProbing && inFlightBytes < MAX_IN_FLIGHT_BYTES && inFlight.size() < MAX_IN_FLIGHT_MESSAGES;
+    }
+
+    void onSent(int entryCount, long byteCount) {
+        nextIndex += entryCount;
+        inFlight.add(new InFlight(nextIndex - 1, byteCount));
+        inFlightBytes += byteCount;
+    }
+
+    void onAccepted(long verifiedIndex, long durableIndex) {
+        matchIndex = Math.max(matchIndex, durableIndex);
+        if (verifiedIndex >= nextIndex - 1) {
+            nextIndex = verifiedIndex + 1;
+            isProbing = false;
+        }
+        while (!inFlight.isEmpty() && inFlight.getFirst().lastIndex() <= matchIndex) {
+            inFlightBytes -= inFlight.removeFirst().byteCount();
+        }
+    }
+
+    void probeAfter(long index) {
+        nextIndex = Math.max(matchIndex, index) + 1;
+        isProbing = true;
+        inFlight.clear();
+        inFlightBytes = 0;
+    }
+}

@@ -1,0 +1,18 @@
+package io.stratagraph.raft.core;
+
+/** What a {@link Replica} asks of its host. No method calls back into the replica before it returns. */
+public interface ReplicaEffects {
+    void send(String nodeName, Message message);
+
+    /** Asks for a call of {@link Replica#flush} soon, and for committed entries to be applied. */
+    void requestFlush();
+
+    /** Streams the applied state to {@code nodeName}, and then calls {@link Leader#onSnapshotEnded} on {@code leader}. */
+    void sendSnapshot(Leader leader, String nodeName);
+
+    /** Returns the ticks to add to a timeout because this node or {@code nodeName} is overloaded. */
+    int getOverloadTicks(String nodeName);
+
+    /** Returns a uniformly distributed value in {@code [0, bound)}. */
+    int getRandomInt(int bound);
+}

@@ -1,0 +1,41 @@
+package io.stratagraph.raft.core;
+
+import java.util.concurrent.TimeUnit;
+
+/**
+ * Timeouts, counted in ticks of the host's timer. Ticks that a paused or starved process misses are skipped, so it
+ * suspects nobody for the time in which it could not listen. No timeout affects safety.
+ */
+public final class Timing {
+    public static final long TICK_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
+
+    /** All groups of a node send their heartbeats in the same tick, so that each peer gets one message. */
+    public static final int HEARTBEAT_TICKS = 3;
+
+    /** A follower answers a heartbeat only when the leader has heard nothing from it for this long. */
+    static final int RESPONSE_REQUEST_TICKS = 4;
+
+    /** A follower denies pre-votes for this long after a message from its leader. */
+    static final int LEADER_CONTACT_TICKS = 9;
+
+    /** The first successor of a silent leader campaigns after this long; each later one waits two more ticks. */
+    static final int ELECTION_TICKS = 11;
+
+    static final int SUCCESSOR_DELAY_TICKS = 2;
+
+    /** A non-voter campaigns only when the voters have had time to fail. */
+    static final int NON_VOTER_DELAY_TICKS = 40;
+
+    static final int MAX_PRE_VOTE_RETRY_TICKS = 10;
+
+    /** Base of the time for which a candidate waits for votes after its own vote is durable. */
+    static final int VOTE_TICKS = 3;
+
+    /** A leader regards a follower as unresponsive after this long. */
+    static final int RESPONSE_TICKS = 16;
+
+    static final int TRANSFER_TICKS = 12;
+    static final int SNAPSHOT_RETRY_TICKS = 6;
+
+    private Timing() {}
+}

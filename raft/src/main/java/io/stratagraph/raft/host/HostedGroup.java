@@ -1,0 +1,353 @@
+package io.stratagraph.raft.host;
+
+import io.stratagraph.model.StratagraphException;
+import io.stratagraph.raft.GroupConfiguration;
+import io.stratagraph.raft.GroupStatus;
+import io.stratagraph.raft.RaftGroup;
+import io.stratagraph.raft.StateMachine;
+import io.stratagraph.raft.core.Leader;
+import io.stratagraph.raft.core.LogEntry;
+import io.stratagraph.raft.core.Message;
+import io.stratagraph.raft.core.Replica;
+import io.stratagraph.raft.core.ReplicaEffects;
+import io.stratagraph.raft.host.RaftMethods.SnapshotChunk;
+import io.stratagraph.raft.host.RaftMethods.SnapshotOffer;
+import io.stratagraph.raft.wal.GroupLog;
+import io.stratagraph.runtime.NodeAddress;
+import io.stratagraph.runtime.NodeRuntime;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Connects one {@link Replica} to its state machine. Entries are applied only in {@link #flush}, and a step-down is
+ * reported directly after the event that caused it, so no callback runs inside the protocol code.
+ *
+ * <p>Invariant: an entry is applied only when it is committed and durable here, so the state machine is never ahead of
+ * the log.
+ */
+final class HostedGroup implements RaftGroup, ReplicaEffects {
+    private static final Logger LOGGER = LoggerFactory.getLogger(HostedGroup.class);
+
+    /** Bounds the work of one loop iteration, so that catching up delays no heartbeat. */
+    private static final int MAX_APPLY_BYTES = 256 << 10;
+
+    private final DefaultRaftHost host;
+    private final NodeRuntime runtime;
+    private final GroupLog log;
+    private final StateMachine stateMachine;
+    private final Replica replica;
+    private final SnapshotReceiver snapshotReceiver;
+
+    /** Set between {@code onLeaderReady} and {@code onStepDown}. */
+    private @Nullable Leadership leadership;
+
+    private boolean isFlushRequested;
+    private boolean isApplyPaused;
+    private boolean isClosed;
+
+    HostedGroup(
+            DefaultRaftHost host,
+            NodeRuntime runtime,
+            String nodeName,
+            GroupLog log,
+            List<String> initialVoters,
+            StateMachine stateMachine) {
+        this.host = host;
+        this.runtime = runtime;
+        this.log = log;
+        this.stateMachine = stateMachine;
+        this.replica = new Replica(
+                log.getGroupId(),
+                nodeName,
+                createRandomId(),
+                initialVoters,
+                stateMachine.getDurableAppliedIndex(),
+                log,
+                this);
+        this.snapshotReceiver = new SnapshotReceiver(replica, stateMachine);
+        log.setSyncListener(this::requestFlush);
+    }
+
+    @Override
+    public int getGroupId() {
+        return replica.getGroupId();
+    }
+
+    @Override
+    public long propose(byte[] command) {
+        Leadership current = getCurrentLeadership();
+        return current == null ? NOT_APPENDED : current.propose(command);
+    }
+
+    @Override
+    public CompletableFuture<Long> replicate(byte[] command) {
+        return callAsLeader(current -> current.replicate(command));
+    }
+
+    @Override
+    public long getTerm() {
+        return replica.getTerm();
+    }
+
+    @Override
+    public @Nullable String getLeaderName() {
+        return isClosed ? null : replica.getLeaderName();
+    }
+
+    @Override
+    public boolean isLeader() {
+        return !isClosed && replica.getLeader() != null;
+    }
+
+    @Override
+    public boolean isLeaderReady() {
+        return getCurrentLeadership() != null;
+    }
+
+    @Override
+    public boolean isActive() {
+        return !isClosed && replica.isActive();
+    }
+
+    @Override
+    public GroupConfiguration getConfiguration() {
+        return replica.getConfiguration();
+    }
+
+    @Override
+    public GroupStatus getStatus() {
+        return replica.getStatus();
+    }
+
+    @Override
+    public CompletableFuture<Void> addLearner(String nodeName) {
+        return callAsLeader(
+                current -> current.changeConfiguration(getConfiguration().withLearner(nodeName)));
+    }
+
+    @Override
+    public CompletableFuture<Void> promoteLearner(String nodeName) {
+        return callAsLeader(current -> current.promoteLearner(nodeName));
+    }
+
+    @Override
+    public CompletableFuture<Void> removeMember(String nodeName) {
+        return callAsLeader(current -> current.removeMember(nodeName));
+    }
+
+    @Override
+    public CompletableFuture<Void> transferLeadership(@Nullable String nodeName) {
+        return callAsLeader(current -> current.transferLeadership(nodeName));
+    }
+
+    @Override
+    public void waiveVoter(String nodeName) {
+        replica.waiveVoter(nodeName);
+    }
+
+    @Override
+    public void send(String nodeName, Message message) {
+        if (!isClosed) {
+            host.enqueueMessage(nodeName, message);
+        }
+    }
+
+    @Override
+    public void requestFlush() {
+        if (!isFlushRequested && !isClosed) {
+            isFlushRequested = true;
+            host.enqueueFlush(this);
+        }
+    }
+
+    @Override
+    public void sendSnapshot(Leader leader, String nodeName) {
+        NodeAddress address = host.getAddress(nodeName);
+        SnapshotOffer offer = new SnapshotOffer(
+                getGroupId(),
+                createRandomId(),
+                replica.getName(),
+                leader.getTerm(),
+                replica.getIncarnation(),
+                log.describePrefix(replica.getAppliedIndex()));
+        LOGGER.info(
+                "Sending a snapshot of group {} at index={} to {}", getGroupId(), replica.getAppliedIndex(), nodeName);
+        CompletableFuture<Boolean> transfer = address == null
+                ? runtime.getLoop().delay(0).thenApply(ignored -> false)
+                : new SnapshotSender(
+                                runtime.getRpc(),
+                                address,
+                                offer,
+                                stateMachine.openSnapshot(),
+                                () -> isCurrent(leader) && leader.isResponsive(nodeName))
+                        .send();
+        host.failNodeOnError(transfer.thenAccept(isInstalled -> {
+            if (isCurrent(leader)) {
+                leader.onSnapshotEnded(nodeName, isInstalled);
+            }
+        }));
+    }
+
+    @Override
+    public int getOverloadTicks(String nodeName) {
+        return host.getOverloadTicks(nodeName);
+    }
+
+    @Override
+    public int getRandomInt(int bound) {
+        return runtime.getLoop().getRandom().nextInt(bound);
+    }
+
+    Replica getReplica() {
+        return replica;
+    }
+
+    void receive(String sender, Message message) {
+        replica.receive(sender, message);
+        endOutdatedLeadership();
+    }
+
+    boolean onSnapshotOffer(SnapshotOffer offer) {
+        return snapshotReceiver.onOffer(offer, this::endOutdatedLeadership);
+    }
+
+    CompletableFuture<Boolean> onSnapshotChunk(SnapshotChunk chunk) {
+        return snapshotReceiver.onChunk(chunk);
+    }
+
+    void tick(boolean isHeartbeatTick) {
+        replica.tick(isHeartbeatTick);
+        endOutdatedLeadership();
+        if (hasEntriesToApply()) {
+            requestFlush();
+        }
+    }
+
+    /** Advances the commit index, applies a bounded run of entries and reports changes of leadership. */
+    void flush(int cacheBytes) {
+        isFlushRequested = false;
+        if (isClosed) {
+            return;
+        }
+        endOutdatedLeadership();
+        replica.flush();
+        if (!isApplyPaused && hasEntriesToApply() && stateMachine.isReadyToApply()) {
+            applyEntries();
+            if (hasEntriesToApply()) {
+                pauseApplying();
+            }
+        }
+        Leader leader = replica.getLeader();
+        long neededIndex = replica.getAppliedIndex();
+        if (leader != null && !isClosed) {
+            continueLeadership(leader);
+            neededIndex = Math.min(neededIndex, leader.getRetainedIndex(true));
+        }
+        log.trimCache(neededIndex, cacheBytes);
+    }
+
+    /**
+     * Discards the entries stored before {@code position} as far as the state machine allows, except those stored from
+     * {@code forcedPosition} on that a follower needs.
+     */
+    void compactLog(long position, long forcedPosition, boolean mayRequestCheckpoint) {
+        if (replica.isStateMissing()) {
+            return;
+        }
+        long index = Math.min(log.findLastIndexBefore(position), getApplicableIndex());
+        Leader leader = replica.getLeader();
+        if (leader != null) {
+            index = Math.min(index, Math.max(leader.getRetainedIndex(false), log.findLastIndexBefore(forcedPosition)));
+        }
+        long durableAppliedIndex = stateMachine.getDurableAppliedIndex();
+        log.compactThrough(Math.min(index, durableAppliedIndex));
+        if (durableAppliedIndex < index && mayRequestCheckpoint) {
+            stateMachine.requestCheckpoint();
+        }
+    }
+
+    void close() {
+        isClosed = true;
+        snapshotReceiver.close();
+        replica.close();
+        endOutdatedLeadership();
+    }
+
+    private boolean isCurrent(Leader leader) {
+        return leader.equals(replica.getLeader());
+    }
+
+    private long getApplicableIndex() {
+        return Math.min(replica.getCommitIndex(), log.getDurableIndex());
+    }
+
+    private boolean hasEntriesToApply() {
+        return !isClosed && replica.getAppliedIndex() < getApplicableIndex() && !replica.isStateMissing();
+    }
+
+    private void applyEntries() {
+        long index = replica.getAppliedIndex();
+        for (LogEntry entry : log.getEntries(index + 1, getApplicableIndex(), MAX_APPLY_BYTES)) {
+            stateMachine.apply(++index, entry.term(), entry.command());
+            replica.setAppliedIndex(index);
+            if (leadership != null) {
+                leadership.onApplied(index, entry.command().length);
+            }
+            if (isClosed) {
+                return;
+            }
+        }
+        stateMachine.onBatchApplied();
+    }
+
+    /** Leaves the rest of a backlog to a later loop iteration. */
+    private void pauseApplying() {
+        isApplyPaused = true;
+        runtime.getLoop().schedule(0, () -> {
+            isApplyPaused = false;
+            requestFlush();
+        });
+    }
+
+    private void continueLeadership(Leader leader) {
+        leader.continueTransfer();
+        if (leadership != null) {
+            leadership.checkTransfer();
+        } else if (replica.getAppliedIndex() >= leader.getFirstIndex()) {
+            LOGGER.info("Node {} leads group {} in term={}", replica.getName(), getGroupId(), leader.getTerm());
+            host.getMetrics().countLeadership();
+            leadership = new Leadership(replica, leader);
+            stateMachine.onLeaderReady(leader.getTerm());
+        }
+    }
+
+    private void endOutdatedLeadership() {
+        Leadership ended = leadership;
+        if (ended != null && !ended.isCurrent()) {
+            leadership = null;
+            stateMachine.onStepDown();
+            ended.end();
+        }
+    }
+
+    private @Nullable Leadership getCurrentLeadership() {
+        return leadership != null && leadership.isCurrent() ? leadership : null;
+    }
+
+    private <T> CompletableFuture<T> callAsLeader(Function<Leadership, CompletableFuture<T>> request) {
+        Leadership current = getCurrentLeadership();
+        return current != null
+                ? request.apply(current)
+                : CompletableFuture.failedFuture(
+                        StratagraphException.retryable("Node %s is not the ready leader of group %d: leader=%s"
+                                .formatted(replica.getName(), getGroupId(), getLeaderName())));
+    }
+
+    private long createRandomId() {
+        return runtime.getLoop().getRandom().nextLong(1, Long.MAX_VALUE);
+    }
+}

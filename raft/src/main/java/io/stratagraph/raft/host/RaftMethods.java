@@ -1,0 +1,39 @@
+package io.stratagraph.raft.host;
+
+import io.stratagraph.raft.core.LogBase;
+import io.stratagraph.raft.core.Message;
+import io.stratagraph.runtime.NodeAddress;
+import io.stratagraph.runtime.RpcMethod;
+import java.util.List;
+
+/** The wire protocol between Raft hosts. */
+final class RaftMethods {
+    static final RpcMethod<MessageBatch, Void> DELIVER =
+            RpcMethod.of(1, "raft.deliver", MessageBatch.class, Void.class);
+
+    /** Returns whether the receiver wants the snapshot. */
+    static final RpcMethod<SnapshotOffer, Boolean> OFFER_SNAPSHOT =
+            RpcMethod.of(2, "raft.offerSnapshot", SnapshotOffer.class, Boolean.class);
+
+    /** Returns whether the chunk was stored; false ends the transfer. */
+    static final RpcMethod<SnapshotChunk, Boolean> WRITE_SNAPSHOT =
+            RpcMethod.of(3, "raft.writeSnapshot", SnapshotChunk.class, Boolean.class);
+
+    /**
+     * All messages of one loop iteration for one node.
+     *
+     * @param receiver guards against another node that now has the receiver's address
+     * @param senderAddress lets a node with an empty disk answer a leader that it has never heard of
+     * @param stallTicks the sender's {@link StallMonitor#getStallTicks}
+     */
+    record MessageBatch(
+            String sender, String receiver, NodeAddress senderAddress, int stallTicks, List<Message> messages) {}
+
+    record SnapshotOffer(
+            int groupId, long transferId, String leaderName, long term, long leaderIncarnation, LogBase base) {}
+
+    /** Chunks are numbered from 0; empty {@code data} completes the snapshot. */
+    record SnapshotChunk(int groupId, long transferId, int chunkIndex, byte[] data) {}
+
+    private RaftMethods() {}
+}

@@ -1,0 +1,170 @@
+package io.stratagraph.raft.wal;
+
+import io.stratagraph.model.codec.ByteReader;
+import io.stratagraph.raft.core.LogEntry;
+import io.stratagraph.raft.wal.Records.GroupState;
+import io.stratagraph.raft.wal.Records.Manifest;
+import io.stratagraph.raft.wal.Records.SealedSegment;
+import io.stratagraph.runtime.Disk;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.NavigableSet;
+import java.util.TreeSet;
+import java.util.function.IntFunction;
+
+/**
+ * Replays the segments on a disk. The newest segment with a valid first frame names the earlier ones and their exact
+ * lengths, so only its own last frame may be torn; any other damage raises a {@link LogDamagedException}.
+ */
+final class LogRecovery {
+    private final Disk disk;
+    private final IntFunction<GroupLog> groupLogs;
+    private final NavigableSet<Long> sequences = new TreeSet<>();
+    private final List<Segment> segments = new ArrayList<>();
+
+    LogRecovery(Disk disk, IntFunction<GroupLog> groupLogs) {
+        this.disk = disk;
+        this.groupLogs = groupLogs;
+        disk.listFiles().forEach(name -> Segment.parseFileName(name).ifPresent(sequences::add));
+    }
+
+    /** Returns a sequence number above that of every file. */
+    long getNextSequence() {
+        return sequences.isEmpty() ? 1 : sequences.last() + 1;
+    }
+
+    /** Returns the files that {@link #replaySegments} did not use. */
+    List<String> getUnusedFileNames() {
+        NavigableSet<Long> unused = new TreeSet<>(sequences);
+        segments.forEach(segment -> unused.remove(segment.sequence));
+        return unused.stream().map(Segment::formatFileName).toList();
+    }
+
+    /** Fills the group logs and returns the live segments, oldest first. */
+    List<Segment> replaySegments() {
+        for (long sequence : sequences.descendingSet()) {
+            Segment newest = openSegment(sequence);
+            ByteBuffer content = readContent(newest);
+            newest.length = measureFrames(newest, content);
+            rejectFramesAfterEnd(newest, content);
+            if (newest.length > 0) {
+                readFirstFrame(content).forEach(this::replaySealedSegment);
+                replayFrames(newest, content, true);
+                break;
+            }
+            newest.file.close();
+        }
+        return segments;
+    }
+
+    private void replaySealedSegment(SealedSegment sealed) {
+        if (!sequences.contains(sealed.sequence())) {
+            throw new LogDamagedException(Segment.formatFileName(sealed.sequence()), "is missing");
+        }
+        Segment segment = openSegment(sealed.sequence());
+        ByteBuffer content = readContent(segment);
+        int validLength = measureFrames(segment, content);
+        if (validLength < sealed.length()) {
+            throw new LogDamagedException(
+                    segment.getFileName(),
+                    "is corrupt at offset=%d of length=%d".formatted(validLength, sealed.length()));
+        }
+        segment.length = sealed.length();
+        replayFrames(segment, content, false);
+    }
+
+    private void replayFrames(Segment segment, ByteBuffer content, boolean isNewest) {
+        segment.startPosition = segments.isEmpty() ? 0 : segments.getLast().getEndPosition();
+        segments.add(segment);
+        var visitor = new Records.Visitor() {
+            /** The newest segment's first frame ends with its manifest and the state of every group; earlier states are outdated. */
+            boolean isStateComplete;
+
+            @Override
+            public void visitEntry(int groupId, long index, LogEntry entry, int offset, int length) {
+                groupLogs.apply(groupId).replayEntry(index, entry, segment.startPosition + offset, length);
+            }
+
+            @Override
+            public void visitManifest(Manifest manifest) {
+                isStateComplete = isNewest;
+            }
+
+            @Override
+            public void visitState(GroupState state) {
+                if (isStateComplete && !groupLogs.apply(state.groupId()).replayState(state)) {
+                    throw new LogDamagedException(
+                            segment.getFileName(),
+                            "refers to entries %d to %d of group %d, which no segment holds"
+                                    .formatted(state.base().getIndex() + 1, state.lastIndex(), state.groupId()));
+                }
+            }
+        };
+        for (int offset = 0; offset < segment.length; ) {
+            offset = readFrame(content, offset, visitor);
+        }
+    }
+
+    /** Sets the base of each group and returns the segments of the manifest. */
+    private List<SealedSegment> readFirstFrame(ByteBuffer content) {
+        List<SealedSegment> sealed = new ArrayList<>();
+        readFrame(content, 0, new Records.Visitor() {
+            @Override
+            public void visitManifest(Manifest manifest) {
+                sealed.addAll(manifest.segments());
+            }
+
+            @Override
+            public void visitState(GroupState state) {
+                groupLogs.apply(state.groupId()).beginReplay(state.base());
+            }
+        });
+        return sealed;
+    }
+
+    /** Decodes the verified frame at {@code offset} and returns the offset of the next one. */
+    private static int readFrame(ByteBuffer content, int offset, Records.Visitor visitor) {
+        int length = Frames.getPayloadLength(content, offset);
+        Records.readAll(new ByteReader(content.array(), offset + Frames.HEADER_BYTES, length), visitor);
+        return offset + Frames.align(Frames.HEADER_BYTES + length);
+    }
+
+    /** Returns the length of the leading valid frames. */
+    private static int measureFrames(Segment segment, ByteBuffer content) {
+        int offset = 0;
+        while (Frames.hasHeader(content, offset, segment.sequence)) {
+            if (Frames.getVersion(content, offset) != Frames.VERSION) {
+                throw new LogDamagedException(
+                        segment.getFileName(),
+                        "has format version=%d, but this release reads version=%d"
+                                .formatted(Frames.getVersion(content, offset), Frames.VERSION));
+            }
+            if (!Frames.isPayloadValid(content, offset)) {
+                break;
+            }
+            offset += Frames.align(Frames.HEADER_BYTES + Frames.getPayloadLength(content, offset));
+        }
+        return offset;
+    }
+
+    private static void rejectFramesAfterEnd(Segment segment, ByteBuffer content) {
+        for (int offset = segment.length + Frames.ALIGNMENT; offset < content.limit(); offset += Frames.ALIGNMENT) {
+            if (Frames.hasHeader(content, offset, segment.sequence)) {
+                throw new LogDamagedException(
+                        segment.getFileName(),
+                        "is corrupt at offset=%d, before an intact frame at offset=%d"
+                                .formatted(segment.length, offset));
+            }
+        }
+    }
+
+    private Segment openSegment(long sequence) {
+        return new Segment(sequence, disk.open(Segment.formatFileName(sequence)));
+    }
+
+    private static ByteBuffer readContent(Segment segment) {
+        byte[] content = new byte[Math.toIntExact(segment.file.getSize())];
+        return ByteBuffer.wrap(content, 0, segment.file.read(0, content, 0, content.length));
+    }
+}

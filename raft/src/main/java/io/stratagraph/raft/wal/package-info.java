@@ -1,0 +1,2 @@
+/** The write-ahead log that all Raft groups of a node share. */
+package io.stratagraph.raft.wal;

@@ -1,0 +1,122 @@
+package io.stratagraph.raft;
+
+import io.stratagraph.runtime.KeyValueStore;
+import io.stratagraph.runtime.NodeRuntime;
+import io.stratagraph.runtime.WriteBatch;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+import java.util.Map;
+import java.util.TreeMap;
+
+/** Keeps a hash of all applied entries, and checks it against every other replica of its group. */
+final class HashChainStateMachine implements StateMachine {
+    /** What the replicas of one group have done so far, in all their incarnations. */
+    static final class History {
+        final Map<Long, Long> hashesByIndex = new TreeMap<>();
+        final Map<Long, String> leadersByTerm = new TreeMap<>();
+        int installCount;
+    }
+
+    private final String nodeName;
+    private final History history;
+    private final KeyValueStore store;
+    private final KeyValueSnapshots snapshots;
+    private final byte[] stateKey;
+    private long appliedIndex;
+    private long hash;
+    private long durableAppliedIndex;
+    private int installGeneration;
+    private boolean isLeading;
+
+    HashChainStateMachine(NodeRuntime runtime, KeyValueStore store, String nodeName, int groupId, History history) {
+        this.nodeName = nodeName;
+        this.history = history;
+        this.store = store;
+        this.snapshots = KeyValueSnapshots.open(runtime.getLoop(), store, new byte[] {1, (byte) groupId});
+        this.stateKey = new byte[] {1, (byte) groupId, 0};
+        loadState();
+    }
+
+    long getAppliedIndex() {
+        return appliedIndex;
+    }
+
+    void deleteState() {
+        snapshots.deleteState();
+    }
+
+    @Override
+    public long getDurableAppliedIndex() {
+        return durableAppliedIndex;
+    }
+
+    @Override
+    public void requestCheckpoint() {
+        long index = appliedIndex;
+        int generation = installGeneration;
+        store.flush().thenRun(() -> {
+            if (generation == installGeneration) {
+                durableAppliedIndex = Math.max(durableAppliedIndex, index);
+            }
+        });
+    }
+
+    @Override
+    public void apply(long index, long term, byte[] command) {
+        require(index == appliedIndex + 1, "applied index=" + index + " after " + appliedIndex);
+        appliedIndex = index;
+        hash = (hash * 1_000_003 + term) * 1_000_003 + Arrays.hashCode(command);
+        require(history.hashesByIndex.computeIfAbsent(index, ignored -> hash) == hash, "diverged at index=" + index);
+    }
+
+    @Override
+    public void onBatchApplied() {
+        byte[] state = ByteBuffer.allocate(16).putLong(appliedIndex).putLong(hash).array();
+        store.write(new WriteBatch().put(stateKey, state));
+    }
+
+    @Override
+    public void onLeaderReady(long term) {
+        require(!isLeading, "became leader twice");
+        require(history.leadersByTerm.put(term, nodeName) == null, "is the second leader of term=" + term);
+        isLeading = true;
+    }
+
+    @Override
+    public void onStepDown() {
+        require(isLeading, "stepped down without leading");
+        isLeading = false;
+    }
+
+    @Override
+    public SnapshotSource openSnapshot() {
+        return snapshots.openSource();
+    }
+
+    @Override
+    public SnapshotSink installSnapshot(long index) {
+        require(!isLeading, "installs a snapshot while leading");
+        installGeneration++;
+        SnapshotSink sink = snapshots.openSink(() -> {
+            loadState();
+            history.installCount++;
+            require(appliedIndex == index, "installed index=" + appliedIndex + " instead of " + index);
+        });
+        loadState();
+        return sink;
+    }
+
+    private void loadState() {
+        byte[] stored = store.get(stateKey);
+        ByteBuffer state = ByteBuffer.wrap(stored == null ? new byte[16] : stored);
+        appliedIndex = state.getLong();
+        hash = state.getLong();
+        durableAppliedIndex = appliedIndex;
+    }
+
+    private void require(boolean condition, String violation) {
+        if (!condition) {
+            throw new IllegalStateException("Node " + nodeName + " " + violation);
+        }
+    }
+}
