@@ -29,6 +29,9 @@ public final class KeyValueSnapshots {
     private final byte[] prefix;
     private final byte[] endKey;
 
+    /** Counts deletions of the state. A sink from before the last one must not write. */
+    private int generation;
+
     private KeyValueSnapshots(EventLoop loop, KeyValueStore store, byte[] prefix) {
         this.loop = loop;
         this.store = store;
@@ -45,8 +48,9 @@ public final class KeyValueSnapshots {
         return snapshots;
     }
 
-    /** Deletes every key under the prefix. */
+    /** Deletes every key under the prefix, and abandons an install in progress. */
     public void deleteState() {
+        generation++;
         store.write(new WriteBatch().deleteRange(prefix, endKey));
     }
 
@@ -58,11 +62,12 @@ public final class KeyValueSnapshots {
     /** Deletes the state and returns a sink that runs {@code reloadState} once the new state is durable. */
     public SnapshotSink openSink(Runnable reloadState) {
         store.write(new WriteBatch().deleteRange(prefix, endKey).put(prefix, new byte[] {1}));
+        int sinkGeneration = ++generation;
         return new SnapshotSink() {
             @Override
             public CompletableFuture<Void> writeChunk(byte[] chunk) {
                 CompletableFuture<Void> written =
-                        loop.runInBackground(() -> decodeChunk(chunk)).thenAccept(store::write);
+                        loop.runInBackground(() -> decodeChunk(chunk)).thenAccept(batch -> runIfCurrent(() -> store.write(batch)));
                 return store.isOverloaded()
                         ? written.thenCompose(ignored -> loop.delay(OVERLOAD_DELAY_NANOS))
                         : written;
@@ -70,8 +75,14 @@ public final class KeyValueSnapshots {
 
             @Override
             public CompletableFuture<Void> finish() {
-                store.write(new WriteBatch().delete(prefix));
-                return store.flush().thenRun(reloadState);
+                runIfCurrent(() -> store.write(new WriteBatch().delete(prefix)));
+                return store.flush().thenRun(() -> runIfCurrent(reloadState));
+            }
+
+            private void runIfCurrent(Runnable action) {
+                if (sinkGeneration == generation) {
+                    action.run();
+                }
             }
         };
     }

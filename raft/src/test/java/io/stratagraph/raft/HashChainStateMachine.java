@@ -71,7 +71,8 @@ final class HashChainStateMachine implements StateMachine {
 
     @Override
     public void onBatchApplied() {
-        byte[] state = ByteBuffer.allocate(16).putLong(appliedIndex).putLong(hash).array();
+        byte[] state =
+                ByteBuffer.allocate(16).putLong(appliedIndex).putLong(hash).array();
         store.write(new WriteBatch().put(stateKey, state));
     }
 

@@ -98,7 +98,8 @@ class RaftHostTest {
         startCluster(1, 3, 3, 1);
         simulation.getNetwork().isolate(getMember(0).node);
         RaftGroup group = getMember(0).getGroup(0);
-        assertThatThrownBy(() -> simulation.await(group.replicate(new byte[1]))).hasMessageStartingWith("UNKNOWN_OUTCOME");
+        assertThatThrownBy(() -> simulation.await(group.replicate(new byte[1])))
+                .hasMessageStartingWith("UNKNOWN_OUTCOME");
         assertThatThrownBy(() -> simulation.await(group.replicate(new byte[1]))).hasMessageStartingWith("RETRYABLE");
         assertThat(group.propose(new byte[1])).isEqualTo(RaftGroup.NOT_APPENDED);
     }
@@ -118,7 +119,8 @@ class RaftHostTest {
         startCluster(1, 3, 3, 1);
         getMember(2).node.pause();
         RaftGroup group = getMember(0).getGroup(0);
-        assertThatThrownBy(() -> simulation.await(group.transferLeadership("node-2"))).hasMessageContaining("timed out");
+        assertThatThrownBy(() -> simulation.await(group.transferLeadership("node-2")))
+                .hasMessageContaining("timed out");
         simulation.await(group.replicate(new byte[1]));
     }
 
@@ -187,7 +189,8 @@ class RaftHostTest {
             member.start();
         }
         simulation.runFor(Duration.ofSeconds(20));
-        assertThat(cluster.members.subList(0, 3)).noneMatch(member -> member.getGroup(0).isActive());
+        assertThat(cluster.members.subList(0, 3))
+                .noneMatch(member -> member.getGroup(0).isActive());
     }
 
     @Test

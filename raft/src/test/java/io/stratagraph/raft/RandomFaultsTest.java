@@ -60,7 +60,8 @@ class RandomFaultsTest {
         }
 
         SimulatedRaftCluster run() {
-            simulation.getNetwork()
+            simulation
+                    .getNetwork()
                     .setConditions(NetworkConditions.RELIABLE
                             .withFaults(random.nextDouble(0.1), random.nextDouble(0.1), random.nextDouble(0.1))
                             .withMaxReorderDelay(Duration.ofMillis(random.nextInt(10, 1500))));
@@ -139,10 +140,12 @@ class RandomFaultsTest {
                 case 4 -> simulation.getNetwork().block(member.node, pickMember().node);
                 case 5, 6 -> oldDisks.put(member.getName(), member.node.captureDisk());
                 case 7, 8, 9 -> loseData(member);
-                case 10 -> member.node.setSyncLatency(Duration.ofNanos(100_000), Duration.ofMillis(random.nextInt(1, 200)));
-                default -> cluster.members.stream()
-                        .filter(ignored -> random.nextInt(4) > 0)
-                        .forEach(other -> other.node.crash());
+                case 10 ->
+                    member.node.setSyncLatency(Duration.ofNanos(100_000), Duration.ofMillis(random.nextInt(1, 200)));
+                default ->
+                    cluster.members.stream()
+                            .filter(ignored -> random.nextInt(4) > 0)
+                            .forEach(other -> other.node.crash());
             }
         }
 

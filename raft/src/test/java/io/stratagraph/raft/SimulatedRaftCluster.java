@@ -49,9 +49,11 @@ final class SimulatedRaftCluster {
         }
 
         private void openGroup(int groupId) {
-            stateMachines[groupId] = new HashChainStateMachine(runtime, store, getName(), groupId, histories.get(groupId));
+            stateMachines[groupId] =
+                    new HashChainStateMachine(runtime, store, getName(), groupId, histories.get(groupId));
             List<String> voters = IntStream.range(0, voterCount)
-                    .mapToObj(offset -> members.get((groupId + offset) % members.size()).getName())
+                    .mapToObj(offset ->
+                            members.get((groupId + offset) % members.size()).getName())
                     .toList();
             host.openGroup(groupId, voters, stateMachines[groupId]);
         }
@@ -73,7 +75,10 @@ final class SimulatedRaftCluster {
     }
 
     Member getMember(String name) {
-        return members.stream().filter(member -> member.getName().equals(name)).findFirst().orElseThrow();
+        return members.stream()
+                .filter(member -> member.getName().equals(name))
+                .findFirst()
+                .orElseThrow();
     }
 
     /** Returns the running, ready leader with the highest term. */
@@ -93,12 +98,19 @@ final class SimulatedRaftCluster {
     void waitUntilConverged(int groupId) {
         for (int attempt = 0; attempt < 600; attempt++) {
             simulation.runFor(Duration.ofMillis(50));
-            if (findLeader(groupId).filter(leader -> isConverged(leader.getGroup(groupId))).isPresent()) {
+            if (findLeader(groupId)
+                    .filter(leader -> isConverged(leader.getGroup(groupId)))
+                    .isPresent()) {
                 return;
             }
         }
         throw new AssertionError("Group %d did not converge with seed=%d: %s"
-                .formatted(groupId, simulation.getSeed(), members.stream().map(member -> "\n" + member.getGroup(groupId).getStatus()).toList()));
+                .formatted(
+                        groupId,
+                        simulation.getSeed(),
+                        members.stream()
+                                .map(member -> "\n" + member.getGroup(groupId).getStatus())
+                                .toList()));
     }
 
     void replicateCommands(int groupId, int count, int commandBytes) {
@@ -118,7 +130,8 @@ final class SimulatedRaftCluster {
         return leader.getConfiguration().getMembers().stream()
                 .map(this::getMember)
                 .allMatch(member -> member.getGroup(groupId).isActive()
-                        && member.stateMachines[groupId].getAppliedIndex() == leader.getStatus().lastIndex());
+                        && member.stateMachines[groupId].getAppliedIndex()
+                                == leader.getStatus().lastIndex());
     }
 
     private NodeAddress resolve(String name) {

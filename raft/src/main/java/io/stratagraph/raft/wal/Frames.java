@@ -34,26 +34,26 @@ final class Frames {
     }
 
     /** Returns true if a header of any version starts at {@code offset} of the segment's {@code content}. */
-    static boolean hasHeader(ByteBuffer content, int offset, long sequence) {
-        return content.limit() - offset >= HEADER_BYTES
-                && content.getInt(offset) >>> 8 == MAGIC
-                && content.getInt(offset + CHECKED_HEADER_BYTES)
-                        == computeHeaderChecksum(content.array(), offset, sequence, offset);
+    static boolean hasHeader(byte[] content, int offset, long sequence) {
+        return content.length - offset >= HEADER_BYTES
+                && readInt(content, offset) >>> 8 == MAGIC
+                && readInt(content, offset + CHECKED_HEADER_BYTES)
+                        == computeHeaderChecksum(content, offset, sequence, offset);
     }
 
-    static int getVersion(ByteBuffer content, int offset) {
-        return content.getInt(offset) & 0xff;
+    static int getVersion(byte[] content, int offset) {
+        return readInt(content, offset) & 0xff;
     }
 
-    static int getPayloadLength(ByteBuffer content, int offset) {
-        return content.getInt(offset + 4);
+    static int getPayloadLength(byte[] content, int offset) {
+        return readInt(content, offset + 4);
     }
 
-    static boolean isPayloadValid(ByteBuffer content, int offset) {
+    static boolean isPayloadValid(byte[] content, int offset) {
         int length = getPayloadLength(content, offset);
         return length >= 0
-                && length <= content.limit() - offset - HEADER_BYTES
-                && content.getInt(offset + 8) == computeChecksum(content.array(), offset + HEADER_BYTES, length);
+                && length <= content.length - offset - HEADER_BYTES
+                && readInt(content, offset + 8) == computeChecksum(content, offset + HEADER_BYTES, length);
     }
 
     static int align(int length) {
@@ -64,6 +64,10 @@ final class Frames {
         CRC32C checksum = new CRC32C();
         checksum.update(bytes, offset, length);
         return (int) checksum.getValue();
+    }
+
+    private static int readInt(byte[] content, int offset) {
+        return ByteBuffer.wrap(content).getInt(offset);
     }
 
     private static int computeHeaderChecksum(byte[] bytes, int start, long sequence, long offset) {

@@ -1,6 +1,5 @@
 package io.stratagraph.raft.wal;
 
-import io.stratagraph.raft.GroupConfiguration;
 import io.stratagraph.raft.core.HardState;
 import io.stratagraph.raft.core.LogBase;
 import io.stratagraph.raft.core.LogEntry;

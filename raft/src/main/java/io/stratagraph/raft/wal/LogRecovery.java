@@ -45,7 +45,7 @@ final class LogRecovery {
     List<Segment> replaySegments() {
         for (long sequence : sequences.descendingSet()) {
             Segment newest = openSegment(sequence);
-            ByteBuffer content = readContent(newest);
+            byte[] content = readContent(newest);
             newest.length = measureFrames(newest, content);
             rejectFramesAfterEnd(newest, content);
             if (newest.length > 0) {
@@ -63,7 +63,7 @@ final class LogRecovery {
             throw new LogDamagedException(Segment.formatFileName(sealed.sequence()), "is missing");
         }
         Segment segment = openSegment(sealed.sequence());
-        ByteBuffer content = readContent(segment);
+        byte[] content = readContent(segment);
         int validLength = measureFrames(segment, content);
         if (validLength < sealed.length()) {
             throw new LogDamagedException(
@@ -74,7 +74,7 @@ final class LogRecovery {
         replayFrames(segment, content, false);
     }
 
-    private void replayFrames(Segment segment, ByteBuffer content, boolean isNewest) {
+    private void replayFrames(Segment segment, byte[] content, boolean isNewest) {
         segment.startPosition = segments.isEmpty() ? 0 : segments.getLast().getEndPosition();
         segments.add(segment);
         var visitor = new Records.Visitor() {
@@ -107,7 +107,7 @@ final class LogRecovery {
     }
 
     /** Sets the base of each group and returns the segments of the manifest. */
-    private List<SealedSegment> readFirstFrame(ByteBuffer content) {
+    private List<SealedSegment> readFirstFrame(byte[] content) {
         List<SealedSegment> sealed = new ArrayList<>();
         readFrame(content, 0, new Records.Visitor() {
             @Override
@@ -124,14 +124,14 @@ final class LogRecovery {
     }
 
     /** Decodes the verified frame at {@code offset} and returns the offset of the next one. */
-    private static int readFrame(ByteBuffer content, int offset, Records.Visitor visitor) {
+    private static int readFrame(byte[] content, int offset, Records.Visitor visitor) {
         int length = Frames.getPayloadLength(content, offset);
-        Records.readAll(new ByteReader(content.array(), offset + Frames.HEADER_BYTES, length), visitor);
+        Records.readAll(new ByteReader(content, offset + Frames.HEADER_BYTES, length), visitor);
         return offset + Frames.align(Frames.HEADER_BYTES + length);
     }
 
     /** Returns the length of the leading valid frames. */
-    private static int measureFrames(Segment segment, ByteBuffer content) {
+    private static int measureFrames(Segment segment, byte[] content) {
         int offset = 0;
         while (Frames.hasHeader(content, offset, segment.sequence)) {
             if (Frames.getVersion(content, offset) != Frames.VERSION) {
@@ -148,8 +148,8 @@ final class LogRecovery {
         return offset;
     }
 
-    private static void rejectFramesAfterEnd(Segment segment, ByteBuffer content) {
-        for (int offset = segment.length + Frames.ALIGNMENT; offset < content.limit(); offset += Frames.ALIGNMENT) {
+    private static void rejectFramesAfterEnd(Segment segment, byte[] content) {
+        for (int offset = segment.length + Frames.ALIGNMENT; offset < content.length; offset += Frames.ALIGNMENT) {
             if (Frames.hasHeader(content, offset, segment.sequence)) {
                 throw new LogDamagedException(
                         segment.getFileName(),
@@ -163,8 +163,9 @@ final class LogRecovery {
         return new Segment(sequence, disk.open(Segment.formatFileName(sequence)));
     }
 
-    private static ByteBuffer readContent(Segment segment) {
+    private static byte[] readContent(Segment segment) {
         byte[] content = new byte[Math.toIntExact(segment.file.getSize())];
-        return ByteBuffer.wrap(content, 0, segment.file.read(0, content, 0, content.length));
+        segment.file.read(0, content, 0, content.length);
+        return content;
     }
 }

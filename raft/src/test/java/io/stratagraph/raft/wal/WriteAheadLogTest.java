@@ -81,7 +81,8 @@ class WriteAheadLogTest {
                 for (int id = 0; id < expectedTerms.size(); id++) {
                     GroupLog recovered = log.getGroupLog(id);
                     List<Long> expected = expectedTerms.get(id);
-                    assertThat(readTerms(recovered)).isEqualTo(expected.subList((int) recovered.getBaseIndex(), expected.size()));
+                    assertThat(readTerms(recovered))
+                            .isEqualTo(expected.subList((int) recovered.getBaseIndex(), expected.size()));
                 }
             }
         }
@@ -148,7 +149,9 @@ class WriteAheadLogTest {
     private static List<Long> readTerms(GroupLog group) {
         return LongStream.rangeClosed(group.getBaseIndex() + 1, group.getLastIndex())
                 .mapToObj(index -> {
-                    long term = group.getEntries(index, group.getLastIndex(), 2000).getFirst().term();
+                    long term = group.getEntries(index, group.getLastIndex(), 2000)
+                            .getFirst()
+                            .term();
                     assertThat(group.getTerm(index)).isEqualTo(term);
                     return term;
                 })
