@@ -66,8 +66,8 @@ public final class KeyValueSnapshots {
         return new SnapshotSink() {
             @Override
             public CompletableFuture<Void> writeChunk(byte[] chunk) {
-                CompletableFuture<Void> written =
-                        loop.runInBackground(() -> decodeChunk(chunk)).thenAccept(batch -> runIfCurrent(() -> store.write(batch)));
+                CompletableFuture<Void> written = loop.runInBackground(() -> decodeChunk(chunk))
+                        .thenAccept(batch -> runIfCurrent(() -> store.write(batch)));
                 return store.isOverloaded()
                         ? written.thenCompose(ignored -> loop.delay(OVERLOAD_DELAY_NANOS))
                         : written;

@@ -6,7 +6,6 @@ import io.stratagraph.raft.wal.Records.GroupState;
 import io.stratagraph.raft.wal.Records.Manifest;
 import io.stratagraph.raft.wal.Records.SealedSegment;
 import io.stratagraph.runtime.Disk;
-import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.NavigableSet;
@@ -78,7 +77,7 @@ final class LogRecovery {
         segment.startPosition = segments.isEmpty() ? 0 : segments.getLast().getEndPosition();
         segments.add(segment);
         var visitor = new Records.Visitor() {
-            /** The newest segment's first frame ends with its manifest and the state of every group; earlier states are outdated. */
+            // The newest segment's first frame ends with its manifest and the state of every group; earlier states are outdated.
             boolean isStateComplete;
 
             @Override
