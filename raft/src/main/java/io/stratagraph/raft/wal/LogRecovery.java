@@ -77,7 +77,8 @@ final class LogRecovery {
         segment.startPosition = segments.isEmpty() ? 0 : segments.getLast().getEndPosition();
         segments.add(segment);
         var visitor = new Records.Visitor() {
-            // The newest segment's first frame ends with its manifest and the state of every group; earlier states are outdated.
+            // The newest segment's first frame ends with its manifest and the state of every group; earlier states are
+            // outdated.
             boolean isStateComplete;
 
             @Override
