@@ -1,0 +1,24 @@
+package io.stratagraph.storage.graph;
+
+import io.stratagraph.model.codec.Codec;
+import io.stratagraph.model.codec.Codecs;
+import java.util.List;
+
+/**
+ * Where the next page of an {@link AdjacencyScan} starts. Front servers treat the encoded form as opaque.
+ *
+ * @param epoch see {@link EdgeLayouts}
+ * @param returnedCount the edges in all earlier pages
+ * @param scannedKey the last examined key of the current pass, or an empty array at its start
+ * @param lastReturned for an ordered query, the last edge of the earlier pages, if any
+ * @param candidates for an ordered query, the best edges of the current pass so far
+ */
+record AdjacencyCursor(
+        long epoch,
+        int returnedCount,
+        byte[] scannedKey,
+        List<EdgeFormat.Entry> lastReturned,
+        List<EdgeFormat.Entry> candidates) {
+    static final Codec<AdjacencyCursor> CODEC = Codecs.forType(AdjacencyCursor.class);
+    static final AdjacencyCursor START = new AdjacencyCursor(0, 0, new byte[0], List.of(), List.of());
+}

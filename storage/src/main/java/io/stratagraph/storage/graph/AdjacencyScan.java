@@ -1,0 +1,263 @@
+package io.stratagraph.storage.graph;
+
+import io.stratagraph.model.ElementId;
+import io.stratagraph.model.graph.Direction;
+import io.stratagraph.model.graph.EdgeRecord;
+import io.stratagraph.model.query.AdjacencyPage;
+import io.stratagraph.model.query.AdjacencyQuery;
+import io.stratagraph.model.query.PropertyFilter;
+import io.stratagraph.model.query.PropertyOrder;
+import io.stratagraph.model.query.ValuePredicate;
+import io.stratagraph.model.value.GremlinValues;
+import io.stratagraph.storage.graph.EdgeFormat.Entry;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Objects;
+import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Computes one page of any {@link AdjacencyQuery} at one vertex, within a budget of examined entries.
+ *
+ * <p>A <b>pass</b> visits the lists in key order. Key ranges only narrow a pass; {@link AdjacencyQuery#matches} decides.
+ * An unordered query is one pass. An ordered query makes one pass per batch of results, which selects the first edges
+ * after those already returned. It reads only that many from a list that is sorted by the query's key, and all of any
+ * other list. A pass that exhausts the budget continues on the next page.
+ */
+final class AdjacencyScan {
+    private static final int MAX_ORDERED_BATCH_SIZE = 512;
+    /** A seek costs about as much as this many entries. */
+    private static final int SEEK_COST = 32;
+    /** Values of this many bytes cost one entry, which also bounds the size of a page. */
+    private static final int VALUE_BYTES_PER_ENTRY = 256;
+
+    private record Candidate(Entry entry, EdgeRecord edge, Object orderValue) {}
+
+    private final AdjacencyQuery query;
+    private final EdgeFormat format;
+    private final AdjacencySnapshot snapshot;
+    private final AdjacencyCursor start;
+    private final byte @Nullable [] neighbor;
+    private final @Nullable Candidate lastReturned;
+    private final TreeSet<Candidate> candidates = new TreeSet<>(this::compareCandidates);
+    private final List<ElementId> neighbors = new ArrayList<>();
+    private final List<EdgeRecord> edges = new ArrayList<>();
+    private int pageCount;
+    private int budget;
+    private byte[] scannedKey;
+    /** Set when the rest of the current list cannot contribute to this page. */
+    private boolean listFinished;
+
+    AdjacencyScan(
+            AdjacencyQuery query, EdgeFormat format, AdjacencySnapshot snapshot, AdjacencyCursor start, int budget) {
+        this.query = query;
+        this.format = format;
+        this.snapshot = snapshot;
+        this.start = start;
+        this.budget = budget;
+        neighbor = query.neighbor() == null ? null : ElementId.CODEC.toBytes(query.neighbor());
+        scannedKey = start.scannedKey();
+        lastReturned = start.lastReturned().isEmpty()
+                ? null
+                : decodeCandidate(start.lastReturned().getFirst());
+        start.candidates().forEach(entry -> candidates.add(decodeCandidate(entry)));
+    }
+
+    /** Returns the page; its cursor, if any, has {@code epoch}. */
+    AdjacencyPage readPage(long epoch) {
+        boolean passFinished = runPass();
+        AdjacencyCursor next = null;
+        if (!passFinished) {
+            List<Entry> entries = candidates.stream().map(Candidate::entry).toList();
+            next = new AdjacencyCursor(epoch, getReturnedCount(), scannedKey, start.lastReturned(), entries);
+        } else if (!candidates.isEmpty()) {
+            boolean batchFull = candidates.size() == getBatchSize();
+            candidates.forEach(candidate -> addToPage(candidate.entry.key(), candidate.edge));
+            if (batchFull && getReturnedCount() < query.limit()) {
+                List<Entry> last = List.of(candidates.last().entry);
+                next = new AdjacencyCursor(epoch, getReturnedCount(), new byte[0], last, List.of());
+            }
+        }
+        return new AdjacencyPage(
+                pageCount, neighbors, edges, next == null ? null : AdjacencyCursor.CODEC.toBytes(next));
+    }
+
+    int getRemainingBudget() {
+        return budget;
+    }
+
+    /** Returns false if the budget ran out first. */
+    private boolean runPass() {
+        for (EdgeList list : snapshot.getLists()) {
+            if (getReturnedCount() >= query.limit()) {
+                break;
+            }
+            boolean resumesList = KeyLayout.startsWith(start.scannedKey(), list.prefix());
+            if (resumesList || Arrays.compareUnsigned(start.scannedKey(), list.prefix()) < 0) {
+                if (!scanList(list, resumesList)) {
+                    return false;
+                }
+            }
+        }
+        return true;
+    }
+
+    private boolean scanList(EdgeList list, boolean resumesList) {
+        String orderProperty = format.getOrderProperty(list.prefix());
+        PropertyOrder order = query.order();
+        boolean sorted = order != null && order.key().equals(orderProperty);
+        boolean reverse = sorted && !Objects.requireNonNull(order).descending();
+        KeyRange range = selectRange(list, orderProperty);
+        if (sorted && lastReturned != null) {
+            range = KeyLayout.startsWith(lastReturned.entry.key(), list.prefix())
+                    ? range.startAfter(lastReturned.entry.key(), reverse)
+                    : range.limitValues(list, lastReturned.orderValue, !reverse);
+        }
+        if (resumesList) {
+            range = range.startAfter(start.scannedKey(), reverse);
+        }
+        listFinished = false;
+        if (neighbor != null && orderProperty != null && !list.complete() && query.direction() == Direction.OUT) {
+            return scanThroughLookupKeys(list, range, neighbor, sorted, reverse);
+        }
+        return scanRange(list, range, sorted, reverse);
+    }
+
+    private KeyRange selectRange(EdgeList list, @Nullable String orderProperty) {
+        if (orderProperty == null) {
+            return KeyRange.ofPrefix(neighbor == null ? list.prefix() : KeyLayout.concatenate(list.prefix(), neighbor));
+        }
+        KeyRange range = KeyRange.ofPrefix(list.prefix());
+        for (PropertyFilter filter : query.filters()) {
+            if (filter.key().equals(orderProperty)) {
+                for (ValuePredicate predicate : filter.predicates()) {
+                    range = range.narrow(list, predicate);
+                }
+            }
+        }
+        return range;
+    }
+
+    /** The look-up keys of one neighbor are in the order of the edge keys that they lead to. */
+    private boolean scanThroughLookupKeys(
+            EdgeList list, KeyRange range, byte[] encodedNeighbor, boolean sorted, boolean reverse) {
+        KeyRange lookupRange = KeyRange.ofPrefix(format.getLookupPrefix(list.prefix(), encodedNeighbor));
+        if (KeyLayout.startsWith(scannedKey, list.prefix())) {
+            byte[] lookupKey = Objects.requireNonNull(format.getLookupKey(scannedKey));
+            if (KeyLayout.startsWith(lookupKey, lookupRange.fromKey())) {
+                lookupRange = reverse
+                        ? new KeyRange(lookupRange.fromKey(), KeyLayout.getSuccessor(lookupKey))
+                        : new KeyRange(lookupKey, lookupRange.toKey());
+            }
+        }
+        try (EntryCursor lookupKeys = snapshot.scanLookupKeys(lookupRange, reverse)) {
+            while (!listFinished && lookupKeys.next()) {
+                byte[] keyPrefix = format.resolveLookupKey(lookupKeys.getKey(), encodedNeighbor.length);
+                KeyRange parallelEdges = range.intersect(KeyRange.ofPrefix(keyPrefix));
+                budget -= parallelEdges.isEmpty() ? 0 : SEEK_COST;
+                if (!scanRange(list, parallelEdges, sorted, reverse)) {
+                    return false;
+                }
+            }
+        }
+        return true;
+    }
+
+    /** Examines at least one entry, so that every page makes progress. */
+    private boolean scanRange(EdgeList list, KeyRange range, boolean sorted, boolean reverse) {
+        if (range.isEmpty()) {
+            return true;
+        }
+        try (EntryCursor cursor = snapshot.scan(list, range, reverse)) {
+            while (cursor.next()) {
+                scannedKey = cursor.getKey();
+                budget--;
+                if (query.order() == null) {
+                    examineUnordered(cursor);
+                } else {
+                    examineOrdered(cursor, sorted);
+                }
+                if (listFinished) {
+                    return true;
+                }
+                if (budget <= 0) {
+                    return false;
+                }
+            }
+        }
+        return true;
+    }
+
+    private void examineUnordered(EntryCursor cursor) {
+        if (query.filters().isEmpty() && neighbor == null && query.output() != AdjacencyQuery.Output.EDGES) {
+            addToPage(scannedKey, null);
+        } else {
+            EdgeRecord edge = format.decode(scannedKey, readValue(cursor));
+            if (query.matches(edge)) {
+                addToPage(scannedKey, edge);
+            }
+        }
+        listFinished = getReturnedCount() >= query.limit();
+    }
+
+    private void examineOrdered(EntryCursor cursor, boolean sorted) {
+        Entry entry = new Entry(scannedKey, readValue(cursor));
+        EdgeRecord edge = format.decode(entry.key(), entry.value());
+        if (!query.matches(edge)) {
+            return;
+        }
+        Candidate candidate = createCandidate(entry, edge);
+        if (lastReturned == null || compareCandidates(candidate, lastReturned) > 0) {
+            candidates.add(candidate);
+            if (candidates.size() > getBatchSize()) {
+                candidates.pollLast();
+            }
+            listFinished = sorted
+                    && candidates.size() == getBatchSize()
+                    && compareCandidates(candidate, candidates.last()) >= 0;
+        }
+    }
+
+    private byte[] readValue(EntryCursor cursor) {
+        byte[] value = cursor.getValue();
+        budget -= value.length / VALUE_BYTES_PER_ENTRY;
+        return value;
+    }
+
+    private void addToPage(byte[] key, @Nullable EdgeRecord edge) {
+        pageCount++;
+        switch (query.output()) {
+            case NEIGHBORS -> neighbors.add(format.getNeighbor(key));
+            case EDGES -> edges.add(EdgeFormat.project(Objects.requireNonNull(edge), query.propertyKeys()));
+            case COUNT -> {}
+        }
+    }
+
+    private int getReturnedCount() {
+        return start.returnedCount() + pageCount;
+    }
+
+    private int getBatchSize() {
+        return Math.min(MAX_ORDERED_BATCH_SIZE, query.limit() - start.returnedCount());
+    }
+
+    private Candidate decodeCandidate(Entry entry) {
+        return createCandidate(entry, format.decode(entry.key(), entry.value()));
+    }
+
+    private Candidate createCandidate(Entry entry, EdgeRecord edge) {
+        Object orderValue =
+                edge.properties().get(Objects.requireNonNull(query.order()).key());
+        return new Candidate(entry, edge, Objects.requireNonNull(orderValue));
+    }
+
+    /** Breaks ties by key, so that the order agrees with the direction in which a sorted list is read. */
+    private int compareCandidates(Candidate left, Candidate right) {
+        int comparison = GremlinValues.compareForOrder(right.orderValue, left.orderValue);
+        if (comparison == 0) {
+            comparison = Arrays.compareUnsigned(left.entry.key(), right.entry.key());
+        }
+        return Objects.requireNonNull(query.order()).descending() ? comparison : -Integer.signum(comparison);
+    }
+}

@@ -1,0 +1,121 @@
+package io.stratagraph.storage.graph;
+
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.nio.ByteOrder;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A view of one immutable record of the {@link ChangeLog}: a fixed header, then the key, the value before the change,
+ * the value after it and the delta. A length of -1 means absent.
+ */
+record Change(byte[] chunk, int offset) {
+    private static final VarHandle LONG = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
+    private static final VarHandle INT = MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.LITTLE_ENDIAN);
+
+    private static final int PREVIOUS_ADDRESS_OFFSET = 0;
+    private static final int PREVIOUS_MAX_TIMESTAMP_OFFSET = 8;
+    private static final int TIMESTAMP_OFFSET = 16;
+    private static final int LENGTHS_OFFSET = 24;
+    private static final int HEADER_LENGTH = 40;
+
+    private static final int KEY = 0;
+    private static final int BEFORE = 1;
+    private static final int AFTER = 2;
+    private static final int DELTA = 3;
+    private static final int FIELD_COUNT = 4;
+
+    static int computeLength(byte[] key, byte @Nullable [] before, byte @Nullable [] after, byte @Nullable [] delta) {
+        return HEADER_LENGTH + key.length + getStoredLength(before) + getStoredLength(after) + getStoredLength(delta);
+    }
+
+    void writeHeader(long previousAddress, long previousMaxTimestamp, long timestamp) {
+        LONG.set(chunk, offset + PREVIOUS_ADDRESS_OFFSET, previousAddress);
+        LONG.set(chunk, offset + PREVIOUS_MAX_TIMESTAMP_OFFSET, previousMaxTimestamp);
+        LONG.set(chunk, offset + TIMESTAMP_OFFSET, timestamp);
+    }
+
+    void writeFields(byte[] key, byte @Nullable [] before, byte @Nullable [] after, byte @Nullable [] delta) {
+        int position = writeField(KEY, offset + HEADER_LENGTH, key);
+        position = writeField(BEFORE, position, before);
+        position = writeField(AFTER, position, after);
+        writeField(DELTA, position, delta);
+    }
+
+    /** Returns the address of the previous record of the same bucket, or 0. */
+    long getPreviousAddress() {
+        return (long) LONG.get(chunk, offset + PREVIOUS_ADDRESS_OFFSET);
+    }
+
+    /** Returns the highest timestamp of all earlier records of the same bucket. */
+    long getPreviousMaxTimestamp() {
+        return (long) LONG.get(chunk, offset + PREVIOUS_MAX_TIMESTAMP_OFFSET);
+    }
+
+    long getTimestamp() {
+        return (long) LONG.get(chunk, offset + TIMESTAMP_OFFSET);
+    }
+
+    int getLength() {
+        return getFieldOffset(FIELD_COUNT) - offset;
+    }
+
+    /** Compares this record's key with {@code key} in unsigned lexicographic order. */
+    int compareKey(byte[] key) {
+        int start = offset + HEADER_LENGTH;
+        return Arrays.compareUnsigned(chunk, start, start + getFieldLength(KEY), key, 0, key.length);
+    }
+
+    boolean isInRange(byte[] fromKey, byte[] toKey) {
+        return compareKey(fromKey) >= 0 && compareKey(toKey) < 0;
+    }
+
+    byte[] copyKey() {
+        int start = offset + HEADER_LENGTH;
+        return Arrays.copyOfRange(chunk, start, start + getFieldLength(KEY));
+    }
+
+    byte @Nullable [] copyBefore() {
+        return copyField(BEFORE);
+    }
+
+    byte @Nullable [] copyAfter() {
+        return copyField(AFTER);
+    }
+
+    /** Returns the part of a vertex row that this record changed, or null if it replaced the whole value. */
+    byte @Nullable [] copyDelta() {
+        return copyField(DELTA);
+    }
+
+    private int writeField(int field, int position, byte @Nullable [] bytes) {
+        INT.set(chunk, offset + LENGTHS_OFFSET + field * Integer.BYTES, bytes == null ? -1 : bytes.length);
+        if (bytes != null) {
+            System.arraycopy(bytes, 0, chunk, position, bytes.length);
+        }
+        return position + getStoredLength(bytes);
+    }
+
+    private byte @Nullable [] copyField(int field) {
+        int start = getFieldOffset(field);
+        int length = getFieldLength(field);
+        return length < 0 ? null : Arrays.copyOfRange(chunk, start, start + length);
+    }
+
+    private int getFieldOffset(int field) {
+        int position = offset + HEADER_LENGTH;
+        for (int earlier = 0; earlier < field; earlier++) {
+            position += Math.max(0, getFieldLength(earlier));
+        }
+        return position;
+    }
+
+    private int getFieldLength(int field) {
+        return (int) INT.get(chunk, offset + LENGTHS_OFFSET + field * Integer.BYTES);
+    }
+
+    private static int getStoredLength(byte @Nullable [] bytes) {
+        return bytes == null ? 0 : bytes.length;
+    }
+}

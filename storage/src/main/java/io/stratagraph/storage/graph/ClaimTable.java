@@ -1,0 +1,118 @@
+package io.stratagraph.storage.graph;
+
+import io.stratagraph.model.codec.ByteReader;
+import io.stratagraph.model.codec.ByteWriter;
+import io.stratagraph.model.graph.ClaimKey;
+import io.stratagraph.model.graph.Mutation;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Writes, reads and expires the claims of one partition. A stored value is the expiry timestamp and the claim's value.
+ *
+ * <p>Invariant: a {@link KeySpace#CLAIM_EXPIRY} key exists exactly for each stored claim whose expiry is not 0.
+ */
+final class ClaimTable {
+    private static final int MAX_EXPIRED_PER_CALL = 4096;
+
+    private final VersionedStore store;
+    private final KeyLayout layout;
+
+    /** No stored claim expires below this. It lets {@link #expire} skip the tombstones of earlier calls. */
+    private long minExpiryTimestamp;
+
+    ClaimTable(VersionedStore store, KeyLayout layout) {
+        this.store = store;
+        this.layout = layout;
+    }
+
+    void put(Mutation.PutClaim claim, long timestamp) {
+        ByteWriter value = new ByteWriter();
+        value.writeVarLong(claim.expiryTimestamp());
+        value.writeRaw(claim.value());
+        replace(claim.key(), timestamp, value.toByteArray());
+        if (claim.expiryTimestamp() != 0) {
+            store.writeUnversioned(
+                    getExpiryKey(claim.expiryTimestamp(), claim.key().getBytes()), new byte[0]);
+            minExpiryTimestamp = Math.min(minExpiryTimestamp, claim.expiryTimestamp());
+        }
+    }
+
+    void remove(ClaimKey claim, long timestamp) {
+        replace(claim, timestamp, null);
+    }
+
+    boolean contains(ClaimKey claim) {
+        return !store.getNewestGroup(Slice.of(layout.getClaimKey(claim))).isEmpty();
+    }
+
+    boolean hasChangedSince(ClaimKey claim, long timestamp) {
+        return store.hasChangeAfter(layout.getClaimKey(claim), timestamp, change -> true);
+    }
+
+    /** Returns one value per claim; an empty array stands for an absent claim. */
+    List<byte[]> read(List<ClaimKey> claims, long timestamp) {
+        List<byte[]> values = new ArrayList<>(claims.size());
+        for (ClaimKey claim : claims) {
+            ByteReader reader = store.getValue(Slice.of(layout.getClaimKey(claim)), timestamp)
+                    .newReader();
+            if (reader.hasRemaining()) {
+                reader.readVarLong();
+            }
+            values.add(reader.readRaw(reader.getRemaining()));
+        }
+        return values;
+    }
+
+    /** Removes a bounded number of the claims that expire below {@code timestamp}, from all snapshots. */
+    void expire(long timestamp) {
+        if (timestamp <= minExpiryTimestamp) {
+            return;
+        }
+        List<byte[]> expiredKeys = new ArrayList<>();
+        byte[] fromKey = getExpiryKey(minExpiryTimestamp, new byte[0]);
+        minExpiryTimestamp = Long.MAX_VALUE;
+        try (EntryCursor cursor = store.scanNewest(fromKey, layout.getEndKey(KeySpace.CLAIM_EXPIRY), false)) {
+            while (cursor.next()) {
+                long expiryTimestamp = readExpiryKey(cursor.getKey()).readLong();
+                if (expiryTimestamp >= timestamp || expiredKeys.size() == MAX_EXPIRED_PER_CALL) {
+                    minExpiryTimestamp = expiryTimestamp;
+                    break;
+                }
+                expiredKeys.add(cursor.getKey());
+            }
+        }
+        for (byte[] expiryKey : expiredKeys) {
+            ByteReader reader = readExpiryKey(expiryKey);
+            reader.skip(Long.BYTES);
+            store.writeUnversioned(layout.getClaimKey(new ClaimKey(reader.readRaw(reader.getRemaining()))), null);
+            store.writeUnversioned(expiryKey, null);
+        }
+    }
+
+    private void replace(ClaimKey claim, long timestamp, byte @Nullable [] after) {
+        byte[] key = layout.getClaimKey(claim);
+        byte[] before = store.getNewestWithoutCaching(key);
+        long oldExpiryTimestamp = before == null ? 0 : new ByteReader(before).readVarLong();
+        if (oldExpiryTimestamp != 0) {
+            store.writeUnversioned(getExpiryKey(oldExpiryTimestamp, claim.getBytes()), null);
+        }
+        store.write(key, timestamp, before, after, null);
+    }
+
+    private byte[] getExpiryKey(long expiryTimestamp, byte[] claimBytes) {
+        ByteWriter writer = new ByteWriter();
+        layout.startKey(writer, KeySpace.CLAIM_EXPIRY);
+        writer.truncate(writer.getSize() - Integer.BYTES);
+        writer.writeLong(expiryTimestamp);
+        writer.writeRaw(claimBytes);
+        return writer.toByteArray();
+    }
+
+    private ByteReader readExpiryKey(byte[] expiryKey) {
+        ByteReader reader = new ByteReader(expiryKey);
+        reader.skip(layout.getOwnerOffset() - Integer.BYTES);
+        return reader;
+    }
+}

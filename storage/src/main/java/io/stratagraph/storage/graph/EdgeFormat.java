@@ -1,0 +1,197 @@
+package io.stratagraph.storage.graph;
+
+import io.stratagraph.model.ElementId;
+import io.stratagraph.model.codec.ByteReader;
+import io.stratagraph.model.codec.ByteWriter;
+import io.stratagraph.model.codec.ValueCodec;
+import io.stratagraph.model.graph.Direction;
+import io.stratagraph.model.graph.EdgeKey;
+import io.stratagraph.model.graph.EdgeRecord;
+import java.util.Arrays;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The stored form of edge halves.
+ *
+ * <pre>
+ * key          = group key | list key | order value | neighbor | local id | a 1 byte if the id was supplied
+ * list key     = label | order type | order property, unless the type is NONE
+ * value        = (name | value) of every property but the order property
+ * look-up key  = group key | label | neighbor | order type | order property | order value
+ * </pre>
+ *
+ * The keys that share a list key form a <b>list</b>. The edges of one label at one vertex can be in several lists: one
+ * per type of their order values, and those of an earlier edge order. Keys describe themselves, so a read does not
+ * depend on the schema.
+ */
+final class EdgeFormat {
+    private static final int SUPPLIED_ID = 1;
+
+    /** One stored key and its value. */
+    record Entry(byte[] key, byte[] value) {}
+
+    private final KeyLayout layout;
+    private final NameDictionary names;
+
+    EdgeFormat(KeyLayout layout, NameDictionary names) {
+        this.layout = layout;
+        this.names = names;
+    }
+
+    /** Encodes one half of {@code edge} for a label that is sorted by {@code orderProperty}, or unsorted if null. */
+    Entry encode(Direction half, EdgeRecord edge, @Nullable String orderProperty) {
+        EdgeKey edgeKey = edge.key();
+        Object orderValue = orderProperty == null ? null : edge.properties().get(orderProperty);
+        OrderType orderType = OrderType.of(orderValue);
+        ByteWriter writer = new ByteWriter();
+        layout.writeGroupKey(writer, KeySpace.of(half), edgeKey.getVertex(half));
+        writer.writeRaw(names.intern(edgeKey.label()));
+        writer.writeByte(orderType.ordinal());
+        if (orderType != OrderType.NONE) {
+            writer.writeRaw(names.intern(Objects.requireNonNull(orderProperty)));
+            orderType.encode(writer, Objects.requireNonNull(orderValue));
+        }
+        edgeKey.getVertex(half.getOpposite()).writeTo(writer);
+        edgeKey.localId().writeTo(writer);
+        if (edgeKey.supplied()) {
+            writer.writeByte(SUPPLIED_ID);
+        }
+        byte[] key = writer.toByteArray();
+        writer.truncate(0);
+        for (Map.Entry<String, Object> property : edge.properties().entrySet()) {
+            if (orderType == OrderType.NONE || !property.getKey().equals(orderProperty)) {
+                writer.writeRaw(names.intern(property.getKey()));
+                ValueCodec.INSTANCE.encode(writer, property.getValue());
+            }
+        }
+        return new Entry(key, writer.toByteArray());
+    }
+
+    /** Decodes an edge with all of its properties. */
+    EdgeRecord decode(byte[] key, byte[] value) {
+        ByteReader reader = layout.readOwner(key);
+        ElementId vertex = ElementId.readFrom(reader);
+        String label = names.read(reader);
+        Map<String, Object> properties = LinkedHashMap.newLinkedHashMap(2);
+        for (ByteReader values = new ByteReader(value); values.hasRemaining(); ) {
+            properties.put(names.read(values), ValueCodec.INSTANCE.decode(values));
+        }
+        OrderType orderType = OrderType.fromOrdinal(reader.readByte());
+        if (orderType != OrderType.NONE) {
+            properties.put(names.read(reader), Objects.requireNonNull(orderType.decode(reader)));
+        }
+        ElementId neighbor = ElementId.readFrom(reader);
+        ElementId localId = ElementId.readFrom(reader);
+        boolean outgoing = getHalf(key) == Direction.OUT;
+        EdgeKey edgeKey = new EdgeKey(
+                outgoing ? vertex : neighbor, label, outgoing ? neighbor : vertex, localId, reader.hasRemaining());
+        return new EdgeRecord(edgeKey, properties);
+    }
+
+    Direction getHalf(byte[] key) {
+        return layout.getSpaceOrdinal(key) == KeySpace.OUT_EDGE.ordinal() ? Direction.OUT : Direction.IN;
+    }
+
+    ElementId getNeighbor(byte[] key) {
+        return ElementId.readFrom(seekNeighbor(key));
+    }
+
+    /** Returns the prefix that {@code key} shares with the parallel edges that have the same order value. */
+    byte[] getParallelEdgePrefix(byte[] key) {
+        ByteReader reader = seekNeighbor(key);
+        ElementId.skip(reader);
+        return Arrays.copyOf(key, reader.getPosition());
+    }
+
+    /** Returns the look-up key of an edge key, or null if it has none: it is incoming or its list is unsorted. */
+    byte @Nullable [] getLookupKey(byte[] key) {
+        int labelEnd = getLabelEnd(key);
+        if (getHalf(key) != Direction.OUT || key[labelEnd] == OrderType.NONE.ordinal()) {
+            return null;
+        }
+        ByteReader reader = seekNeighbor(key);
+        int neighborOffset = reader.getPosition();
+        ElementId.skip(reader);
+        return swapFields(key, labelEnd, neighborOffset, reader.getPosition(), KeySpace.EDGE_BY_TARGET);
+    }
+
+    /** Returns the prefix of the look-up keys of the edges to {@code neighbor} in a sorted, outgoing list. */
+    byte[] getLookupPrefix(byte[] listPrefix, byte[] neighbor) {
+        byte[] joined = KeyLayout.concatenate(listPrefix, neighbor);
+        return swapFields(joined, getLabelEnd(joined), listPrefix.length, joined.length, KeySpace.EDGE_BY_TARGET);
+    }
+
+    /** The inverse of {@link #getLookupKey}: returns the prefix of the edge keys that {@code lookupKey} stands for. */
+    byte[] resolveLookupKey(byte[] lookupKey, int neighborLength) {
+        int labelEnd = getLabelEnd(lookupKey);
+        return swapFields(lookupKey, labelEnd, labelEnd + neighborLength, lookupKey.length, KeySpace.OUT_EDGE);
+    }
+
+    /** Returns the offset in {@code key} after its list key. */
+    static int getListEnd(byte[] key, int groupLength) {
+        ByteReader reader = new ByteReader(key, groupLength, key.length - groupLength);
+        readOrderType(reader);
+        return reader.getPosition();
+    }
+
+    /** Advances {@code reader} past a list key and returns its order type. */
+    static OrderType readOrderType(ByteReader reader) {
+        NameDictionary.skip(reader);
+        OrderType orderType = OrderType.fromOrdinal(reader.readByte());
+        if (orderType != OrderType.NONE) {
+            NameDictionary.skip(reader);
+        }
+        return orderType;
+    }
+
+    /** Returns the property by which the list of {@code key} is sorted, or null. {@code key} may end at its list key. */
+    @Nullable
+    String getOrderProperty(byte[] key) {
+        int labelEnd = getLabelEnd(key);
+        ByteReader reader = new ByteReader(key, labelEnd, key.length - labelEnd);
+        return reader.readByte() == OrderType.NONE.ordinal() ? null : names.read(reader);
+    }
+
+    String getLabel(byte[] key) {
+        ByteReader reader = layout.readOwner(key);
+        ElementId.skip(reader);
+        return names.read(reader);
+    }
+
+    /** Returns {@code edge} with only the properties in {@code keys}, or with all of them if {@code keys} is null. */
+    static EdgeRecord project(EdgeRecord edge, @Nullable List<String> keys) {
+        if (keys == null) {
+            return edge;
+        }
+        Map<String, Object> properties = new LinkedHashMap<>(edge.properties());
+        properties.keySet().retainAll(keys);
+        return new EdgeRecord(edge.key(), properties);
+    }
+
+    private int getLabelEnd(byte[] key) {
+        ByteReader reader = layout.readOwner(key);
+        ElementId.skip(reader);
+        NameDictionary.skip(reader);
+        return reader.getPosition();
+    }
+
+    private ByteReader seekNeighbor(byte[] key) {
+        ByteReader reader = layout.readOwner(key);
+        ElementId.skip(reader);
+        readOrderType(reader).decode(reader);
+        return reader;
+    }
+
+    /** Returns {@code key[0, start) | key[middle, end) | key[start, middle)} in {@code space}. */
+    private byte[] swapFields(byte[] key, int start, int middle, int end, KeySpace space) {
+        byte[] result = Arrays.copyOf(key, end);
+        System.arraycopy(key, middle, result, start, end - middle);
+        System.arraycopy(key, start, result, start + end - middle, middle - start);
+        layout.setSpace(result, space);
+        return result;
+    }
+}

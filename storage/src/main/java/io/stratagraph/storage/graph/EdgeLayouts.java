@@ -1,0 +1,106 @@
+package io.stratagraph.storage.graph;
+
+import io.stratagraph.model.StratagraphException;
+import io.stratagraph.model.schema.EdgeOrder;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeSet;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The order in which one replica stores the edges of each label, and the labels whose existing edges an {@link
+ * EdgeOrderMigration} has yet to move.
+ *
+ * <p>Each replica migrates at its own pace. A page cursor is a position in the stored order, so it carries an
+ * <b>epoch</b> and is refused if edges may have moved across it, or if another migrating replica issued it.
+ */
+final class EdgeLayouts {
+    /**
+     * The stored part.
+     *
+     * @param changeCount the number of changes of {@code orders}; equal on all replicas
+     */
+    record State(long changeCount, List<EdgeOrder> orders, List<String> migratingLabels) {
+        static final State INITIAL = new State(0, List.of(), List.of());
+    }
+
+    private final KeyLayout layout;
+    private final Consumer<State> onChange;
+    private final long instanceEpoch;
+    private final Map<String, String> orderProperties = new HashMap<>();
+    private final Map<Integer, Long> moveCountsByBucket = new HashMap<>();
+    private State state;
+
+    /** {@code instanceEpoch} is random; {@code onChange} stores a new state. */
+    EdgeLayouts(KeyLayout layout, State state, long instanceEpoch, Consumer<State> onChange) {
+        this.layout = layout;
+        this.state = state;
+        this.instanceEpoch = instanceEpoch;
+        this.onChange = onChange;
+        indexOrders();
+    }
+
+    /** Makes {@code orders} current. Returns true if that changed any label. */
+    boolean setOrders(List<EdgeOrder> orders, NameDictionary names) {
+        List<String> changedLabels = Stream.concat(state.orders.stream(), orders.stream())
+                .filter(order -> state.orders.contains(order) != orders.contains(order))
+                .map(EdgeOrder::label)
+                .toList();
+        if (changedLabels.isEmpty()) {
+            return false;
+        }
+        TreeSet<String> migratingLabels = new TreeSet<>(state.migratingLabels);
+        changedLabels.stream().filter(names::mayBeStored).forEach(migratingLabels::add);
+        state = new State(state.changeCount + 1, orders, new ArrayList<>(migratingLabels));
+        onChange.accept(state);
+        indexOrders();
+        return true;
+    }
+
+    @Nullable
+    String getOrderProperty(String label) {
+        return orderProperties.get(label);
+    }
+
+    boolean isMigrating(String label) {
+        return state.migratingLabels.contains(label);
+    }
+
+    boolean isMigrating() {
+        return !state.migratingLabels.isEmpty();
+    }
+
+    void recordMove(byte[] edgeKey) {
+        moveCountsByBucket.merge(layout.getBucket(edgeKey), 1L, Long::sum);
+    }
+
+    void finishMigration() {
+        state = new State(state.changeCount, state.orders, List.of());
+        onChange.accept(state);
+        moveCountsByBucket.clear();
+    }
+
+    /** Returns the epoch for a cursor within the group of {@code key}. */
+    long getEpoch(byte[] key) {
+        return isMigrating()
+                ? instanceEpoch + (state.changeCount << 40) + moveCountsByBucket.getOrDefault(layout.getBucket(key), 0L)
+                : state.changeCount;
+    }
+
+    void checkEpoch(byte[] key, long cursorEpoch) {
+        if (cursorEpoch != getEpoch(key)) {
+            throw StratagraphException.retryable(
+                    "The edge order changed between two pages of a read: cursorEpoch=%d, currentEpoch=%d"
+                            .formatted(cursorEpoch, getEpoch(key)));
+        }
+    }
+
+    private void indexOrders() {
+        orderProperties.clear();
+        state.orders.forEach(order -> orderProperties.put(order.label(), order.property()));
+    }
+}

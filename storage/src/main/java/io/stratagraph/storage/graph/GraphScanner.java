@@ -1,0 +1,101 @@
+package io.stratagraph.storage.graph;
+
+import io.stratagraph.model.ElementId;
+import io.stratagraph.model.graph.EdgeRecord;
+import io.stratagraph.model.graph.IntentRecord;
+import io.stratagraph.model.graph.VertexRecord;
+import io.stratagraph.model.schema.IndexDefinition;
+import io.stratagraph.protocol.storage.ReadOperation;
+import io.stratagraph.protocol.storage.ReadResult;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** Pages through all vertices or edges of one snapshot of a partition. A cursor is the first key of the next page. */
+final class GraphScanner {
+    private static final int MAX_PAGE_BYTES = 1 << 20;
+
+    private record Page(int examinedCount, byte @Nullable [] cursor) {}
+
+    private final KeyLayout layout;
+    private final NameDictionary names;
+    private final Function<KeyRange, EntryCursor> snapshot;
+    private final int maxPageEntries;
+
+    GraphScanner(KeyLayout layout, NameDictionary names, Function<KeyRange, EntryCursor> snapshot, int maxPageEntries) {
+        this.layout = layout;
+        this.names = names;
+        this.snapshot = snapshot;
+        this.maxPageEntries = maxPageEntries;
+    }
+
+    ReadResult.VertexScan scanVertices(ReadOperation.VertexScan scan) {
+        VertexMatcher matcher = new VertexMatcher(scan.query(), names);
+        List<String> keys = scan.query().returnsRecord() ? scan.query().propertyKeys() : List.of();
+        List<VertexRecord> vertices = new ArrayList<>();
+        Page page = scanPage(KeySpace.VERTEX, scan.cursor(), scan.maxExamined(), (key, row) -> {
+            if (matcher.matches(Slice.of(row))) {
+                vertices.add(decodeVertex(key, row, keys));
+            }
+        });
+        return new ReadResult.VertexScan(vertices, page.examinedCount, page.cursor);
+    }
+
+    ReadResult.EdgeScan scanEdges(ReadOperation.EdgeScan scan, byte @Nullable [] cursor) {
+        EdgeFormat format = new EdgeFormat(layout, names);
+        byte[][] labels = names.encodeAll(scan.labels());
+        List<EdgeRecord> edges = new ArrayList<>();
+        Page page = scanPage(KeySpace.OUT_EDGE, cursor, scan.maxExamined(), (key, value) -> {
+            if (NameDictionary.isAcceptedAt(key, layout.getGroupLength(key), labels)) {
+                EdgeRecord edge = format.decode(key, value);
+                if (scan.filters().stream().allMatch(filter -> filter.test(edge))) {
+                    edges.add(edge);
+                }
+            }
+        });
+        return new ReadResult.EdgeScan(edges, page.examinedCount, page.cursor);
+    }
+
+    byte @Nullable [] scanPostings(
+            List<IndexDefinition> indexes, byte @Nullable [] cursor, int maxExamined, Consumer<IntentRecord> postings) {
+        byte[][] labels =
+                names.encodeAll(indexes.stream().map(IndexDefinition::label).toList());
+        List<String> keys = indexes.stream().map(IndexDefinition::property).toList();
+        return scanPage(KeySpace.VERTEX, cursor, maxExamined, (key, row) -> {
+                    if (NameDictionary.isAcceptedAt(row, 0, labels)) {
+                        VertexTable.derivePostings(indexes, decodeVertex(key, row, keys), true, 0, postings);
+                    }
+                })
+                .cursor;
+    }
+
+    private VertexRecord decodeVertex(byte[] key, byte[] row, @Nullable List<String> keys) {
+        return VertexRow.decode(ElementId.readFrom(layout.readOwner(key)), Slice.of(row), names, keys);
+    }
+
+    private Page scanPage(
+            KeySpace space, byte @Nullable [] cursor, int maxExamined, BiConsumer<byte[], byte[]> visitor) {
+        KeyRange range = new KeyRange(layout.getFirstKey(space), layout.getEndKey(space));
+        if (cursor != null) {
+            range = range.intersect(new KeyRange(cursor, range.toKey()));
+        }
+        int maxCount = Math.clamp(maxExamined, 1, maxPageEntries);
+        int count = 0;
+        long byteCount = 0;
+        try (EntryCursor entries = snapshot.apply(range)) {
+            while (entries.next()) {
+                if (count == maxCount || byteCount >= MAX_PAGE_BYTES) {
+                    return new Page(count, entries.getKey());
+                }
+                byte[] value = entries.getValue();
+                visitor.accept(entries.getKey(), value);
+                count++;
+                byteCount += value.length;
+            }
+        }
+        return new Page(count, null);
+    }
+}

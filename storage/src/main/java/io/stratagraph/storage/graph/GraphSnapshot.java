@@ -1,0 +1,68 @@
+package io.stratagraph.storage.graph;
+
+import io.stratagraph.model.graph.IntentRecord;
+import io.stratagraph.model.schema.IndexDefinition;
+import io.stratagraph.protocol.storage.ReadOperation;
+import io.stratagraph.protocol.storage.ReadResult;
+import io.stratagraph.runtime.KeyValueSnapshot;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The vertices and edges of a partition at one timestamp, for scans that outlast the history: a snapshot of the state
+ * store and a copy of the changes that it lacks or must undo. Its memory does not grow while it is open. Any thread may
+ * scan it; it must be closed after the last scan has returned.
+ */
+public final class GraphSnapshot implements AutoCloseable {
+    private static final int MAX_PAGE_ENTRIES = 16_384;
+
+    private final KeyValueSnapshot disk;
+    private final NavigableMap<byte[], byte @Nullable []> overlay;
+    private final GraphScanner scanner;
+
+    GraphSnapshot(
+            KeyValueSnapshot disk,
+            NavigableMap<byte[], byte @Nullable []> overlay,
+            KeyLayout layout,
+            NameDictionary names) {
+        this.disk = disk;
+        this.overlay = overlay;
+        this.scanner = new GraphScanner(layout, names, this::openCursor, MAX_PAGE_ENTRIES);
+    }
+
+    /** Returns one page of a vertex or edge scan. Cursors are valid only for this snapshot. */
+    public ReadResult scan(ReadOperation operation) {
+        return switch (operation) {
+            case ReadOperation.VertexScan scan -> scanner.scanVertices(scan);
+            case ReadOperation.EdgeScan scan -> scanner.scanEdges(scan, scan.cursor());
+            default ->
+                throw new IllegalArgumentException("A pinned snapshot cannot answer operation="
+                        + operation.getClass().getSimpleName());
+        };
+    }
+
+    /**
+     * Emits the live postings in {@code indexes} of at most {@code maxExamined} vertices, with timestamp 0.
+     *
+     * @param cursor null for the first page
+     * @return the cursor of the next page, or null after the last
+     */
+    public byte @Nullable [] scanPostings(
+            List<IndexDefinition> indexes, byte @Nullable [] cursor, int maxExamined, Consumer<IntentRecord> postings) {
+        return scanner.scanPostings(indexes, cursor, maxExamined, postings);
+    }
+
+    @Override
+    public void close() {
+        disk.close();
+    }
+
+    private EntryCursor openCursor(KeyRange range) {
+        return new OverlayCursor(
+                EntryCursor.of(disk.scan(range.fromKey(), range.toKey())),
+                overlay.subMap(range.fromKey(), range.toKey()).entrySet().iterator(),
+                false);
+    }
+}

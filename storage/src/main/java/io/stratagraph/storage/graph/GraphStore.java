@@ -1,0 +1,259 @@
+package io.stratagraph.storage.graph;
+
+import io.stratagraph.model.ElementId;
+import io.stratagraph.model.Version;
+import io.stratagraph.model.codec.ByteReader;
+import io.stratagraph.model.codec.ByteWriter;
+import io.stratagraph.model.graph.ClaimKey;
+import io.stratagraph.model.graph.IntentRecord;
+import io.stratagraph.model.graph.Mutation;
+import io.stratagraph.model.graph.ReadCondition;
+import io.stratagraph.model.schema.Schema;
+import io.stratagraph.protocol.storage.ReadOperation;
+import io.stratagraph.protocol.storage.ReadResult;
+import io.stratagraph.runtime.EventLoop;
+import io.stratagraph.runtime.KeyValueStore;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The versioned graph of one partition replica: committed state only, without locks or pending writes. Used only on the
+ * node's loop.
+ *
+ * <p>Commits may apply out of version order. The caller's locks guarantee that two such commits touch different keys,
+ * or are both blind writes of a property, where the highest version wins. What {@link #apply} stores and emits depends
+ * only on the sequence of calls, never on caches or history, so all replicas agree.
+ *
+ * <p>The store never writes to disk itself. The caller repeats {@link #captureDirtyState}, writes the result atomically
+ * with its applied index on any thread, and calls {@link #markWritten}. History is in memory only: after a restart, or
+ * after installing a Raft snapshot, the caller opens a new instance, which refuses snapshots older than its state.
+ */
+public final class GraphStore implements AutoCloseable {
+    /** About a millisecond of work on the loop. */
+    private static final int MAX_SCAN_PAGE_ENTRIES = 2048;
+
+    private final GraphEngine engine;
+    private final KeyLayout layout;
+    private final StoredMetadata metadata;
+    private final VersionedStore store;
+    private final NameDictionary names;
+    private final EdgeLayouts edgeLayouts;
+    private final VertexTable vertices;
+    private final EdgeTable edges;
+    private final ClaimTable claims;
+    private final AdjacencyReader adjacency;
+    private final EdgeOrderMigration migration;
+    private final GroupLoader loader;
+    private final CacheWarmer warmer;
+
+    GraphStore(GraphEngine engine, KeyLayout layout, GroupCache cache) {
+        this.engine = engine;
+        this.layout = layout;
+        EventLoop loop = engine.getLoop();
+        KeyValueStore disk = engine.getStateStore();
+        metadata = new StoredMetadata(layout);
+        store = new VersionedStore(disk, layout, cache, metadata.readMaxTimestamp(disk));
+        names = new NameDictionary(metadata.readNames(disk), (name, token) -> metadata.writeName(store, name, token));
+        edgeLayouts = new EdgeLayouts(
+                layout,
+                metadata.readEdgeLayouts(disk),
+                loop.getRandom().nextLong(),
+                state -> metadata.writeEdgeLayouts(store, state));
+        vertices = new VertexTable(store, layout, names);
+        edges = new EdgeTable(store, layout, names, edgeLayouts);
+        claims = new ClaimTable(store, layout);
+        adjacency = new AdjacencyReader(store, layout, names, edgeLayouts);
+        loader = new GroupLoader(loop, disk, layout, cache, store);
+        warmer = new CacheWarmer(loop, disk, layout, store, engine::hasCacheRoom);
+        migration = new EdgeOrderMigration(loop, store, layout, new EdgeFormat(layout, names), edgeLayouts, edges);
+        migration.restart();
+    }
+
+    /** Sets the schema for later commits. A changed edge order starts a background migration of existing edges. */
+    public void setSchema(Schema schema) {
+        vertices.setSchema(schema);
+        if (edgeLayouts.setOrders(schema.edgeOrders(), names)) {
+            migration.restart();
+        }
+    }
+
+    /** Returns true while some edges are not yet stored in the schema's edge order. Reads are right meanwhile. */
+    public boolean isMigratingEdgeOrder() {
+        return edgeLayouts.isMigrating();
+    }
+
+    /** Applies the validated mutations of one commit in order, and passes their intent records to {@code intents}. */
+    public void apply(Version version, List<Mutation> mutations, Consumer<IntentRecord> intents) {
+        long timestamp = version.commitTimestamp();
+        for (Mutation mutation : mutations) {
+            switch (mutation) {
+                case Mutation.AddEdge add -> edges.add(add.half(), add.edge(), timestamp);
+                case Mutation.SetProperty write -> vertices.setProperty(write, version, intents);
+                case Mutation.CreateVertex create -> vertices.create(create.vertex(), timestamp, intents);
+                case Mutation.PutClaim claim -> claims.put(claim, timestamp);
+                case Mutation.RemoveEdge remove -> edges.remove(remove.half(), remove.edge(), timestamp);
+                case Mutation.DropVertex drop -> vertices.drop(drop.vertex(), timestamp, intents);
+                case Mutation.RemoveClaim claim -> claims.remove(claim.key(), timestamp);
+            }
+        }
+    }
+
+    /** Emits a superset of the postings that the uncommitted {@code mutations} would make live, with timestamp 0. */
+    public void derivePendingPostings(List<Mutation> mutations, Consumer<IntentRecord> postings) {
+        vertices.derivePendingPostings(mutations, postings);
+    }
+
+    /** Returns true if a commit above {@code timestamp} wrote what {@code condition} read, or if history cannot tell. */
+    public boolean hasChangedSince(ReadCondition condition, long timestamp) {
+        return switch (condition) {
+            case ReadCondition.VertexExistence read -> vertices.hasChangedSince(read.vertex(), timestamp, key -> false);
+            case ReadCondition.Property read -> vertices.hasChangedSince(read.vertex(), timestamp, read.key()::equals);
+            case ReadCondition.AllProperties read ->
+                vertices.hasChangedSince(
+                        read.vertex(), timestamp, key -> !read.excludedKeys().contains(key));
+            case ReadCondition.Adjacency read -> edges.hasChangedSince(read, timestamp);
+            case ReadCondition.Claim read -> claims.hasChangedSince(read.key(), timestamp);
+        };
+    }
+
+    /** Returns whether the vertex exists after all applied commits. */
+    public boolean containsVertex(ElementId id) {
+        return vertices.contains(id);
+    }
+
+    /** Returns whether the claim is held after all applied commits. */
+    public boolean containsClaim(ClaimKey key) {
+        return claims.contains(key);
+    }
+
+    /**
+     * Reads the applied commits at or below {@code timestamp}, loading cache misses on this thread. Throws {@code
+     * RETRYABLE} if the history that the read needs was collected.
+     */
+    public ReadResult read(ReadOperation operation, long timestamp) {
+        store.checkReadable(timestamp);
+        return switch (operation) {
+            case ReadOperation.Vertices read -> vertices.read(read.query(), read.ids(), timestamp);
+            case ReadOperation.Adjacency read ->
+                new ReadResult.Adjacency(adjacency.read(read.query(), read.ids(), read.cursor(), timestamp));
+            case ReadOperation.Claims read -> new ReadResult.Claims(claims.read(read.keys(), timestamp));
+            case ReadOperation.VertexScan scan -> createScanner(timestamp).scanVertices(scan);
+            case ReadOperation.EdgeScan scan -> scanEdges(scan, timestamp);
+        };
+    }
+
+    /** Loads what {@code operation} would miss on a background thread. Returns null if all is cached; never fails. */
+    public @Nullable CompletableFuture<Void> prefetch(ReadOperation operation) {
+        switch (operation) {
+            case ReadOperation.Vertices read -> read.ids().forEach(id -> loader.request(KeySpace.VERTEX, id));
+            case ReadOperation.Adjacency read ->
+                read.ids().forEach(id -> loader.request(KeySpace.of(read.query().direction()), id));
+            case ReadOperation.Claims read -> read.keys().forEach(loader::request);
+            case ReadOperation.VertexScan _, ReadOperation.EdgeScan _ -> {}
+        }
+        return loader.loadRequested();
+    }
+
+    /** Like {@link #prefetch(ReadOperation)}, for the existence checks of a transaction and for applying it. */
+    public @Nullable CompletableFuture<Void> prefetch(List<ReadCondition> conditions, List<Mutation> mutations) {
+        for (ReadCondition condition : conditions) {
+            if (condition instanceof ReadCondition.VertexExistence(ElementId vertex)) {
+                loader.request(KeySpace.VERTEX, vertex);
+            }
+        }
+        for (Mutation mutation : mutations) {
+            switch (mutation) {
+                case Mutation.SetProperty write -> loader.request(KeySpace.VERTEX, write.vertex());
+                case Mutation.DropVertex drop -> loader.request(KeySpace.VERTEX, drop.vertex());
+                case Mutation.PutClaim claim -> loader.request(claim.key());
+                case Mutation.RemoveClaim claim -> loader.request(claim.key());
+                case Mutation.CreateVertex _, Mutation.AddEdge _, Mutation.RemoveEdge _ -> {}
+            }
+        }
+        return loader.loadRequested();
+    }
+
+    /**
+     * Returns the applied commits at or below {@code timestamp} as a snapshot that history collection does not affect.
+     * {@link Long#MAX_VALUE} selects all applied commits.
+     */
+    public GraphSnapshot pin(long timestamp) {
+        store.checkReadable(timestamp);
+        NavigableMap<byte[], byte @Nullable []> overlay = Overlay.create();
+        store.addSnapshotChanges(overlay, KeySpace.VERTEX, timestamp);
+        store.addSnapshotChanges(overlay, KeySpace.OUT_EDGE, timestamp);
+        return new GraphSnapshot(engine.getStateStore().createSnapshot(), overlay, layout, names.copy());
+    }
+
+    /** Only a leader serves reads, so only a leader warms the cache. */
+    public void setLeader(boolean leader) {
+        warmer.setEnabled(leader);
+    }
+
+    /** Frees the history that only snapshots below {@code floorTimestamp} need, and refuses those from now on. */
+    public void collectHistory(long floorTimestamp) {
+        store.raiseFloor(floorTimestamp);
+    }
+
+    /** Removes up to a few thousand claims that expire below {@code timestamp}. Call it at the same log entry everywhere. */
+    public void expireClaims(long timestamp) {
+        claims.expire(timestamp);
+    }
+
+    /** Returns the memory held by changes that are not yet written. It can grow without {@link #apply}, too. */
+    public long getDirtyBytes() {
+        return store.getDirtyBytes();
+    }
+
+    /** Returns every change since the last {@link #markWritten}, without copying. */
+    public DirtyState captureDirtyState() {
+        return store.captureDirtyState(metadata.getHeaderKey(), StoredMetadata.encodeHeader(store.getMaxTimestamp()));
+    }
+
+    /** Records that the state store holds {@code state}, and drops the oldest history beyond this replica's budget. */
+    public void markWritten(DirtyState state) {
+        store.markWritten(state);
+        store.limitHistory(engine.getHistoryBytesPerStore());
+    }
+
+    /** Discards dirty state and stops background work. */
+    @Override
+    public void close() {
+        migration.stop();
+        warmer.setEnabled(false);
+        engine.release(this);
+    }
+
+    VersionedStore getVersionedStore() {
+        return store;
+    }
+
+    private GraphScanner createScanner(long timestamp) {
+        return new GraphScanner(
+                layout,
+                names,
+                range -> store.scan(range.fromKey(), range.toKey(), false, timestamp),
+                MAX_SCAN_PAGE_ENTRIES);
+    }
+
+    /** The cursor is the epoch of {@link EdgeLayouts} and the next key. */
+    private ReadResult.EdgeScan scanEdges(ReadOperation.EdgeScan scan, long timestamp) {
+        byte[] startKey = null;
+        if (scan.cursor() != null) {
+            ByteReader reader = new ByteReader(scan.cursor());
+            startKey = reader.readBytes();
+            edgeLayouts.checkEpoch(startKey, reader.readLong());
+        }
+        ReadResult.EdgeScan page = createScanner(timestamp).scanEdges(scan, startKey);
+        if (page.cursor() == null) {
+            return page;
+        }
+        ByteWriter cursor = new ByteWriter();
+        cursor.writeBytes(page.cursor());
+        cursor.writeLong(edgeLayouts.getEpoch(page.cursor()));
+        return new ReadResult.EdgeScan(page.edges(), page.examinedCount(), cursor.toByteArray());
+    }
+}

@@ -1,0 +1,156 @@
+package io.stratagraph.storage.graph;
+
+import io.stratagraph.model.ElementId;
+import io.stratagraph.model.codec.ByteReader;
+import io.stratagraph.model.codec.ByteWriter;
+import io.stratagraph.model.graph.ClaimKey;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.nio.ByteOrder;
+import java.util.Arrays;
+
+/**
+ * Builds and inspects the keys of one partition: {@code prefix | space | hash of owner (4 bytes) | owner | suffix}.
+ *
+ * <p>The owner is a vertex id or a claim key in a prefix-free encoding. A key without its suffix is a <b>group key</b>.
+ * The hash is the low half of the hash whose top bits are the slot. It gives every group a fixed-length prefix for Bloom filters, and makes key order agree with the order of the
+ * {@link ChangeLog} buckets, so that a range scan consults only the buckets that it passes.
+ */
+final class KeyLayout {
+    /** The length of the space and the hash. */
+    static final int HEADER_LENGTH = 1 + Integer.BYTES;
+
+    private static final int BUCKET_BITS = 12;
+    static final int BUCKET_COUNT = KeySpace.COUNT << BUCKET_BITS;
+
+    private static final VarHandle INT = MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.BIG_ENDIAN);
+
+    private final byte[] prefix;
+
+    KeyLayout(byte[] prefix) {
+        this.prefix = prefix.clone();
+    }
+
+    /** Replaces the contents of {@code writer} with the group key of {@code vertex}. */
+    void writeGroupKey(ByteWriter writer, KeySpace space, ElementId vertex) {
+        startKey(writer, space);
+        vertex.writeTo(writer);
+        writer.setInt(prefix.length + 1, (int) vertex.getHash());
+    }
+
+    byte[] getGroupKey(KeySpace space, ElementId vertex) {
+        ByteWriter writer = new ByteWriter();
+        writeGroupKey(writer, space, vertex);
+        return writer.toByteArray();
+    }
+
+    byte[] getClaimKey(ClaimKey claim) {
+        ByteWriter writer = new ByteWriter();
+        startKey(writer, KeySpace.CLAIM);
+        writer.writeBytes(claim.getBytes());
+        writer.setInt(prefix.length + 1, claim.hashCode());
+        return writer.toByteArray();
+    }
+
+    /** Replaces the contents of {@code writer} with a header whose hash is 0. */
+    void startKey(ByteWriter writer, KeySpace space) {
+        writer.truncate(0);
+        writer.writeRaw(prefix);
+        writer.writeByte(space.ordinal());
+        writer.writeInt(0);
+    }
+
+    void setSpace(byte[] key, KeySpace space) {
+        key[prefix.length] = (byte) space.ordinal();
+    }
+
+    byte[] getFirstKey(KeySpace space) {
+        ByteWriter writer = new ByteWriter();
+        startKey(writer, space);
+        return writer.toByteArray();
+    }
+
+    /** Returns a key above all keys of {@code space} that still maps to its last bucket. */
+    byte[] getEndKey(KeySpace space) {
+        ByteWriter writer = new ByteWriter();
+        startKey(writer, space);
+        writer.setInt(prefix.length + 1, -1);
+        writer.writeLong(-1);
+        return writer.toByteArray();
+    }
+
+    int getSpaceOrdinal(byte[] key) {
+        return key[prefix.length];
+    }
+
+    boolean isEdgeKey(byte[] key) {
+        int space = getSpaceOrdinal(key);
+        return space == KeySpace.OUT_EDGE.ordinal() || space == KeySpace.IN_EDGE.ordinal();
+    }
+
+    /** Returns the length of the group key within a key whose owner is a vertex. */
+    int getGroupLength(byte[] key) {
+        ByteReader reader = readOwner(key);
+        ElementId.skip(reader);
+        return reader.getPosition();
+    }
+
+    int getOwnerOffset() {
+        return prefix.length + HEADER_LENGTH;
+    }
+
+    /** Returns a reader that is positioned at the owner of {@code key}. */
+    ByteReader readOwner(byte[] key) {
+        return new ByteReader(key, getOwnerOffset(), key.length - getOwnerOffset());
+    }
+
+    /** Returns the space and the hash of {@code key} as one number. */
+    long getHeader(byte[] key) {
+        return (long) key[prefix.length] << Integer.SIZE
+                | Integer.toUnsignedLong((int) INT.get(key, prefix.length + 1));
+    }
+
+    /** Returns the change log bucket of {@code key}. It never decreases with the key. */
+    int getBucket(byte[] key) {
+        return (int) (getHeader(key) >>> (Integer.SIZE - BUCKET_BITS));
+    }
+
+    /** Returns the lowest key above all keys that start with {@code keyPrefix}, which has a byte other than 0xFF. */
+    static byte[] getPrefixEnd(byte[] keyPrefix) {
+        int length = keyPrefix.length;
+        while (keyPrefix[length - 1] == (byte) 0xFF) {
+            length--;
+        }
+        byte[] end = Arrays.copyOf(keyPrefix, length);
+        end[length - 1]++;
+        return end;
+    }
+
+    /** Returns the lowest key above {@code key}. */
+    static byte[] getSuccessor(byte[] key) {
+        return Arrays.copyOf(key, key.length + 1);
+    }
+
+    static byte[] concatenate(byte[] head, byte[] tail, int tailOffset, int tailLength) {
+        byte[] result = Arrays.copyOf(head, head.length + tailLength);
+        System.arraycopy(tail, tailOffset, result, head.length, tailLength);
+        return result;
+    }
+
+    static byte[] concatenate(byte[] head, byte[] tail) {
+        return concatenate(head, tail, 0, tail.length);
+    }
+
+    static byte[] max(byte[] left, byte[] right) {
+        return Arrays.compareUnsigned(left, right) >= 0 ? left : right;
+    }
+
+    static byte[] min(byte[] left, byte[] right) {
+        return Arrays.compareUnsigned(left, right) <= 0 ? left : right;
+    }
+
+    static boolean startsWith(byte[] key, byte[] keyPrefix) {
+        return key.length >= keyPrefix.length
+                && Arrays.equals(key, 0, keyPrefix.length, keyPrefix, 0, keyPrefix.length);
+    }
+}

@@ -1,0 +1,111 @@
+package io.stratagraph.storage.graph;
+
+import io.stratagraph.model.codec.ByteReader;
+import io.stratagraph.model.codec.ByteWriter;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.ObjIntConsumer;
+
+/**
+ * Shortens the labels and property keys of one replica to tokens. A name is encoded as its token, from 1, or as 0 and
+ * the string. Tokens never leave the replica except with its whole state.
+ *
+ * <p>Invariant: the encoding of a name never changes once it is stored, because tokens are never reassigned and a full
+ * dictionary stays full.
+ */
+final class NameDictionary {
+    private static final int MAX_TOKEN_COUNT = 4096;
+    private static final int MAX_NAME_LENGTH = 256;
+
+    private final List<String> names;
+    private final Map<String, byte[]> encodings = new HashMap<>();
+    private final ObjIntConsumer<String> onNewToken;
+
+    /** {@code names} are the stored names in token order; {@code onNewToken} stores another. */
+    NameDictionary(List<String> names, ObjIntConsumer<String> onNewToken) {
+        this.names = new ArrayList<>();
+        this.onNewToken = onNewToken;
+        names.forEach(this::addName);
+    }
+
+    /** Returns the encoding of {@code name} for a write, and assigns a token if there is room. */
+    byte[] intern(String name) {
+        if (!mayBeStored(name)) {
+            addName(name);
+            onNewToken.accept(name, names.size());
+        }
+        return encode(name);
+    }
+
+    /** Returns false if no stored key or value can contain {@code name}. */
+    boolean mayBeStored(String name) {
+        return encodings.containsKey(name) || names.size() == MAX_TOKEN_COUNT || name.length() > MAX_NAME_LENGTH;
+    }
+
+    byte[][] encodeAll(List<String> nameList) {
+        byte[][] result = new byte[nameList.size()][];
+        for (int index = 0; index < result.length; index++) {
+            result[index] = encode(nameList.get(index));
+        }
+        return result;
+    }
+
+    /** Returns the encoding of {@code name} for comparison with stored bytes. The caller must not modify it. */
+    byte[] encode(String name) {
+        byte[] encoding = encodings.get(name);
+        if (encoding != null) {
+            return encoding;
+        }
+        ByteWriter writer = new ByteWriter();
+        writer.writeVarInt(0);
+        writer.writeString(name);
+        return writer.toByteArray();
+    }
+
+    String read(ByteReader reader) {
+        int token = reader.readVarInt();
+        return token == 0 ? reader.readString() : names.get(token - 1);
+    }
+
+    /** Returns a read-only copy, which another thread may use. */
+    NameDictionary copy() {
+        return new NameDictionary(names, (name, token) -> {
+            throw new IllegalStateException("Cannot assign token=" + token + " in a read-only dictionary");
+        });
+    }
+
+    static void skip(ByteReader reader) {
+        if (reader.readVarInt() == 0) {
+            reader.skip(reader.readVarInt());
+        }
+    }
+
+    /** Returns true if the name at {@code offset} is {@code encoding}. Encodings are prefix-free. */
+    static boolean isNameAt(byte[] array, int offset, byte[] encoding) {
+        for (int index = 0; index < encoding.length; index++) {
+            if (array[offset + index] != encoding[index]) {
+                return false;
+            }
+        }
+        return true;
+    }
+
+    /** Returns true if {@code encodings} is empty, which stands for any name, or holds the name at {@code offset}. */
+    static boolean isAcceptedAt(byte[] array, int offset, byte[][] encodings) {
+        for (byte[] encoding : encodings) {
+            if (isNameAt(array, offset, encoding)) {
+                return true;
+            }
+        }
+        return encodings.length == 0;
+    }
+
+    private void addName(String name) {
+        names.add(name);
+        ByteWriter writer = new ByteWriter(16);
+        writer.writeVarInt(names.size());
+        encodings.put(name, writer.toByteArray());
+    }
+}

@@ -1,0 +1,214 @@
+package io.stratagraph.storage.graph;
+
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.nio.ByteOrder;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A byte-to-byte cache that has no object per entry, so the garbage collector's work does not grow with its size.
+ *
+ * <p>Entries are appended to a ring of large arrays, which evicts the oldest array when it is full. A hit on an entry
+ * that is close to eviction appends it again, which approximates LRU. An update overwrites the entry if the new value
+ * fits. The index is an 8-way set-associative table of (16-bit tag, 48-bit address); a slot whose address is below
+ * {@link #oldestAddress} is free, so eviction does not touch the index.
+ *
+ * <p>Invariant: at most one live slot refers to an entry with a given (namespace, key). Not thread-safe.
+ */
+final class ReadCache {
+    private static final VarHandle INT = MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.LITTLE_ENDIAN);
+    private static final VarHandle CHAR = MethodHandles.byteArrayViewVarHandle(char[].class, ByteOrder.LITTLE_ENDIAN);
+
+    // Entry: namespace (4), key length (2), value capacity (2), value length (2), key, value.
+    private static final int KEY_LENGTH_OFFSET = 4;
+    private static final int VALUE_CAPACITY_OFFSET = 6;
+    private static final int VALUE_LENGTH_OFFSET = 8;
+    private static final int KEY_OFFSET = 10;
+
+    private static final int SLOTS_PER_SET = 8;
+    private static final int CAPACITY_BYTES_PER_SLOT = 64;
+    private static final int ADDRESS_BITS = 48;
+    private static final long ADDRESS_MASK = (1L << ADDRESS_BITS) - 1;
+    private static final int ALIGNMENT_BITS = 2;
+    private static final int MIN_SEGMENT_BITS = 12;
+    private static final int MAX_SEGMENT_BITS = 22;
+    private static final int MIN_SEGMENT_COUNT = 8;
+    /** Keeps a segment with its object header within a power of two, which is the size of a G1 region. */
+    private static final int ARRAY_HEADER_BYTES = 32;
+
+    private final long[] slots;
+    private final byte[][] segments;
+    private final int segmentBits;
+    private final int segmentLength;
+    private final int maxEntryLength;
+    private final long ringBytes;
+
+    /** {@code 0 < oldestAddress <= nextAddress <= oldestAddress + ringBytes}. */
+    private long oldestAddress;
+
+    private long nextAddress;
+
+    ReadCache(long capacityBytes) {
+        long setCount = Math.clamp(capacityBytes / CAPACITY_BYTES_PER_SLOT / SLOTS_PER_SET, 1, 1 << 27);
+        slots = new long[(int) setCount * SLOTS_PER_SET];
+        long dataBytes = Math.max(1, capacityBytes - (long) slots.length * Long.BYTES);
+        segmentBits = Math.clamp(57 - Long.numberOfLeadingZeros(dataBytes), MIN_SEGMENT_BITS, MAX_SEGMENT_BITS);
+        segmentLength = (1 << segmentBits) - ARRAY_HEADER_BYTES;
+        maxEntryLength = Math.min(segmentLength, Character.MAX_VALUE);
+        segments = new byte[(int) Math.max(MIN_SEGMENT_COUNT, dataBytes >> segmentBits)][];
+        ringBytes = (long) segments.length << segmentBits;
+        oldestAddress = ringBytes;
+        nextAddress = ringBytes;
+    }
+
+    /** Returns the value of {@code key}, or null. {@code hash} is any 64-bit function of the key. */
+    @Nullable
+    Slice get(int namespace, long hash, Slice key) {
+        int slot = findSlot(namespace, mixHash(namespace, hash), key);
+        if (slot < 0) {
+            return null;
+        }
+        long address = getAddress(slots[slot]);
+        byte[] segment = getSegment(address);
+        int offset = getOffset(address);
+        Slice value = new Slice(
+                segment, offset + KEY_OFFSET + key.length(), (char) CHAR.get(segment, offset + VALUE_LENGTH_OFFSET));
+        if (nextAddress - address > ringBytes - ringBytes / 4) {
+            value = Slice.of(value.toByteArray());
+            slots[slot] = append(namespace, mixHash(namespace, hash), key, value, value.length());
+        }
+        return value;
+    }
+
+    boolean contains(int namespace, long hash, Slice key) {
+        return findSlot(namespace, mixHash(namespace, hash), key) >= 0;
+    }
+
+    /** Sets the value of {@code key}, or removes the entry if it is too large. {@code value} is not part of the cache. */
+    void put(int namespace, long hash, Slice key, Slice value) {
+        long mixedHash = mixHash(namespace, hash);
+        int slot = findSlot(namespace, mixedHash, key);
+        int maxValueLength = maxEntryLength - KEY_OFFSET - key.length();
+        if (value.length() > maxValueLength) {
+            remove(namespace, hash, key);
+        } else if (slot < 0) {
+            slots[chooseVictimSlot(mixedHash)] = append(namespace, mixedHash, key, value, value.length());
+        } else {
+            long address = getAddress(slots[slot]);
+            byte[] segment = getSegment(address);
+            int offset = getOffset(address);
+            if (value.length() <= (char) CHAR.get(segment, offset + VALUE_CAPACITY_OFFSET)) {
+                writeValue(segment, offset, key, value);
+            } else {
+                // An entry that grew once is likely to grow again; spare capacity bounds the garbage that it leaves.
+                int valueCapacity = Math.min(maxValueLength, value.length() + value.length() / 4);
+                slots[slot] = append(namespace, mixedHash, key, value, valueCapacity);
+            }
+        }
+    }
+
+    void remove(int namespace, long hash, Slice key) {
+        int slot = findSlot(namespace, mixHash(namespace, hash), key);
+        if (slot >= 0) {
+            slots[slot] = 0;
+        }
+    }
+
+    /** Returns the bytes of the ring that hold entries, replaced ones included. */
+    long getUsedBytes() {
+        return nextAddress - oldestAddress;
+    }
+
+    long getRingBytes() {
+        return ringBytes;
+    }
+
+    private int findSlot(int namespace, long mixedHash, Slice key) {
+        int firstSlot = getFirstSlot(mixedHash);
+        long tag = mixedHash << ADDRESS_BITS;
+        for (int slot = firstSlot; slot < firstSlot + SLOTS_PER_SET; slot++) {
+            if ((slots[slot] & ~ADDRESS_MASK) == tag && hasKey(getAddress(slots[slot]), namespace, key)) {
+                return slot;
+            }
+        }
+        return -1;
+    }
+
+    private boolean hasKey(long address, int namespace, Slice key) {
+        if (address < oldestAddress) {
+            return false;
+        }
+        byte[] segment = getSegment(address);
+        int offset = getOffset(address);
+        int keyStart = offset + KEY_OFFSET;
+        int keyEnd = keyStart + (char) CHAR.get(segment, offset + KEY_LENGTH_OFFSET);
+        return (int) INT.get(segment, offset) == namespace
+                && Arrays.equals(segment, keyStart, keyEnd, key.array(), key.offset(), key.offset() + key.length());
+    }
+
+    private int chooseVictimSlot(long mixedHash) {
+        int firstSlot = getFirstSlot(mixedHash);
+        int victim = firstSlot;
+        for (int slot = firstSlot + 1; slot < firstSlot + SLOTS_PER_SET; slot++) {
+            if (getAddress(slots[slot]) < getAddress(slots[victim])) {
+                victim = slot;
+            }
+        }
+        return victim;
+    }
+
+    /** Appends an entry and returns the contents of its slot. */
+    private long append(int namespace, long mixedHash, Slice key, Slice value, int valueCapacity) {
+        int entryLength = KEY_OFFSET + key.length() + valueCapacity;
+        if (getOffset(nextAddress) + entryLength > segmentLength) {
+            nextAddress = ((nextAddress >> segmentBits) + 1) << segmentBits;
+        }
+        long address = nextAddress;
+        int offset = getOffset(address);
+        if (offset == 0) {
+            oldestAddress = Math.max(oldestAddress, address + (1L << segmentBits) - ringBytes);
+            if (getSegment(address) == null) {
+                segments[getSegmentIndex(address)] = new byte[segmentLength];
+            }
+        }
+        nextAddress += (entryLength + (1 << ALIGNMENT_BITS) - 1) & -(1 << ALIGNMENT_BITS);
+        byte[] segment = getSegment(address);
+        INT.set(segment, offset, namespace);
+        CHAR.set(segment, offset + KEY_LENGTH_OFFSET, (char) key.length());
+        CHAR.set(segment, offset + VALUE_CAPACITY_OFFSET, (char) valueCapacity);
+        System.arraycopy(key.array(), key.offset(), segment, offset + KEY_OFFSET, key.length());
+        writeValue(segment, offset, key, value);
+        return mixedHash << ADDRESS_BITS | address >> ALIGNMENT_BITS;
+    }
+
+    private static void writeValue(byte[] segment, int offset, Slice key, Slice value) {
+        CHAR.set(segment, offset + VALUE_LENGTH_OFFSET, (char) value.length());
+        System.arraycopy(value.array(), value.offset(), segment, offset + KEY_OFFSET + key.length(), value.length());
+    }
+
+    private static long mixHash(int namespace, long hash) {
+        long mixed = (hash ^ (long) namespace << 40) * 0xBF58476D1CE4E5B9L;
+        return mixed ^ (mixed >>> 29);
+    }
+
+    private int getFirstSlot(long mixedHash) {
+        return (int) Math.unsignedMultiplyHigh(mixedHash, slots.length / SLOTS_PER_SET) * SLOTS_PER_SET;
+    }
+
+    private static long getAddress(long slotContents) {
+        return (slotContents & ADDRESS_MASK) << ALIGNMENT_BITS;
+    }
+
+    private int getSegmentIndex(long address) {
+        return (int) ((address >> segmentBits) % segments.length);
+    }
+
+    private byte[] getSegment(long address) {
+        return segments[getSegmentIndex(address)];
+    }
+
+    private int getOffset(long address) {
+        return (int) address & ((1 << segmentBits) - 1);
+    }
+}

@@ -1,0 +1,37 @@
+package io.stratagraph.storage.graph;
+
+import io.stratagraph.model.codec.ByteReader;
+import io.stratagraph.model.codec.ByteWriter;
+import java.util.Arrays;
+
+/** A range of a byte array. A slice that points into the {@link ReadCache} is valid until the next cache operation. */
+record Slice(byte[] array, int offset, int length) {
+    static final Slice EMPTY = of(new byte[0]);
+
+    static Slice of(byte[] array) {
+        return new Slice(array, 0, array.length);
+    }
+
+    /** Returns the current contents of {@code writer} without a copy. */
+    static Slice of(ByteWriter writer) {
+        return new Slice(writer.getBuffer(), 0, writer.getSize());
+    }
+
+    /** Reads a length and returns that many following bytes without a copy. */
+    static Slice read(ByteReader reader) {
+        int length = reader.readVarInt();
+        return new Slice(reader.getBuffer(), reader.skip(length), length);
+    }
+
+    boolean isEmpty() {
+        return length == 0;
+    }
+
+    ByteReader newReader() {
+        return new ByteReader(array, offset, length);
+    }
+
+    byte[] toByteArray() {
+        return Arrays.copyOfRange(array, offset, offset + length);
+    }
+}

@@ -1,0 +1,87 @@
+package io.stratagraph.storage.graph;
+
+import io.stratagraph.model.codec.ByteReader;
+import io.stratagraph.model.codec.ByteWriter;
+import io.stratagraph.model.codec.Codec;
+import io.stratagraph.model.codec.Codecs;
+import io.stratagraph.runtime.KeyValueIterator;
+import io.stratagraph.runtime.KeyValueReader;
+import java.util.ArrayList;
+import java.util.List;
+
+/** The keys of {@link KeySpace#METADATA}: a header, the edge layouts and one key per dictionary token. */
+final class StoredMetadata {
+    static final int FORMAT_VERSION = 1;
+
+    private static final Codec<EdgeLayouts.State> LAYOUTS_CODEC = Codecs.forType(EdgeLayouts.State.class);
+    private static final int HEADER = 0;
+    private static final int EDGE_LAYOUTS = 1;
+    private static final int NAME = 2;
+
+    private final KeyLayout layout;
+
+    StoredMetadata(KeyLayout layout) {
+        this.layout = layout;
+    }
+
+    byte[] getHeaderKey() {
+        return startKey(HEADER).toByteArray();
+    }
+
+    /** {@code maxTimestamp} is the highest applied commit timestamp, and so the history floor after a restart. */
+    static byte[] encodeHeader(long maxTimestamp) {
+        ByteWriter writer = new ByteWriter();
+        writer.writeVarInt(FORMAT_VERSION);
+        writer.writeLong(maxTimestamp);
+        return writer.toByteArray();
+    }
+
+    /** Returns 0 for a new partition. Throws {@link IllegalStateException} for another format version. */
+    long readMaxTimestamp(KeyValueReader disk) {
+        byte[] header = disk.get(getHeaderKey());
+        if (header == null) {
+            return 0;
+        }
+        ByteReader reader = new ByteReader(header);
+        int formatVersion = reader.readVarInt();
+        if (formatVersion != FORMAT_VERSION) {
+            throw new IllegalStateException("The stored graph has formatVersion=%d, but this release reads version=%d"
+                    .formatted(formatVersion, FORMAT_VERSION));
+        }
+        return reader.readLong();
+    }
+
+    EdgeLayouts.State readEdgeLayouts(KeyValueReader disk) {
+        byte[] value = disk.get(startKey(EDGE_LAYOUTS).toByteArray());
+        return value == null ? EdgeLayouts.State.INITIAL : LAYOUTS_CODEC.fromBytes(value);
+    }
+
+    void writeEdgeLayouts(VersionedStore store, EdgeLayouts.State state) {
+        store.writeUnversioned(startKey(EDGE_LAYOUTS).toByteArray(), LAYOUTS_CODEC.toBytes(state));
+    }
+
+    /** Returns the dictionary's names in token order. */
+    List<String> readNames(KeyValueReader disk) {
+        byte[] keyPrefix = startKey(NAME).toByteArray();
+        List<String> names = new ArrayList<>();
+        try (KeyValueIterator iterator = disk.scan(keyPrefix, KeyLayout.getPrefixEnd(keyPrefix))) {
+            while (iterator.next()) {
+                names.add(Codecs.STRING.fromBytes(iterator.getValue()));
+            }
+        }
+        return names;
+    }
+
+    void writeName(VersionedStore store, String name, int token) {
+        ByteWriter key = startKey(NAME);
+        key.writeInt(token);
+        store.writeUnversioned(key.toByteArray(), Codecs.STRING.toBytes(name));
+    }
+
+    private ByteWriter startKey(int kind) {
+        ByteWriter writer = new ByteWriter();
+        layout.startKey(writer, KeySpace.METADATA);
+        writer.writeByte(kind);
+        return writer;
+    }
+}

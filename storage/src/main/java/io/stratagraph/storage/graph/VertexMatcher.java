@@ -1,0 +1,47 @@
+package io.stratagraph.storage.graph;
+
+import io.stratagraph.model.codec.ByteReader;
+import io.stratagraph.model.graph.PropertyValue;
+import io.stratagraph.model.query.PropertyFilter;
+import io.stratagraph.model.query.VertexQuery;
+import java.util.List;
+
+/** Evaluates the labels and filters of a {@link VertexQuery} on stored rows, decoding only the filtered values. */
+final class VertexMatcher {
+    private final byte[][] labels;
+    private final List<PropertyFilter> filters;
+    private final byte[][] filterKeys;
+
+    VertexMatcher(VertexQuery query, NameDictionary names) {
+        labels = names.encodeAll(query.labels());
+        filters = query.filters();
+        filterKeys = new byte[filters.size()][];
+        for (int index = 0; index < filterKeys.length; index++) {
+            filterKeys[index] = names.encode(filters.get(index).key());
+        }
+    }
+
+    /** An empty {@code row} is an absent vertex. */
+    boolean matches(Slice row) {
+        if (row.isEmpty() || !NameDictionary.isAcceptedAt(row.array(), row.offset(), labels)) {
+            return false;
+        }
+        for (int index = 0; index < filterKeys.length; index++) {
+            VertexRow fields = VertexRow.open(row);
+            if (!fields.findField(filterKeys[index])
+                    || !hasMatchingValue(fields.newValuesReader(), filters.get(index))) {
+                return false;
+            }
+        }
+        return true;
+    }
+
+    private static boolean hasMatchingValue(ByteReader values, PropertyFilter filter) {
+        for (int remaining = values.readVarInt(); remaining > 0; remaining--) {
+            if (filter.testValue(PropertyValue.CODEC.decode(values).value())) {
+                return true;
+            }
+        }
+        return false;
+    }
+}

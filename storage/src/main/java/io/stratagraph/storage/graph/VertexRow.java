@@ -1,0 +1,142 @@
+package io.stratagraph.storage.graph;
+
+import io.stratagraph.model.ElementId;
+import io.stratagraph.model.Version;
+import io.stratagraph.model.codec.ByteReader;
+import io.stratagraph.model.codec.ByteWriter;
+import io.stratagraph.model.graph.PropertyValue;
+import io.stratagraph.model.graph.VertexRecord;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The stored value of a vertex: its label, then one field per property key. A field is {@code name | length << 1 |
+ * hasVersion | version | values}. Properties written at creation have no version, because every later write is newer.
+ *
+ * <p>A <b>delta</b> is one versioned field; without values it removes the key. An instance is a cursor over fields.
+ */
+final class VertexRow {
+    private static final int VERSION_LENGTH = 2 * Long.BYTES;
+
+    private final ByteReader reader;
+    private int fieldOffset;
+    private int valuesOffset;
+    private boolean hasVersion;
+
+    private VertexRow(ByteReader reader) {
+        this.reader = reader;
+    }
+
+    /** Returns a cursor before the first field of {@code row}. */
+    static VertexRow open(Slice row) {
+        ByteReader reader = row.newReader();
+        NameDictionary.skip(reader);
+        return new VertexRow(reader);
+    }
+
+    static byte[] encode(VertexRecord vertex, NameDictionary names) {
+        ByteWriter writer = new ByteWriter();
+        writer.writeRaw(names.intern(vertex.label()));
+        vertex.properties().forEach((key, values) -> writeField(writer, names.intern(key), null, values));
+        return writer.toByteArray();
+    }
+
+    static byte[] encodeDelta(byte[] name, Version version, List<PropertyValue> values) {
+        ByteWriter writer = new ByteWriter();
+        writeField(writer, name, version, values);
+        return writer.toByteArray();
+    }
+
+    /** Decodes the label and the properties named in {@code keys}, or all of them if {@code keys} is null. */
+    static VertexRecord decode(ElementId id, Slice row, NameDictionary names, @Nullable List<String> keys) {
+        ByteReader reader = row.newReader();
+        String label = names.read(reader);
+        if (keys != null && keys.isEmpty()) {
+            return new VertexRecord(id, label, Map.of());
+        }
+        Map<String, List<PropertyValue>> properties = new LinkedHashMap<>();
+        VertexRow fields = new VertexRow(reader);
+        while (fields.nextField()) {
+            String key = names.read(fields.newReaderAt(fields.fieldOffset));
+            if (keys == null || keys.contains(key)) {
+                properties.put(key, fields.decodeValues());
+            }
+        }
+        return new VertexRecord(id, label, properties);
+    }
+
+    /** Returns {@code row} with the field of {@code delta} replaced, unless the stored field is newer. */
+    static byte[] applyDelta(Slice row, byte[] delta) {
+        ByteReader nameReader = new ByteReader(delta);
+        NameDictionary.skip(nameReader);
+        VertexRow update = new VertexRow(new ByteReader(delta));
+        update.nextField();
+        VertexRow fields = open(row);
+        boolean found = fields.findField(new Slice(delta, 0, nameReader.getPosition()).toByteArray());
+        if (found && fields.getVersion().compareTo(update.getVersion()) > 0) {
+            return row.toByteArray();
+        }
+        int replacedEnd = fields.reader.getPosition();
+        ByteWriter writer = new ByteWriter(row.length() + delta.length);
+        writer.writeRaw(row.array(), row.offset(), (found ? fields.fieldOffset : replacedEnd) - row.offset());
+        if (update.newValuesReader().readVarInt() > 0) {
+            writer.writeRaw(delta);
+        }
+        writer.writeRaw(row.array(), replacedEnd, fields.reader.getRemaining());
+        return writer.toByteArray();
+    }
+
+    /** Advances to the field with the encoded {@code name}, or to the end of the row. */
+    boolean findField(byte[] name) {
+        while (nextField()) {
+            if (NameDictionary.isNameAt(reader.getBuffer(), fieldOffset, name)) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    Version getVersion() {
+        return hasVersion ? Version.CODEC.decode(newReaderAt(valuesOffset - VERSION_LENGTH)) : Version.ZERO;
+    }
+
+    /** Returns a reader over the number of values and then each {@link PropertyValue}. */
+    ByteReader newValuesReader() {
+        return newReaderAt(valuesOffset);
+    }
+
+    List<PropertyValue> decodeValues() {
+        return newValuesReader().readList(PropertyValue.CODEC);
+    }
+
+    private boolean nextField() {
+        if (!reader.hasRemaining()) {
+            return false;
+        }
+        fieldOffset = reader.getPosition();
+        NameDictionary.skip(reader);
+        int header = reader.readVarInt();
+        hasVersion = (header & 1) != 0;
+        reader.skip(hasVersion ? VERSION_LENGTH : 0);
+        valuesOffset = reader.skip(header >>> 1);
+        return true;
+    }
+
+    private ByteReader newReaderAt(int offset) {
+        return new ByteReader(reader.getBuffer(), offset, reader.getPosition() - offset);
+    }
+
+    private static void writeField(
+            ByteWriter writer, byte[] name, @Nullable Version version, List<PropertyValue> values) {
+        ByteWriter valuesWriter = new ByteWriter();
+        valuesWriter.writeList(values, PropertyValue.CODEC);
+        writer.writeRaw(name);
+        writer.writeVarInt(valuesWriter.getSize() << 1 | (version == null ? 0 : 1));
+        if (version != null) {
+            Version.CODEC.encode(writer, version);
+        }
+        writer.writeRaw(valuesWriter.getBuffer(), 0, valuesWriter.getSize());
+    }
+}

@@ -1,0 +1,165 @@
+package io.stratagraph.storage.graph;
+
+import io.stratagraph.model.ElementId;
+import io.stratagraph.model.Version;
+import io.stratagraph.model.codec.ByteReader;
+import io.stratagraph.model.codec.ByteWriter;
+import io.stratagraph.model.graph.IntentRecord;
+import io.stratagraph.model.graph.Mutation;
+import io.stratagraph.model.graph.PropertyValue;
+import io.stratagraph.model.graph.VertexRecord;
+import io.stratagraph.model.query.VertexQuery;
+import io.stratagraph.model.schema.IndexDefinition;
+import io.stratagraph.model.schema.Schema;
+import io.stratagraph.protocol.storage.ReadResult;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+
+/** Writes, reads and validates the vertex rows of one partition, and derives their intent records. */
+final class VertexTable {
+    private final VersionedStore store;
+    private final KeyLayout layout;
+    private final NameDictionary names;
+    private final ByteWriter keyWriter = new ByteWriter();
+    private Schema schema = Schema.EMPTY;
+
+    VertexTable(VersionedStore store, KeyLayout layout, NameDictionary names) {
+        this.store = store;
+        this.layout = layout;
+        this.names = names;
+    }
+
+    void setSchema(Schema newSchema) {
+        schema = newSchema;
+    }
+
+    /** Does not read: validation has shown that the id is free. */
+    void create(VertexRecord vertex, long timestamp, Consumer<IntentRecord> intents) {
+        store.write(getKey(vertex.id()), timestamp, null, VertexRow.encode(vertex, names), null);
+        derivePostings(schema.indexes(), vertex, true, timestamp, intents);
+    }
+
+    void drop(ElementId id, long timestamp, Consumer<IntentRecord> intents) {
+        Slice row = getNewestRow(id);
+        if (!row.isEmpty()) {
+            derivePostings(schema.indexes(), VertexRow.decode(id, row, names, null), false, timestamp, intents);
+            store.write(getKey(id), timestamp, row.toByteArray(), null, null);
+        }
+    }
+
+    /** A write that is older than the stored one leaves the row unchanged, but older snapshots see it. */
+    void setProperty(Mutation.SetProperty write, Version version, Consumer<IntentRecord> intents) {
+        ElementId id = write.vertex();
+        Slice row = getNewestRow(id);
+        if (row.isEmpty()) {
+            return;
+        }
+        byte[] before = row.toByteArray();
+        byte[] name = names.intern(write.key());
+        IndexDefinition index = schema.findIndex(names.read(new ByteReader(before)), write.key());
+        if (index != null) {
+            VertexRow stored = VertexRow.open(Slice.of(before));
+            boolean found = stored.findField(name);
+            List<Object> storedValues = found ? unwrapValues(stored.decodeValues()) : List.of();
+            List<Object> writtenValues = unwrapValues(write.values());
+            if (found && stored.getVersion().compareTo(version) > 0) {
+                long storedTimestamp = stored.getVersion().commitTimestamp();
+                index.deriveSupersededIntents(id, writtenValues, storedValues, storedTimestamp, intents);
+            } else {
+                index.deriveIntents(id, storedValues, writtenValues, version.commitTimestamp(), intents);
+            }
+        }
+        byte[] delta = VertexRow.encodeDelta(name, version, write.values());
+        store.write(
+                getKey(id), version.commitTimestamp(), before, VertexRow.applyDelta(Slice.of(before), delta), delta);
+    }
+
+    /** Emits a superset of the postings that {@code mutations} will make live, with timestamp 0. */
+    void derivePendingPostings(List<Mutation> mutations, Consumer<IntentRecord> postings) {
+        Map<ElementId, String> createdLabels = new HashMap<>();
+        for (Mutation mutation : mutations) {
+            if (mutation instanceof Mutation.CreateVertex(VertexRecord vertex)) {
+                createdLabels.put(vertex.id(), vertex.label());
+                derivePostings(schema.indexes(), vertex, true, 0, postings);
+            } else if (mutation instanceof Mutation.SetProperty write) {
+                String label = createdLabels.get(write.vertex());
+                if (label == null) {
+                    Slice row = getNewestRow(write.vertex());
+                    label = row.isEmpty() ? null : names.read(row.newReader());
+                }
+                IndexDefinition index = label == null ? null : schema.findIndex(label, write.key());
+                if (index != null) {
+                    index.deriveIntents(write.vertex(), List.of(), unwrapValues(write.values()), 0, postings);
+                }
+            }
+        }
+    }
+
+    boolean contains(ElementId id) {
+        return !getNewestRow(id).isEmpty();
+    }
+
+    /** Returns whether the vertex was created or dropped, or a key that {@code isRead} accepts was written. */
+    boolean hasChangedSince(ElementId id, long timestamp, Predicate<String> isRead) {
+        byte[] key = getKey(id);
+        return store.hasChangeAfter(key, timestamp, change -> {
+            byte[] delta = change.copyDelta();
+            return delta == null || isRead.test(names.read(new ByteReader(delta)));
+        });
+    }
+
+    ReadResult.Vertices read(VertexQuery query, List<ElementId> ids, long timestamp) {
+        VertexMatcher matcher = new VertexMatcher(query, names);
+        byte[] matches = new byte[ids.size()];
+        List<VertexRecord> records = new ArrayList<>();
+        for (int index = 0; index < matches.length; index++) {
+            layout.writeGroupKey(keyWriter, KeySpace.VERTEX, ids.get(index));
+            Slice row = store.getValue(Slice.of(keyWriter), timestamp);
+            if (matcher.matches(row)) {
+                matches[index] = 1;
+                if (query.returnsRecord()) {
+                    records.add(VertexRow.decode(ids.get(index), row, names, query.propertyKeys()));
+                }
+            }
+        }
+        return new ReadResult.Vertices(matches, records);
+    }
+
+    /** Emits every posting of {@code vertex} in {@code indexes} as live or as retired. */
+    static void derivePostings(
+            List<IndexDefinition> indexes,
+            VertexRecord vertex,
+            boolean live,
+            long timestamp,
+            Consumer<IntentRecord> intents) {
+        for (IndexDefinition index : indexes) {
+            if (index.label().equals(vertex.label())) {
+                List<Object> values = unwrapValues(vertex.getValues(index.property()));
+                index.deriveIntents(
+                        vertex.id(), live ? List.of() : values, live ? values : List.of(), timestamp, intents);
+            }
+        }
+    }
+
+    private static List<Object> unwrapValues(List<PropertyValue> properties) {
+        List<Object> values = new ArrayList<>(properties.size());
+        for (PropertyValue property : properties) {
+            values.add(property.value());
+        }
+        return values;
+    }
+
+    private Slice getNewestRow(ElementId id) {
+        layout.writeGroupKey(keyWriter, KeySpace.VERTEX, id);
+        return store.getNewestGroup(Slice.of(keyWriter));
+    }
+
+    private byte[] getKey(ElementId id) {
+        layout.writeGroupKey(keyWriter, KeySpace.VERTEX, id);
+        return keyWriter.toByteArray();
+    }
+}
