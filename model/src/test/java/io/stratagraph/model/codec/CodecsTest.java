@@ -1,0 +1,111 @@
+package io.stratagraph.model.codec;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
+
+import io.stratagraph.model.ElementId;
+import io.stratagraph.model.graph.Direction;
+import io.stratagraph.model.graph.EdgeKey;
+import io.stratagraph.model.graph.Mutation;
+import io.stratagraph.model.graph.PropertyValue;
+import io.stratagraph.model.graph.ReadCondition;
+import java.nio.ByteBuffer;
+import java.time.Duration;
+import java.time.Instant;
+import java.time.ZoneOffset;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.UUID;
+import java.util.stream.Stream;
+import net.jqwik.api.Arbitraries;
+import net.jqwik.api.Arbitrary;
+import net.jqwik.api.Combinators;
+import net.jqwik.api.ForAll;
+import net.jqwik.api.Property;
+import net.jqwik.api.Provide;
+import org.junit.jupiter.api.Test;
+
+class CodecsTest {
+    private static final Codec<Mutation> MUTATION_CODEC = Codecs.forType(Mutation.class);
+
+    @Provide
+    Arbitrary<Object> values() {
+        Arbitrary<Object> scalars = Arbitraries.oneOf(
+                Arbitraries.of(true, false),
+                Arbitraries.bytes(),
+                Arbitraries.shorts(),
+                Arbitraries.integers(),
+                Arbitraries.longs(),
+                Arbitraries.floats(),
+                Arbitraries.doubles().withSpecialValue(Double.NaN).withSpecialValue(-0.0),
+                Arbitraries.bigIntegers(),
+                Arbitraries.bigDecimals(),
+                Arbitraries.chars(),
+                Arbitraries.strings().ofMaxLength(20),
+                Arbitraries.longs().map(bits -> new UUID(bits, ~bits)),
+                Arbitraries.longs().map(Duration::ofNanos),
+                Arbitraries.integers()
+                        .map(seconds -> Instant.ofEpochSecond(seconds, 7).atOffset(ZoneOffset.ofHours(-3))),
+                Arbitraries.bytes().array(byte[].class).ofMaxSize(9).map(ByteBuffer::wrap));
+        return Arbitraries.oneOf(
+                scalars,
+                scalars.injectNull(0.1).list().ofMaxSize(4),
+                scalars.set().ofMaxSize(4),
+                Combinators.combine(scalars, scalars).as((key, value) -> Map.of(key, List.of(value))));
+    }
+
+    @Property(seed = "1")
+    void keepsEachValueAndItsType(@ForAll("values") Object value) {
+        byte[] bytes = ValueCodec.INSTANCE.toBytes(value);
+        ByteReader reader = new ByteReader(bytes);
+        ValueCodec.skipValue(reader);
+
+        assertThat(reader.hasRemaining()).isFalse();
+        assertThat(ValueCodec.INSTANCE.fromBytes(bytes)).isEqualTo(value);
+    }
+
+    @Property(seed = "2", tries = 200)
+    void rejectsEveryTruncatedMutation(@ForAll("values") Object value) {
+        Mutation mutation = new Mutation.SetProperty(
+                ElementId.of("a"), "key", List.of(new PropertyValue(value, 7L, Map.of("meta", value))));
+        byte[] bytes = MUTATION_CODEC.toBytes(mutation);
+
+        assertThat(MUTATION_CODEC.fromBytes(bytes)).isEqualTo(mutation);
+        for (int length = 0; length < bytes.length; length++) {
+            byte[] prefix = Arrays.copyOf(bytes, length);
+            assertThat(catchThrowable(() -> MUTATION_CODEC.fromBytes(prefix)))
+                    .isInstanceOf(MalformedDataException.class);
+        }
+    }
+
+    @Test
+    void keepsNullComponentsOfSealedRecords() {
+        Codec<ReadCondition> codec = Codecs.forType(ReadCondition.class);
+        ReadCondition condition = new ReadCondition.Adjacency(ElementId.of(-5), Direction.IN, "paid", null);
+
+        assertThat(codec.fromBytes(codec.toBytes(condition))).isEqualTo(condition);
+    }
+
+    @Test
+    void refusesUnsupportedAndDeeplyNestedValues() {
+        Object nested = Stream.<Object>iterate(1, List::of)
+                .skip(ValueCodec.MAX_NESTING_DEPTH + 1)
+                .findFirst()
+                .orElseThrow();
+
+        assertThatThrownBy(() -> ValueCodec.INSTANCE.toBytes(nested)).hasMessageStartingWith("INVALID_REQUEST:");
+        assertThatThrownBy(() -> ValueCodec.INSTANCE.toBytes(Locale.ROOT)).hasMessageContaining("type=Locale");
+    }
+
+    @Test
+    void parsesOnlyEdgeIdsThatItGenerated() {
+        EdgeKey key = new EdgeKey(ElementId.of("a"), "paid", ElementId.of(2), ElementId.of(99), false);
+
+        assertThat(EdgeKey.tryParseGeneratedId(key.toClientId())).isEqualTo(key);
+        assertThat(EdgeKey.tryParseGeneratedId(key.toClientId() + "A")).isNull();
+        assertThat(EdgeKey.tryParseGeneratedId("e~%%")).isNull();
+    }
+}

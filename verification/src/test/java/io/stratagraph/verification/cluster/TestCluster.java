@@ -1,0 +1,137 @@
+package io.stratagraph.verification.cluster;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.stratagraph.cli.Main;
+import io.stratagraph.cli.cluster.ClusterLayout;
+import io.stratagraph.cli.cluster.LocalCluster;
+import io.stratagraph.runtime.NodeAddress;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.io.StringWriter;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.apache.tinkerpop.gremlin.driver.Cluster;
+import org.apache.tinkerpop.gremlin.driver.remote.DriverRemoteConnection;
+import org.apache.tinkerpop.gremlin.process.traversal.AnonymousTraversalSource;
+import org.apache.tinkerpop.gremlin.process.traversal.dsl.graph.GraphTraversalSource;
+import picocli.CommandLine;
+
+/** A running cluster of real processes on free loopback ports, with stock drivers connected on demand. */
+public final class TestCluster implements AutoCloseable {
+    /** Below the ephemeral range, so that no outgoing connection takes a port while its node is down. */
+    private static final int FIRST_PORT = 21_000;
+
+    private static final int PORTS_PER_BLOCK = 50;
+    private static final int BLOCK_COUNT = 220;
+    private static final AtomicInteger NEXT_BLOCK =
+            new AtomicInteger((int) (ProcessHandle.current().pid() * 7 % BLOCK_COUNT));
+
+    /** What a command printed and its exit status. */
+    public record CommandResult(int exitStatus, String output, String errorOutput) {}
+
+    private final LocalCluster cluster;
+    private final List<Cluster> drivers = new ArrayList<>();
+
+    private TestCluster(LocalCluster cluster) {
+        this.cluster = cluster;
+    }
+
+    /** Starts 2 front, 3 storage and 2 index nodes under {@code directory}. */
+    public static TestCluster start(Path directory) throws IOException, InterruptedException {
+        return start(directory, ClusterLayout.createSmall(2, 3, 2, 3, findFreeBasePort()));
+    }
+
+    public static TestCluster start(Path directory, ClusterLayout layout) throws IOException, InterruptedException {
+        LocalCluster cluster = LocalCluster.create(directory.resolve("cluster"), layout);
+        try {
+            return new TestCluster(cluster.start());
+        } catch (RuntimeException e) {
+            cluster.close();
+            throw e;
+        }
+    }
+
+    /** Returns the first of 50 consecutive free ports. */
+    public static int findFreeBasePort() {
+        return IntStream.range(0, BLOCK_COUNT)
+                .map(attempt -> FIRST_PORT + NEXT_BLOCK.getAndIncrement() % BLOCK_COUNT * PORTS_PER_BLOCK)
+                .filter(basePort ->
+                        IntStream.range(basePort, basePort + PORTS_PER_BLOCK).allMatch(TestCluster::isFree))
+                .findFirst()
+                .orElseThrow();
+    }
+
+    private static boolean isFree(int port) {
+        try (ServerSocket socket = new ServerSocket(port, 1, InetAddress.getLoopbackAddress())) {
+            return socket.isBound();
+        } catch (IOException e) {
+            return false;
+        }
+    }
+
+    public LocalCluster getCluster() {
+        return cluster;
+    }
+
+    public NodeAddress getEndpoint(int frontIndex) {
+        return cluster.getEndpoints().get(frontIndex);
+    }
+
+    /** Opens a stock driver to one front server. It is closed with this cluster. */
+    public synchronized Cluster openDriver(int frontIndex) {
+        NodeAddress endpoint = getEndpoint(frontIndex);
+        Cluster driver = Cluster.build(endpoint.host())
+                .port(endpoint.port())
+                .maxInProcessPerConnection(64)
+                .maxSimultaneousUsagePerConnection(64)
+                .create();
+        drivers.add(driver);
+        return driver;
+    }
+
+    public GraphTraversalSource connect(int frontIndex) {
+        return AnonymousTraversalSource.traversal().with(DriverRemoteConnection.using(openDriver(frontIndex), "g"));
+    }
+
+    /** Runs a {@code stratagraph} command against the first front server, in this process. */
+    public CommandResult runCommand(String... arguments) {
+        StringWriter output = new StringWriter();
+        StringWriter errorOutput = new StringWriter();
+        CommandLine commandLine = Main.createCommandLine()
+                .setOut(new PrintWriter(output, true))
+                .setErr(new PrintWriter(errorOutput, true));
+        int exitStatus =
+                commandLine.execute(Stream.concat(Stream.of(arguments), Stream.of("--endpoint=" + getEndpoint(0)))
+                        .toArray(String[]::new));
+        return new CommandResult(exitStatus, output.toString(), errorOutput.toString());
+    }
+
+    /** Like {@link #runCommand}; asserts exit status 0 and returns the standard output. */
+    public String runSuccessfully(String... arguments) {
+        CommandResult result = runCommand(arguments);
+        assertThat(result.exitStatus())
+                .as("%s gave %s", List.of(arguments), result)
+                .isZero();
+        return result.output();
+    }
+
+    public void applySchema(String yaml) throws IOException {
+        Path file = Files.writeString(cluster.getDirectory().resolveSibling("schema.yaml"), yaml);
+        runSuccessfully("schema", "apply", file.toString());
+    }
+
+    @Override
+    public synchronized void close() throws InterruptedException {
+        drivers.stream().map(Cluster::closeAsync).toList().forEach(CompletableFuture::join);
+        cluster.close();
+    }
+}
