@@ -1,0 +1,84 @@
+package io.stratagraph.storage.metadata;
+
+import io.stratagraph.protocol.cluster.ClusterMap;
+import io.stratagraph.protocol.cluster.ClusterShape;
+import io.stratagraph.protocol.cluster.NodeConfig;
+import io.stratagraph.protocol.cluster.NodeInfo;
+import io.stratagraph.protocol.cluster.NodeRole;
+import io.stratagraph.protocol.cluster.PartitionPlacement;
+import io.stratagraph.protocol.cluster.ShardPlacement;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+
+/** Places the partitions and index shards of a new cluster. */
+final class InitialPlacement {
+    private InitialPlacement() {}
+
+    /** Returns {@code map} with partitions and shards once enough nodes have registered, and otherwise unchanged. */
+    static ClusterMap placeIfComplete(ClusterMap map, NodeConfig config) {
+        ClusterShape shape = config.shape();
+        List<NodeInfo> storageNodes = interleaveZones(map.getNodes(NodeRole.STORAGE));
+        List<NodeInfo> indexNodes = interleaveZones(map.getNodes(NodeRole.INDEX));
+        if (map.isPlaced()
+                || storageNodes.size() < shape.storageNodeCount()
+                || indexNodes.size() < shape.indexNodeCount()) {
+            return map;
+        }
+        List<PartitionPlacement> partitions = IntStream.range(0, shape.partitionCount())
+                .mapToObj(id -> {
+                    List<String> replicas = chooseReplicas(storageNodes, id, shape.replicaCount());
+                    return new PartitionPlacement(id, replicas, replicas);
+                })
+                .toList();
+        int shardCount = Math.min(indexNodes.size() / shape.indexReplicaCount(), shape.partitionCount());
+        List<ShardPlacement> shards = IntStream.range(0, shardCount)
+                .mapToObj(id -> new ShardPlacement(
+                        id,
+                        IntStream.range(0, shape.partitionCount())
+                                .filter(partition -> partition % shardCount == id)
+                                .boxed()
+                                .toList(),
+                        chooseReplicas(indexNodes, id * shape.indexReplicaCount(), shape.indexReplicaCount())))
+                .toList();
+        return new ClusterMap(
+                map.version(),
+                shape.replicaCount(),
+                map.nodes(),
+                List.copyOf(config.metadataVoters().keySet()),
+                partitions,
+                shards,
+                map.schema());
+    }
+
+    /** Takes consecutive nodes from {@code start} on, preferring the zones that hold the fewest replicas so far. */
+    private static List<String> chooseReplicas(List<NodeInfo> nodes, int start, int replicaCount) {
+        List<NodeInfo> candidates = new ArrayList<>(nodes);
+        Collections.rotate(candidates, -start);
+        List<String> replicas = new ArrayList<>();
+        List<String> zones = new ArrayList<>();
+        while (replicas.size() < replicaCount) {
+            NodeInfo next = Collections.min(
+                    candidates, Comparator.comparingInt(node -> Collections.frequency(zones, node.zone())));
+            candidates.remove(next);
+            replicas.add(next.name());
+            zones.add(next.zone());
+        }
+        return replicas;
+    }
+
+    /** Orders nodes so that consecutive ones are in different zones where possible. */
+    private static List<NodeInfo> interleaveZones(List<NodeInfo> nodes) {
+        Map<String, Integer> countByZone = new HashMap<>();
+        Map<String, Integer> rankByName = new HashMap<>();
+        nodes.forEach(node -> rankByName.put(node.name(), countByZone.merge(node.zone(), 1, Integer::sum)));
+        return nodes.stream()
+                .sorted(Comparator.<NodeInfo>comparingInt(node -> rankByName.getOrDefault(node.name(), 0))
+                        .thenComparing(NodeInfo::zone))
+                .toList();
+    }
+}

@@ -1,0 +1,16 @@
+package io.stratagraph.storage.metadata;
+
+import io.stratagraph.model.codec.Codec;
+import io.stratagraph.model.codec.Codecs;
+import io.stratagraph.protocol.cluster.ClusterMap;
+
+/** An entry in the log of the metadata partition. */
+sealed interface MetadataCommand permits MetadataCommand.ReserveTimestamps, MetadataCommand.ReplaceMap {
+    Codec<MetadataCommand> CODEC = Codecs.forType(MetadataCommand.class);
+
+    /** Allows the leader to issue timestamps up to {@code limit}; every later leader starts above it. */
+    record ReserveTimestamps(long limit) implements MetadataCommand {}
+
+    /** Has no effect unless the version of {@code map} follows that of the stored map. */
+    record ReplaceMap(ClusterMap map) implements MetadataCommand {}
+}

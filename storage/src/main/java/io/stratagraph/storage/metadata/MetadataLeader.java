@@ -1,0 +1,151 @@
+package io.stratagraph.storage.metadata;
+
+import io.stratagraph.model.StratagraphException;
+import io.stratagraph.model.schema.Schema;
+import io.stratagraph.protocol.cluster.ClusterMap;
+import io.stratagraph.protocol.cluster.ClusterStatus;
+import io.stratagraph.protocol.cluster.ClusterStatus.NodeReport;
+import io.stratagraph.protocol.cluster.MetadataProtocol.Grant;
+import io.stratagraph.protocol.cluster.MetadataProtocol.Heartbeat;
+import io.stratagraph.protocol.cluster.MetadataProtocol.TimestampRequest;
+import io.stratagraph.protocol.cluster.NodeConfig;
+import io.stratagraph.protocol.cluster.NodeInfo;
+import io.stratagraph.protocol.cluster.NodeStatus;
+import io.stratagraph.raft.RaftGroup;
+import io.stratagraph.runtime.EventLoop;
+import io.stratagraph.runtime.Futures;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
+
+/** What the leader of the metadata partition does during one term: timestamps, heartbeats and changes of the map. */
+final class MetadataLeader {
+    private record MapUpdate(UnaryOperator<ClusterMap> function, CompletableFuture<ClusterMap> result) {}
+
+    private record ReceivedHeartbeat(NodeStatus status, long receivedNanos) {}
+
+    private final EventLoop loop;
+    private final NodeConfig config;
+    private final RaftGroup group;
+    private final Supplier<MetadataState> stateSupplier;
+    private final TimestampOracle oracle;
+    private final long electedNanos;
+    private final Map<String, ReceivedHeartbeat> heartbeats = new HashMap<>();
+
+    /** Updates that wait for the one log entry in flight; they all go into the next entry. */
+    private final List<MapUpdate> queuedUpdates = new ArrayList<>();
+
+    private boolean updateInFlight;
+    private CompletableFuture<?> reservation = CompletableFuture.completedFuture(null);
+    private boolean closed;
+
+    MetadataLeader(EventLoop loop, NodeConfig config, RaftGroup group, Supplier<MetadataState> stateSupplier) {
+        this.loop = loop;
+        this.config = config;
+        this.group = group;
+        this.stateSupplier = stateSupplier;
+        this.electedNanos = loop.getNanos();
+        this.oracle = new TimestampOracle(stateSupplier.get().reservedTimestamp(), electedNanos);
+    }
+
+    void close() {
+        closed = true;
+    }
+
+    CompletableFuture<Grant> grantTimestamp(TimestampRequest request) {
+        if (closed) {
+            return CompletableFuture.failedFuture(createNotLeaderError(config));
+        }
+        MetadataState state = stateSupplier.get();
+        long timestamp = oracle.issue(request.floor(), state.reservedTimestamp(), loop.getNanos());
+        if (oracle.needsReservation(state.reservedTimestamp()) && reservation.isDone()) {
+            reservation = replicate(new MetadataCommand.ReserveTimestamps(oracle.getNextReservation()));
+        }
+        if (timestamp == TimestampOracle.EXHAUSTED) {
+            return reservation.thenCompose(ignored -> grantTimestamp(request));
+        }
+        ClusterMap map = state.map();
+        return CompletableFuture.completedFuture(new Grant(
+                timestamp, group.getConfiguration().voters(), map.version() > request.mapVersion() ? map : null));
+    }
+
+    CompletableFuture<Long> handleHeartbeat(Heartbeat heartbeat) {
+        NodeInfo node = heartbeat.node();
+        ClusterMap map = stateSupplier.get().map();
+        NodeInfo registered = map.findNode(node.name());
+        if (registered != null && registered.role() != node.role()) {
+            throw StratagraphException.invalidRequest("name=%s belongs to a node with role=%s; choose another name"
+                    .formatted(node.name(), registered.role()));
+        }
+        heartbeats.put(node.name(), new ReceivedHeartbeat(heartbeat.status(), loop.getNanos()));
+        if (node.equals(registered)) {
+            return CompletableFuture.completedFuture(map.version());
+        }
+        return updateMap(current -> InitialPlacement.placeIfComplete(current.withNode(node), config))
+                .thenApply(ClusterMap::version);
+    }
+
+    CompletableFuture<Boolean> setSchema(Schema schema) {
+        return updateMap(map -> schema.version() == map.schema().version() + 1 ? map.withSchema(schema) : map)
+                .thenApply(map -> map.schema().equals(schema));
+    }
+
+    ClusterStatus getStatus() {
+        ClusterMap map = stateSupplier.get().map();
+        return new ClusterStatus(
+                map, config.name(), map.nodes().stream().map(this::createReport).toList());
+    }
+
+    private NodeReport createReport(NodeInfo node) {
+        ReceivedHeartbeat heartbeat = heartbeats.get(node.name());
+        long silentNanos = loop.getNanos() - (heartbeat == null ? electedNanos : heartbeat.receivedNanos);
+        return new NodeReport(
+                node, TimeUnit.NANOSECONDS.toMillis(silentNanos), heartbeat == null ? null : heartbeat.status);
+    }
+
+    /** Replaces the map by {@code function} of it, and returns the stored map once that is committed. */
+    CompletableFuture<ClusterMap> updateMap(UnaryOperator<ClusterMap> function) {
+        MapUpdate update = new MapUpdate(function, new CompletableFuture<>());
+        queuedUpdates.add(update);
+        proposeQueuedUpdates();
+        return update.result;
+    }
+
+    private void proposeQueuedUpdates() {
+        if (updateInFlight || queuedUpdates.isEmpty()) {
+            return;
+        }
+        List<MapUpdate> updates = List.copyOf(queuedUpdates);
+        queuedUpdates.clear();
+        ClusterMap map = stateSupplier.get().map();
+        for (MapUpdate update : updates) {
+            map = update.function.apply(map);
+        }
+        updateInFlight = true;
+        CompletableFuture<ClusterMap> stored = replicate(
+                        new MetadataCommand.ReplaceMap(map.withVersion(map.version() + 1)))
+                .thenApply(index -> stateSupplier.get().map());
+        updates.forEach(update -> Futures.forward(stored, update.result));
+        stored.whenComplete((ignored, error) -> {
+            updateInFlight = false;
+            proposeQueuedUpdates();
+        });
+    }
+
+    /** Every metadata command may be repeated, so an unknown outcome is retryable. */
+    private CompletableFuture<Long> replicate(MetadataCommand command) {
+        CompletableFuture<Long> applied = closed
+                ? CompletableFuture.failedFuture(createNotLeaderError(config))
+                : group.replicate(MetadataCommand.CODEC.toBytes(command));
+        return applied.exceptionallyCompose(error -> CompletableFuture.failedFuture(createNotLeaderError(config)));
+    }
+
+    static StratagraphException createNotLeaderError(NodeConfig config) {
+        return StratagraphException.retryable("node=%s does not lead the metadata partition".formatted(config.name()));
+    }
+}

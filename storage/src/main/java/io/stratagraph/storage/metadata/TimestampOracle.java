@@ -1,0 +1,42 @@
+package io.stratagraph.storage.metadata;
+
+import io.stratagraph.model.Timestamps;
+
+/**
+ * Issues the timestamps of one leadership term. Performs no I/O.
+ *
+ * <p>Invariant: {@code initial reservation < issued timestamp <= applied reservation}. A later leader applies the whole
+ * log first and therefore starts above everything issued here. The clock only sets the pace.
+ */
+final class TimestampOracle {
+    /** The result of {@link #issue} when the reservation must be extended first. */
+    static final long EXHAUSTED = 0;
+
+    private static final long RESERVATION_LENGTH = Timestamps.fromMillis(3_000);
+
+    /** The last issued timestamp, or where issuing starts; a multiple of {@link Timestamps#ISSUE_STEP}. */
+    private long position;
+
+    private long positionNanos;
+
+    TimestampOracle(long reservedTimestamp, long nowNanos) {
+        position = reservedTimestamp;
+        positionNanos = nowNanos;
+    }
+
+    /** Returns a timestamp above {@code floor} and all earlier ones, or {@link #EXHAUSTED}. */
+    long issue(long floor, long reservedTimestamp, long nowNanos) {
+        long elapsed = Timestamps.fromNanos(Math.max(0, nowNanos - positionNanos));
+        positionNanos = nowNanos;
+        position = Math.max(position + elapsed, floor & -Timestamps.ISSUE_STEP) + Timestamps.ISSUE_STEP;
+        return position <= reservedTimestamp ? position : EXHAUSTED;
+    }
+
+    boolean needsReservation(long reservedTimestamp) {
+        return reservedTimestamp - position < RESERVATION_LENGTH / 2;
+    }
+
+    long getNextReservation() {
+        return position + RESERVATION_LENGTH;
+    }
+}
