@@ -119,7 +119,19 @@ public final class PartitionRouter {
             Q request,
             long deadlineNanos,
             Function<R, @Nullable Redirect> redirectOf) {
+        return callLeader(partition, method, request, deadlineNanos, FIRST_ATTEMPT_TIMEOUT_NANOS, redirectOf);
+    }
+
+    /** Like the other overload, for a request that may take {@code firstAttemptTimeoutNanos} on a healthy leader. */
+    public <Q, R> CompletableFuture<R> callLeader(
+            int partition,
+            RpcMethod<Q, R> method,
+            Q request,
+            long deadlineNanos,
+            long firstAttemptTimeoutNanos,
+            Function<R, @Nullable Redirect> redirectOf) {
         LeaderCall<Q, R> call = new LeaderCall<>(partition, method, request, deadlineNanos, redirectOf);
+        call.attemptTimeoutNanos = firstAttemptTimeoutNanos;
         call.send();
         return call;
     }
@@ -130,7 +142,7 @@ public final class PartitionRouter {
         private final Q request;
         private final long deadlineNanos;
         private final Function<R, @Nullable Redirect> redirectOf;
-        private long attemptTimeoutNanos = FIRST_ATTEMPT_TIMEOUT_NANOS;
+        private long attemptTimeoutNanos;
         private int failedAttemptCount;
 
         LeaderCall(

@@ -4,6 +4,7 @@ import io.stratagraph.model.ErrorCode;
 import io.stratagraph.model.graph.EdgeRecord;
 import io.stratagraph.model.graph.VertexRecord;
 import io.stratagraph.model.query.AdjacencyPage;
+import io.stratagraph.protocol.cluster.PartitionRouter.Redirect;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -16,6 +17,11 @@ public sealed interface ReadResult
                 ReadResult.EdgeScan,
                 ReadResult.NotLeader,
                 ReadResult.Refused {
+    /** Returns the redirect of a node that does not lead the partition, or null. */
+    default @Nullable Redirect toRedirect() {
+        return this instanceof NotLeader notLeader ? new Redirect(notLeader.leaderHint()) : null;
+    }
+
     /**
      * The vertices that exist and match.
      *

@@ -1,0 +1,17 @@
+package io.stratagraph.protocol.transaction;
+
+/** Why a transaction was aborted. After every reason but {@link #ID_TAKEN}, a new attempt may succeed. */
+public enum AbortReason {
+    /** Something that it read has a newer or pending write, or something that it writes is read-locked. */
+    CONFLICT,
+    /** It creates a vertex whose id exists. */
+    ID_TAKEN,
+    /** A participant has another schema version. */
+    SCHEMA_CHANGED,
+    /** Its snapshot is older than a participant's retained history. */
+    EXPIRED,
+    /** A participant has too much work queued. */
+    OVERLOADED,
+    /** A participant has no leader, or the transaction was fenced because a prepare did not arrive in time. */
+    UNAVAILABLE
+}

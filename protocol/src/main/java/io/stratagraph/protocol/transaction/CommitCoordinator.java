@@ -1,0 +1,226 @@
+package io.stratagraph.protocol.transaction;
+
+import io.stratagraph.model.graph.Mutation;
+import io.stratagraph.model.graph.ReadCondition;
+import io.stratagraph.protocol.cluster.ClusterMap;
+import io.stratagraph.protocol.cluster.ClusterView;
+import io.stratagraph.protocol.cluster.PartitionRouter;
+import io.stratagraph.protocol.index.IntentBatch;
+import io.stratagraph.protocol.transaction.TransactionMethods.PrepareRequest;
+import io.stratagraph.protocol.transaction.TransactionMethods.ResolveRequest;
+import io.stratagraph.runtime.EventLoop;
+import io.stratagraph.runtime.Futures;
+import io.stratagraph.runtime.NodeRuntime;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Commits transactions in one replication round, and keeps no state that recovery needs.
+ *
+ * <p>It sends {@code prepare} to all participants at once and decides by the rule of {@link VoteTally}. It reports the
+ * decision and then forwards it to the prepared participants. It never aborts on its own: when a prepare has no answer,
+ * it fences that participant, as {@link TransactionRecovery} would, and reports an unknown outcome if that fails too.
+ */
+public final class CommitCoordinator {
+    /** Short enough that the keys of a silent coordinator are released within a second. */
+    private static final int BASE_RECOVERY_DELAY_MILLIS = 600;
+
+    /** Large transactions take longer to prepare, so each millisecond of extra delay covers this many mutations. */
+    private static final int MUTATIONS_PER_DELAY_MILLI = 4;
+
+    private static final long BASE_PREPARE_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(400);
+    private static final long MAX_FENCE_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
+    private static final long INTENTS_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(1);
+    private static final CompletableFuture<List<IntentBatch>> NO_INTENTS = CompletableFuture.completedFuture(List.of());
+
+    private final EventLoop loop;
+    private final ClusterView view;
+    private final PartitionRouter router;
+    private final TransactionRecovery recovery;
+
+    public CommitCoordinator(NodeRuntime runtime, ClusterView view) {
+        this.loop = runtime.getLoop();
+        this.view = view;
+        this.router = view.getRouter();
+        this.recovery = new TransactionRecovery(runtime, view);
+    }
+
+    /**
+     * Makes one attempt. The future never fails.
+     *
+     * <p>Participants keep outcomes for some seconds from the view's latest timestamp. The caller of a transaction that
+     * has been open for that long first obtains a new timestamp, or the result may be unknown.
+     */
+    public CompletableFuture<CommitResult> commit(CommitRequest request) {
+        if (request.mutations().isEmpty()) {
+            return CompletableFuture.completedFuture(new CommitResult.Committed(request.startTimestamp(), NO_INTENTS));
+        }
+        if (request.deadlineNanos() - loop.getNanos() <= 0) {
+            return refuse("The deadline passed before the commit began");
+        }
+        Map<Integer, Share> shares = groupByPartition(request);
+        for (int partition : shares.keySet()) {
+            // A prepare record that cannot be decided would block the readers of the healthy participants.
+            if (shares.size() > 1 && router.isKnownLeaderless(partition)) {
+                return refuse("Partition=%d has no leader".formatted(partition));
+            }
+        }
+        Attempt attempt = new Attempt(request, shares.size());
+        attempt.prepare(shares);
+        return attempt.result;
+    }
+
+    private static CompletableFuture<CommitResult> refuse(String message) {
+        return CompletableFuture.completedFuture(new CommitResult.Aborted(AbortReason.UNAVAILABLE, message, null));
+    }
+
+    private record Share(List<Mutation> mutations, List<ReadCondition> conditions) {
+        Share() {
+            this(new ArrayList<>(), new ArrayList<>());
+        }
+    }
+
+    private Map<Integer, Share> groupByPartition(CommitRequest request) {
+        ClusterMap map = view.getMap();
+        Map<Integer, Share> shares = new TreeMap<>();
+        for (Mutation mutation : request.mutations()) {
+            shares.computeIfAbsent(map.getPartitionOfSlot(mutation.getSlot()), _ -> new Share())
+                    .mutations()
+                    .add(mutation);
+        }
+        for (ReadCondition condition : request.conditions()) {
+            shares.computeIfAbsent(map.getPartitionOfSlot(condition.getSlot()), _ -> new Share())
+                    .conditions()
+                    .add(condition);
+        }
+        return shares;
+    }
+
+    private final class Attempt {
+        private final CommitRequest request;
+        private final TransactionKey key;
+        private final VoteTally tally;
+        private final CompletableFuture<CommitResult> result = new CompletableFuture<>();
+
+        /** The participants that have reported a prepare record and have not been sent the decision. */
+        private final List<Integer> prepared = new ArrayList<>();
+
+        private int unansweredCount;
+        private String unknownCause = "a participant no longer has a record of it";
+
+        Attempt(CommitRequest request, int participantCount) {
+            this.request = request;
+            this.key = new TransactionKey(
+                    loop.getRandom().nextLong(), Math.max(request.startTimestamp(), view.getLatestTimestamp()));
+            this.tally = new VoteTally(participantCount);
+            this.unansweredCount = participantCount;
+        }
+
+        void prepare(Map<Integer, Share> shares) {
+            int[] participants = new int[shares.size()];
+            int index = 0;
+            for (int partition : shares.keySet()) {
+                participants[index++] = partition;
+            }
+            int sizeDelayMillis = request.mutations().size() / MUTATIONS_PER_DELAY_MILLI;
+            long attemptTimeoutNanos = BASE_PREPARE_TIMEOUT_NANOS + TimeUnit.MILLISECONDS.toNanos(sizeDelayMillis);
+            long fenceNanos = Math.min(MAX_FENCE_NANOS, (request.deadlineNanos() - loop.getNanos()) / 4);
+            shares.forEach((partition, share) -> {
+                PrepareRecord record = new PrepareRecord(
+                        key,
+                        request.startTimestamp(),
+                        request.schemaVersion(),
+                        BASE_RECOVERY_DELAY_MILLIS + sizeDelayMillis,
+                        participants,
+                        PrepareRecord.MUTATIONS_CODEC.toBytes(share.mutations()),
+                        PrepareRecord.CONDITIONS_CODEC.toBytes(share.conditions()));
+                router.callLeader(
+                                partition,
+                                TransactionMethods.PREPARE,
+                                new PrepareRequest(partition, record, request.returnsIntents()),
+                                request.deadlineNanos() - fenceNanos,
+                                attemptTimeoutNanos,
+                                TransactionStatus::toRedirect)
+                        .whenComplete((status, error) -> {
+                            if (error == null) {
+                                onAnswer(partition, status);
+                            } else {
+                                fence(partition);
+                            }
+                        });
+            });
+        }
+
+        private void fence(int partition) {
+            recovery.fence(partition, key, request.deadlineNanos()).whenComplete((status, error) -> {
+                if (error != null) {
+                    unknownCause = "partition=%d did not answer: %s"
+                            .formatted(partition, Futures.unwrap(error).getMessage());
+                }
+                onAnswer(partition, status);
+            });
+        }
+
+        private void onAnswer(int partition, @Nullable TransactionStatus status) {
+            unansweredCount--;
+            if (status != null) {
+                tally.add(status);
+            }
+            if (status instanceof TransactionStatus.Prepared) {
+                prepared.add(partition);
+            }
+            if (tally.getDecision() instanceof TransactionStatus.Committed committed) {
+                result.complete(new CommitResult.Committed(committed.commitTimestamp(), sendCommit(committed)));
+            } else if (tally.getDecision() instanceof TransactionStatus.Aborted aborted) {
+                sendDecision(ResolveRequest.ABORTED);
+                result.complete(
+                        new CommitResult.Aborted(aborted.reason(), aborted.message(), aborted.failedCondition()));
+            } else if (unansweredCount == 0) {
+                result.complete(new CommitResult.Unknown(
+                        "The outcome of transaction=%016x is unknown, because %s".formatted(key.id(), unknownCause)));
+            }
+        }
+
+        private CompletableFuture<List<IntentBatch>> sendCommit(TransactionStatus.Committed decision) {
+            if (!request.returnsIntents()) {
+                sendDecision(decision.commitTimestamp());
+                return NO_INTENTS;
+            }
+            List<CompletableFuture<TransactionStatus>> answers = new ArrayList<>();
+            answers.add(CompletableFuture.completedFuture(decision));
+            for (int partition : prepared) {
+                answers.add(router.callLeader(
+                                partition,
+                                TransactionMethods.RESOLVE_WITH_INTENTS,
+                                new ResolveRequest(partition, key.id(), decision.commitTimestamp()),
+                                loop.getNanos() + INTENTS_TIMEOUT_NANOS,
+                                TransactionStatus::toRedirect)
+                        .exceptionally(_ -> new TransactionStatus.NoRecord()));
+            }
+            prepared.clear();
+            return Futures.collectAll(answers).thenApply(CommitCoordinator::collectIntents);
+        }
+
+        private void sendDecision(long commitTimestamp) {
+            for (int partition : prepared) {
+                recovery.sendDecision(new ResolveRequest(partition, key.id(), commitTimestamp));
+            }
+            prepared.clear();
+        }
+    }
+
+    private static List<IntentBatch> collectIntents(List<TransactionStatus> answers) {
+        List<IntentBatch> batches = new ArrayList<>();
+        for (TransactionStatus answer : answers) {
+            if (answer instanceof TransactionStatus.Committed committed && committed.intents() != null) {
+                batches.add(committed.intents());
+            }
+        }
+        return batches;
+    }
+}

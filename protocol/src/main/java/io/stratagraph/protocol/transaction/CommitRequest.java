@@ -1,0 +1,30 @@
+package io.stratagraph.protocol.transaction;
+
+import io.stratagraph.model.graph.Mutation;
+import io.stratagraph.model.graph.ReadCondition;
+import java.util.List;
+
+/**
+ * One attempt to commit.
+ *
+ * @param startTimestamp the snapshot at which {@code conditions} were read
+ * @param schemaVersion the schema from which the claims among {@code mutations} were derived
+ * @param deadlineNanos the event loop time by which the attempt has a result
+ * @param returnsIntents whether participants report their intent records, which costs one response from each
+ */
+public record CommitRequest(
+        long startTimestamp,
+        long schemaVersion,
+        List<Mutation> mutations,
+        List<ReadCondition> conditions,
+        long deadlineNanos,
+        boolean returnsIntents) {
+    public CommitRequest(
+            long startTimestamp,
+            long schemaVersion,
+            List<Mutation> mutations,
+            List<ReadCondition> conditions,
+            long deadlineNanos) {
+        this(startTimestamp, schemaVersion, mutations, conditions, deadlineNanos, false);
+    }
+}

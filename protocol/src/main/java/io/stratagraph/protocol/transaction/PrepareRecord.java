@@ -1,0 +1,79 @@
+package io.stratagraph.protocol.transaction;
+
+import io.stratagraph.model.codec.ByteReader;
+import io.stratagraph.model.codec.ByteWriter;
+import io.stratagraph.model.codec.Codec;
+import io.stratagraph.model.codec.Codecs;
+import io.stratagraph.model.graph.Mutation;
+import io.stratagraph.model.graph.ReadCondition;
+import java.util.List;
+
+/**
+ * One participant's share of a transaction. The lists stay encoded, so that a leader copies them into its log and a
+ * follower decodes only the mutations, and only when they commit.
+ *
+ * @param recoveryDelayMillis how long a participant waits for the decision before it starts recovery
+ * @param participants the ids of all participating partitions, ascending
+ */
+public record PrepareRecord(
+        TransactionKey key,
+        long startTimestamp,
+        long schemaVersion,
+        int recoveryDelayMillis,
+        int[] participants,
+        byte[] encodedMutations,
+        byte[] encodedConditions) {
+    public static final Codec<PrepareRecord> CODEC = Codec.of(PrepareRecord::write, PrepareRecord::read);
+    public static final Codec<List<Mutation>> MUTATIONS_CODEC = Codecs.forList(Codecs.forType(Mutation.class));
+    public static final Codec<List<ReadCondition>> CONDITIONS_CODEC =
+            Codecs.forList(Codecs.forType(ReadCondition.class));
+
+    /** Returns whether the prepare entry itself commits the transaction. */
+    public boolean hasSingleParticipant() {
+        return participants.length == 1;
+    }
+
+    public List<Mutation> decodeMutations() {
+        return MUTATIONS_CODEC.fromBytes(encodedMutations);
+    }
+
+    public List<ReadCondition> decodeConditions() {
+        return CONDITIONS_CODEC.fromBytes(encodedConditions);
+    }
+
+    public int getByteCount() {
+        return encodedMutations.length + encodedConditions.length;
+    }
+
+    private static void write(ByteWriter writer, PrepareRecord record) {
+        TransactionKey.CODEC.encode(writer, record.key);
+        writer.writeVarLong(record.key.attemptTimestamp() - record.startTimestamp);
+        writer.writeVarLong(record.schemaVersion);
+        writer.writeVarInt(record.recoveryDelayMillis);
+        writer.writeVarInt(record.participants.length);
+        for (int participant : record.participants) {
+            writer.writeVarInt(participant);
+        }
+        writer.writeBytes(record.encodedMutations);
+        writer.writeBytes(record.encodedConditions);
+    }
+
+    private static PrepareRecord read(ByteReader reader) {
+        TransactionKey key = TransactionKey.CODEC.decode(reader);
+        long startTimestamp = key.attemptTimestamp() - reader.readVarLong();
+        long schemaVersion = reader.readVarLong();
+        int recoveryDelayMillis = reader.readVarInt();
+        int[] participants = new int[reader.readCount()];
+        for (int i = 0; i < participants.length; i++) {
+            participants[i] = reader.readVarInt();
+        }
+        return new PrepareRecord(
+                key,
+                startTimestamp,
+                schemaVersion,
+                recoveryDelayMillis,
+                participants,
+                reader.readBytes(),
+                reader.readBytes());
+    }
+}

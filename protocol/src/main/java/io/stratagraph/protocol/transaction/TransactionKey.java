@@ -1,0 +1,19 @@
+package io.stratagraph.protocol.transaction;
+
+import io.stratagraph.model.codec.Codec;
+
+/**
+ * Identifies one attempt to commit. Attempts never share an id, so no prepare record counts for another attempt.
+ *
+ * @param id random
+ * @param attemptTimestamp a timestamp that was issued before the first prepare was sent, and is at least the start
+ *     timestamp. Participants compare it with their low watermark
+ */
+public record TransactionKey(long id, long attemptTimestamp) {
+    public static final Codec<TransactionKey> CODEC = Codec.of(
+            (writer, key) -> {
+                writer.writeLong(key.id);
+                writer.writeLong(key.attemptTimestamp);
+            },
+            reader -> new TransactionKey(reader.readLong(), reader.readLong()));
+}

@@ -1,0 +1,61 @@
+package io.stratagraph.protocol.transaction;
+
+import io.stratagraph.model.codec.Codec;
+import io.stratagraph.runtime.RpcMethod;
+
+/** The calls of the commit protocol that storage nodes serve. All are idempotent. */
+public final class TransactionMethods {
+    /** Validates, locks and replicates a prepare record, or replicates an abort record. */
+    public static final RpcMethod<PrepareRequest, TransactionStatus> PREPARE =
+            RpcMethod.of(41, "transaction.prepare", PrepareRequest.class, TransactionStatus.class);
+
+    /** One-way. Delivers a decision; a participant that misses it runs recovery. */
+    public static final RpcMethod<ResolveRequest, Void> RESOLVE =
+            RpcMethod.of(42, "transaction.resolve", ResolveRequest.class, Void.class);
+
+    /** Like {@link #RESOLVE}, and answers with the intent records once the commit is applied. */
+    public static final RpcMethod<ResolveRequest, TransactionStatus> RESOLVE_WITH_INTENTS =
+            RpcMethod.of(43, "transaction.resolveWithIntents", ResolveRequest.class, TransactionStatus.class);
+
+    /** Returns the status. A participant with no record first replicates an abort record. */
+    public static final RpcMethod<FenceRequest, TransactionStatus> FENCE =
+            RpcMethod.of(44, "transaction.fence", FenceRequest.class, TransactionStatus.class);
+
+    /**
+     * Takes a partition id. Any replica answers with a timestamp below which the partition has durably resolved every
+     * attempt and prepares no more; a node without a replica answers 0.
+     */
+    public static final RpcMethod<Integer, Long> GET_RESOLVED_TIMESTAMP =
+            RpcMethod.of(45, "transaction.getResolvedTimestamp", Integer.class, Long.class);
+
+    private TransactionMethods() {}
+
+    /** {@code returnsIntents} applies to a transaction with a single participant, which this request commits. */
+    public record PrepareRequest(int partition, PrepareRecord record, boolean returnsIntents) {
+        public static final Codec<PrepareRequest> CODEC = Codec.of(
+                (writer, request) -> {
+                    writer.writeVarInt(request.partition);
+                    PrepareRecord.CODEC.encode(writer, request.record);
+                    writer.writeBoolean(request.returnsIntents);
+                },
+                reader -> new PrepareRequest(
+                        reader.readVarInt(), PrepareRecord.CODEC.decode(reader), reader.readBoolean()));
+    }
+
+    /** A final decision for a participant that has reported a prepare record. */
+    public record ResolveRequest(int partition, long transactionId, long commitTimestamp) {
+        /** The {@code commitTimestamp} of an aborted transaction. */
+        public static final long ABORTED = 0;
+
+        public static final Codec<ResolveRequest> CODEC = Codec.of(
+                (writer, request) -> {
+                    writer.writeVarInt(request.partition);
+                    writer.writeLong(request.transactionId);
+                    writer.writeLong(request.commitTimestamp);
+                },
+                reader -> new ResolveRequest(reader.readVarInt(), reader.readLong(), reader.readLong()));
+    }
+
+    /** Names the participant and the attempt for {@link #FENCE}. */
+    public record FenceRequest(int partition, TransactionKey key) {}
+}
