@@ -1,0 +1,222 @@
+package io.stratagraph.storage.partition;
+
+import io.stratagraph.model.graph.Direction;
+import io.stratagraph.model.graph.Mutation;
+import io.stratagraph.model.graph.ReadCondition;
+import io.stratagraph.model.query.AdjacencyQuery;
+import io.stratagraph.model.query.PropertyFilter;
+import io.stratagraph.model.query.VertexQuery;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What one transaction reads and writes of one vertex or one claim.
+ *
+ * <p>Two transactions conflict only where one writes what the other read. Writes do not conflict with each other, nor
+ * reads with each other, so any number of transactions can add edges to a vertex and overwrite its properties at once.
+ */
+final class Footprint {
+    /** Whether the vertex exists, or the whole claim. */
+    private static final int EXISTENCE = 1;
+
+    private static final int PROPERTIES = 2;
+    private static final int OUT_EDGES = 4;
+    private static final int IN_EDGES = 8;
+
+    /** Above this many pairs of a read and a write of the same kind, a conflict is assumed instead of searched for. */
+    private static final long MAX_COMPARISON_COUNT = 1 << 20;
+
+    /** An {@code ElementId} or a {@code ClaimKey}. */
+    final Object key;
+
+    /** The holder of the locks and the other footprints of {@code key}, while this one is in a {@link LockTable}. */
+    @Nullable
+    PendingTransaction owner;
+
+    @Nullable
+    Footprint next;
+
+    @Nullable
+    Footprint previous;
+
+    private int readKinds;
+    private int writeKinds;
+    private List<ReadCondition> reads = List.of();
+    private List<Mutation> writes = List.of();
+
+    private Footprint(Object key) {
+        this.key = key;
+    }
+
+    /** Returns one footprint per vertex and claim. */
+    static List<Footprint> createAll(List<ReadCondition> conditions, List<Mutation> mutations) {
+        List<Footprint> footprints = new ArrayList<>();
+        Map<Object, Footprint> byKey = HashMap.newHashMap(conditions.size() + 1);
+        for (ReadCondition condition : conditions) {
+            getOrCreate(getKey(condition), byKey, footprints).addRead(condition);
+        }
+        for (Mutation mutation : mutations) {
+            getOrCreate(getKey(mutation), byKey, footprints).addWrite(mutation);
+        }
+        return footprints;
+    }
+
+    private static Footprint getOrCreate(Object key, Map<Object, Footprint> byKey, List<Footprint> footprints) {
+        Footprint footprint = byKey.get(key);
+        if (footprint == null) {
+            footprint = new Footprint(key);
+            byKey.put(key, footprint);
+            footprints.add(footprint);
+        }
+        return footprint;
+    }
+
+    private static Object getKey(ReadCondition condition) {
+        return switch (condition) {
+            case ReadCondition.VertexExistence existence -> existence.vertex();
+            case ReadCondition.Property property -> property.vertex();
+            case ReadCondition.AllProperties properties -> properties.vertex();
+            case ReadCondition.Adjacency adjacency -> adjacency.vertex();
+            case ReadCondition.Claim claim -> claim.key();
+        };
+    }
+
+    private static Object getKey(Mutation mutation) {
+        return switch (mutation) {
+            case Mutation.CreateVertex create -> create.vertex().id();
+            case Mutation.DropVertex drop -> drop.vertex();
+            case Mutation.SetProperty set -> set.vertex();
+            case Mutation.AddEdge add -> add.edge().key().getVertex(add.half());
+            case Mutation.RemoveEdge remove -> remove.edge().key().getVertex(remove.half());
+            case Mutation.PutClaim put -> put.key();
+            case Mutation.RemoveClaim remove -> remove.key();
+        };
+    }
+
+    private static int getEdgeKind(Direction direction) {
+        return direction == Direction.OUT ? OUT_EDGES : IN_EDGES;
+    }
+
+    private void addRead(ReadCondition condition) {
+        int kind = switch (condition) {
+            case ReadCondition.VertexExistence _, ReadCondition.Claim _ -> EXISTENCE;
+            case ReadCondition.Property _, ReadCondition.AllProperties _ -> PROPERTIES;
+            case ReadCondition.Adjacency adjacency -> getEdgeKind(adjacency.direction());
+        };
+        readKinds |= kind;
+        if (kind != EXISTENCE) {
+            reads = append(reads, condition);
+        }
+    }
+
+    private void addWrite(Mutation mutation) {
+        int kind = switch (mutation) {
+            case Mutation.CreateVertex _, Mutation.DropVertex _, Mutation.PutClaim _, Mutation.RemoveClaim _ ->
+                EXISTENCE;
+            case Mutation.SetProperty _ -> PROPERTIES;
+            case Mutation.AddEdge add -> getEdgeKind(add.half());
+            case Mutation.RemoveEdge remove -> getEdgeKind(remove.half());
+        };
+        writeKinds |= kind;
+        // Every write depends on existence, which makes a write of existence exclusive.
+        readKinds |= EXISTENCE;
+        if (kind != EXISTENCE) {
+            writes = append(writes, mutation);
+        }
+    }
+
+    private static <T> List<T> append(List<T> list, T element) {
+        List<T> result = list.isEmpty() ? new ArrayList<>(2) : list;
+        result.add(element);
+        return result;
+    }
+
+    boolean hasWrites() {
+        return writeKinds != 0;
+    }
+
+    boolean conflictsWith(Footprint other) {
+        return invalidates(other) || other.invalidates(this);
+    }
+
+    private boolean invalidates(Footprint reader) {
+        if ((writeKinds & EXISTENCE) != 0) {
+            return true;
+        }
+        if ((writeKinds & reader.readKinds) == 0) {
+            return false;
+        }
+        if ((long) writes.size() * reader.reads.size() > MAX_COMPARISON_COUNT) {
+            return true;
+        }
+        for (ReadCondition condition : reader.reads) {
+            for (Mutation mutation : writes) {
+                if (changes(mutation, condition)) {
+                    return true;
+                }
+            }
+        }
+        return false;
+    }
+
+    private static boolean changes(Mutation mutation, ReadCondition condition) {
+        return switch (condition) {
+            case ReadCondition.Property property ->
+                mutation instanceof Mutation.SetProperty set && set.key().equals(property.key());
+            case ReadCondition.AllProperties properties ->
+                mutation instanceof Mutation.SetProperty set
+                        && !properties.excludedKeys().contains(set.key());
+            case ReadCondition.Adjacency adjacency ->
+                (mutation instanceof Mutation.AddEdge add
+                                && adjacency.covers(add.half(), add.edge().key()))
+                        || (mutation instanceof Mutation.RemoveEdge remove
+                                && adjacency.covers(remove.half(), remove.edge().key()));
+            case ReadCondition.VertexExistence _, ReadCondition.Claim _ -> false;
+        };
+    }
+
+    /** Returns whether the writes can change this vertex's answer to {@code query}. */
+    boolean changes(VertexQuery query) {
+        if ((writeKinds & EXISTENCE) != 0) {
+            return true;
+        }
+        if ((writeKinds & PROPERTIES) != 0) {
+            for (Mutation mutation : writes) {
+                if (mutation instanceof Mutation.SetProperty set && usesKey(query, set.key())) {
+                    return true;
+                }
+            }
+        }
+        return false;
+    }
+
+    private static boolean usesKey(VertexQuery query, String key) {
+        for (PropertyFilter filter : query.filters()) {
+            if (filter.key().equals(key)) {
+                return true;
+            }
+        }
+        return query.returnsRecord()
+                && (query.propertyKeys() == null || query.propertyKeys().contains(key));
+    }
+
+    /** Returns whether the writes can change this vertex's answer to {@code query}. */
+    boolean changes(AdjacencyQuery query) {
+        if ((writeKinds & getEdgeKind(query.direction())) != 0) {
+            for (Mutation mutation : writes) {
+                if ((mutation instanceof Mutation.AddEdge add
+                                && add.half() == query.direction()
+                                && query.matches(add.edge()))
+                        || (mutation instanceof Mutation.RemoveEdge remove
+                                && remove.half() == query.direction()
+                                && query.matches(remove.edge()))) {
+                    return true;
+                }
+            }
+        }
+        return false;
+    }
+}

@@ -1,0 +1,133 @@
+package io.stratagraph.storage.partition;
+
+import io.stratagraph.model.schema.Schema;
+import io.stratagraph.protocol.index.IntentBatch;
+import io.stratagraph.protocol.transaction.TransactionStatus;
+import io.stratagraph.raft.RaftGroup;
+import io.stratagraph.runtime.Cancellable;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The volatile state that the parts of a leader share. All of it is discarded when the leader steps down.
+ *
+ * <p>Every waiting request is resumed at least once per poll period and when the term ends, so that it can check its own
+ * deadline. The poll timer runs only while something is pending or waiting.
+ */
+final class LeaderTerm {
+    private static final long POLL_PERIOD_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
+
+    final PartitionContext context;
+    final PartitionState state;
+    final CommandBatcher batcher;
+    final LeaderClock clock;
+    final LockTable locks = new LockTable();
+
+    private final RaftGroup group;
+    private final Runnable pollListener;
+    private @Nullable Cancellable pollTimer;
+    private long proposedSchemaVersion;
+    private boolean isEnded;
+
+    LeaderTerm(PartitionContext context, PartitionState state, RaftGroup group, Runnable pollListener) {
+        this.context = context;
+        this.state = state;
+        this.group = group;
+        this.pollListener = pollListener;
+        this.batcher = new CommandBatcher(context, group);
+        this.clock = new LeaderClock(context, batcher, state.getLeaseTimestamp());
+        this.proposedSchemaVersion = state.getSchema().version();
+    }
+
+    long getNanos() {
+        return context.loop().getNanos();
+    }
+
+    boolean isEnded() {
+        return isEnded;
+    }
+
+    @Nullable
+    String getLeaderHint() {
+        return group.getLeaderName();
+    }
+
+    /** Returns the schema version that a prepare meets if it is proposed now. */
+    long getProposedSchemaVersion() {
+        return proposedSchemaVersion;
+    }
+
+    void proposeSchemaIfNewer(Schema schema) {
+        if (schema.version() > proposedSchemaVersion) {
+            proposedSchemaVersion = schema.version();
+            batcher.append(new Command.SetSchema(schema));
+        }
+    }
+
+    /** Describes the commit that was just applied, and that appended the intent records after {@code intentStart}. */
+    TransactionStatus createCommittedStatus(long commitTimestamp, long intentStart) {
+        IntentLog log = state.getIntentLog();
+        boolean hasIntents = intentStart < log.getEnd() && intentStart >= log.getTrimmedPosition();
+        return new TransactionStatus.Committed(
+                commitTimestamp,
+                hasIntents
+                        ? new IntentBatch(
+                                state.getPartition(), intentStart + 1, log.readAfter(intentStart, Integer.MAX_VALUE))
+                        : null);
+    }
+
+    void lock(PendingTransaction transaction) {
+        locks.add(transaction);
+        schedulePoll();
+    }
+
+    void unlock(PendingTransaction transaction) {
+        locks.remove(transaction);
+        transaction.waiters.resumeAll();
+    }
+
+    void waitForTransaction(PendingTransaction blocker, Runnable request) {
+        blocker.waiters.add(request);
+        if (blocker.phase == PendingTransaction.Phase.RESOLVING) {
+            batcher.expedite();
+        }
+    }
+
+    void waitForClock(Runnable request) {
+        clock.getWaiters().add(request);
+        schedulePoll();
+    }
+
+    void end() {
+        isEnded = true;
+        batcher.close();
+        clock.close();
+        if (pollTimer != null) {
+            pollTimer.cancel();
+        }
+        resumeAllWaiters();
+    }
+
+    private void schedulePoll() {
+        if (pollTimer == null) {
+            pollTimer = context.loop().schedule(POLL_PERIOD_NANOS, this::poll);
+        }
+    }
+
+    private void poll() {
+        pollTimer = null;
+        pollListener.run();
+        resumeAllWaiters();
+        if (!locks.getAll().isEmpty()) {
+            schedulePoll();
+        }
+    }
+
+    private void resumeAllWaiters() {
+        clock.getWaiters().resumeAll();
+        for (PendingTransaction transaction : List.copyOf(locks.getAll())) {
+            transaction.waiters.resumeAll();
+        }
+    }
+}

@@ -1,0 +1,112 @@
+package io.stratagraph.storage.partition;
+
+import io.stratagraph.protocol.storage.ReadOperation;
+import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A leader's pending transactions, by id and by the vertices and claims that they read or write. Followers keep none: a
+ * new leader builds it from the prepare records.
+ */
+final class LockTable {
+    private final Long2ObjectMap<PendingTransaction> transactions = new Long2ObjectLinkedOpenHashMap<>();
+
+    /** The newest footprint of each key, which links to the others. */
+    private final Map<Object, Footprint> footprints = new HashMap<>();
+
+    void add(PendingTransaction transaction) {
+        transactions.put(transaction.prepared.getId(), transaction);
+        for (Footprint footprint : transaction.footprints) {
+            footprint.owner = transaction;
+            footprint.next = footprints.put(footprint.key, footprint);
+            if (footprint.next != null) {
+                footprint.next.previous = footprint;
+            }
+        }
+    }
+
+    void remove(PendingTransaction transaction) {
+        transactions.remove(transaction.prepared.getId());
+        for (Footprint footprint : transaction.footprints) {
+            if (footprint.next != null) {
+                footprint.next.previous = footprint.previous;
+            }
+            if (footprint.previous != null) {
+                footprint.previous.next = footprint.next;
+            } else if (footprint.next != null) {
+                footprints.put(footprint.key, footprint.next);
+            } else {
+                footprints.remove(footprint.key);
+            }
+        }
+    }
+
+    @Nullable
+    PendingTransaction find(long transactionId) {
+        return transactions.get(transactionId);
+    }
+
+    /** Returns a view of the pending transactions, oldest first. */
+    Collection<PendingTransaction> getAll() {
+        return transactions.values();
+    }
+
+    /** Returns a footprint in the table that conflicts with one of {@code requested}, or null. */
+    @Nullable
+    Footprint findConflict(List<Footprint> requested) {
+        for (Footprint footprint : requested) {
+            for (Footprint held = footprints.get(footprint.key); held != null; held = held.next) {
+                if (held.conflictsWith(footprint)) {
+                    return held;
+                }
+            }
+        }
+        return null;
+    }
+
+    /** Returns a transaction whose commit could change the result of {@code operation}, or null. */
+    @Nullable
+    PendingTransaction findBlockingWriter(ReadOperation operation, long readTimestamp) {
+        if (transactions.isEmpty()) {
+            return null;
+        }
+        return switch (operation) {
+            case ReadOperation.Vertices read ->
+                findWriter(read.ids(), readTimestamp, held -> held.changes(read.query()));
+            case ReadOperation.Adjacency read ->
+                findWriter(read.ids(), readTimestamp, held -> held.changes(read.query()));
+            case ReadOperation.Claims read -> findWriter(read.keys(), readTimestamp, Footprint::hasWrites);
+            case ReadOperation.VertexScan _, ReadOperation.EdgeScan _ -> findAnyWriter(readTimestamp);
+        };
+    }
+
+    /** Returns any transaction that may commit a write at or below {@code readTimestamp}, or null. */
+    @Nullable
+    PendingTransaction findAnyWriter(long readTimestamp) {
+        for (PendingTransaction transaction : transactions.values()) {
+            if (transaction.mayBeVisibleAt(readTimestamp)
+                    && !transaction.prepared.getMutations().isEmpty()) {
+                return transaction;
+            }
+        }
+        return null;
+    }
+
+    private @Nullable PendingTransaction findWriter(List<?> keys, long readTimestamp, Predicate<Footprint> changesResult) {
+        for (Object key : keys) {
+            for (Footprint held = footprints.get(key); held != null; held = held.next) {
+                if (Objects.requireNonNull(held.owner).mayBeVisibleAt(readTimestamp) && changesResult.test(held)) {
+                    return held.owner;
+                }
+            }
+        }
+        return null;
+    }
+}

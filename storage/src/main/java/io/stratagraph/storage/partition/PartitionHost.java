@@ -1,0 +1,194 @@
+package io.stratagraph.storage.partition;
+
+import io.micrometer.core.instrument.Gauge;
+import io.stratagraph.protocol.cluster.ClusterMap;
+import io.stratagraph.protocol.cluster.ClusterView;
+import io.stratagraph.protocol.cluster.PartitionPlacement;
+import io.stratagraph.raft.KeyValueSnapshots;
+import io.stratagraph.raft.RaftHost;
+import io.stratagraph.runtime.Cancellable;
+import io.stratagraph.runtime.KeyValueStore;
+import io.stratagraph.runtime.NodeRuntime;
+import io.stratagraph.storage.graph.GraphEngine;
+import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
+import it.unimi.dsi.fastutil.ints.IntSet;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
+import java.util.function.ToLongFunction;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** The data partition replicas of one node. Opens and removes them as the cluster map says, and runs their timers. */
+public final class PartitionHost implements AutoCloseable {
+    private static final Logger LOG = LoggerFactory.getLogger(PartitionHost.class);
+    private static final long MAINTENANCE_PERIOD_NANOS = TimeUnit.SECONDS.toNanos(1);
+
+    /** Bounds the log that a restart replays when the write rate is too low for Raft to ask for a checkpoint. */
+    private static final long CHECKPOINT_PERIOD_NANOS = TimeUnit.MINUTES.toNanos(2);
+
+    /** A sum over the replicas, computed on the loop and read by the metrics endpoint. */
+    private record StateGauge(AtomicLong value, ToLongFunction<PartitionState> function) {}
+
+    private final PartitionContext context;
+    private final RaftHost raftHost;
+    private final SnapshotScans scans;
+    private final ResolvedTimestamps resolvedTimestamps;
+    private final List<StateGauge> gauges;
+    private final Cancellable maintenanceTimer;
+    private final Int2ObjectMap<PartitionReplica> replicas = new Int2ObjectLinkedOpenHashMap<>();
+
+    /** The partitions whose data is being deleted, which cannot be opened until that is done. */
+    private final IntSet removingPartitions = new IntOpenHashSet();
+
+    private long lastCheckpointNanos;
+    private boolean isCheckpointing;
+    private boolean isClosed;
+
+    public PartitionHost(
+            NodeRuntime runtime, ClusterView view, RaftHost raftHost, KeyValueStore store, PartitionOptions options) {
+        this.context = new PartitionContext(
+                runtime,
+                view,
+                store,
+                new GraphEngine(runtime, store, view.getConfig().cacheBytes()),
+                options,
+                new PartitionMetrics(runtime.getMeterRegistry()));
+        this.raftHost = raftHost;
+        this.scans = new SnapshotScans(runtime.getLoop());
+        this.resolvedTimestamps = new ResolvedTimestamps(context);
+        this.lastCheckpointNanos = runtime.getLoop().getNanos();
+        this.gauges = List.of(
+                createGauge("prepared.transactions", state -> state.getPreparedTransactions()
+                        .size()),
+                createGauge("outcomes", state -> state.getOutcomes().getCount()),
+                createGauge("dirty.bytes", state -> state.getGraph().getDirtyBytes()),
+                createGauge(
+                        "intent.records",
+                        state -> state.getIntentLog().getEnd()
+                                - state.getIntentLog().getTrimmedPosition()));
+        this.maintenanceTimer = runtime.getLoop().scheduleRepeating(MAINTENANCE_PERIOD_NANOS, this::runMaintenance);
+        new PartitionServer(this, scans).registerHandlers(runtime.getRpc());
+        runtime.getRpc().addInboundCloseListener(_ -> forEachLeader(PartitionLeader::recoverAbandonedTransactions));
+        view.addListener(this::applyMap);
+    }
+
+    /** Returns whether every replica that the cluster map assigns to this node is open and active. */
+    public boolean isReady() {
+        ClusterMap map = context.view().getMap();
+        return map.isPlaced()
+                && map.partitions().stream().filter(this::isAssigned).allMatch(placement -> {
+                    PartitionReplica replica = replicas.get(placement.id());
+                    return replica != null && replica.getGroup().isActive();
+                });
+    }
+
+    @Override
+    public void close() {
+        isClosed = true;
+        maintenanceTimer.cancel();
+        scans.closeAll();
+        replicas.values().forEach(PartitionReplica::close);
+        replicas.clear();
+    }
+
+    @Nullable
+    PartitionReplica findReplica(int partition) {
+        return replicas.get(partition);
+    }
+
+    private boolean isAssigned(PartitionPlacement placement) {
+        return placement.replicas().contains(context.view().getConfig().name());
+    }
+
+    private void applyMap(ClusterMap map) {
+        if (isClosed) {
+            return;
+        }
+        List<Integer> storedGroupIds = raftHost.getStoredGroupIds();
+        for (PartitionPlacement placement : map.partitions()) {
+            int partition = placement.id();
+            if (removingPartitions.contains(partition)) {
+                continue;
+            }
+            if (isAssigned(placement) && !replicas.containsKey(partition)) {
+                replicas.put(
+                        partition,
+                        new PartitionReplica(
+                                context, raftHost, partition, placement.initialVoters(), this::startCheckpoint));
+            } else if (!isAssigned(placement)
+                    && (replicas.containsKey(partition) || storedGroupIds.contains(partition))) {
+                removeReplica(partition);
+            }
+        }
+        forEachLeader(leader -> leader.term.proposeSchemaIfNewer(map.schema()));
+    }
+
+    private void removeReplica(int partition) {
+        LOG.info("Removing the replica of partition={}", partition);
+        removingPartitions.add(partition);
+        raftHost.removeGroup(partition);
+        PartitionReplica replica = replicas.remove(partition);
+        (replica == null ? CompletableFuture.<Void>completedFuture(null) : replica.close())
+                .thenCompose(_ -> {
+                    KeyValueSnapshots.open(context.loop(), context.store(), new PartitionKeys(partition).getPrefix())
+                            .deleteState();
+                    return context.store().flush();
+                })
+                .thenRun(() -> context.loop().execute(() -> {
+                    removingPartitions.remove(partition);
+                    applyMap(context.view().getMap());
+                }));
+    }
+
+    private void forEachLeader(Consumer<PartitionLeader> action) {
+        replicas.values().stream()
+                .map(PartitionReplica::getLeader)
+                .filter(Objects::nonNull)
+                .forEach(action);
+    }
+
+    private void runMaintenance() {
+        replicas.values().forEach(replica -> replica.runMaintenance(resolvedTimestamps));
+        scans.closeIdleScans();
+        for (StateGauge gauge : gauges) {
+            gauge.value.set(replicas.values().stream()
+                    .map(PartitionReplica::getState)
+                    .filter(Objects::nonNull)
+                    .mapToLong(gauge.function)
+                    .sum());
+        }
+        if (context.loop().getNanos() - lastCheckpointNanos > CHECKPOINT_PERIOD_NANOS) {
+            startCheckpoint();
+        }
+    }
+
+    /** Flushes the store once for all replicas, which lets Raft truncate their logs. */
+    private void startCheckpoint() {
+        if (isCheckpointing || replicas.values().stream().allMatch(replica -> replica.getUnflushedEntryCount() == 0)) {
+            return;
+        }
+        isCheckpointing = true;
+        lastCheckpointNanos = context.loop().getNanos();
+        List<Runnable> completions = replicas.values().stream()
+                .map(PartitionReplica::beginCheckpoint)
+                .toList();
+        context.store().flush().thenRun(() -> {
+            isCheckpointing = false;
+            completions.forEach(Runnable::run);
+        });
+    }
+
+    private StateGauge createGauge(String name, ToLongFunction<PartitionState> function) {
+        AtomicLong value = new AtomicLong();
+        Gauge.builder("stratagraph.storage." + name, value, AtomicLong::get)
+                .register(context.runtime().getMeterRegistry());
+        return new StateGauge(value, function);
+    }
+}

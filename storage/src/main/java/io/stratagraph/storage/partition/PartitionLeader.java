@@ -1,0 +1,80 @@
+package io.stratagraph.storage.partition;
+
+import io.stratagraph.raft.RaftGroup;
+import java.util.List;
+
+/**
+ * A replica's work as the leader of one term. It is created once every entry of earlier terms is applied, so each later
+ * command in the log is its own.
+ */
+final class PartitionLeader {
+    final LeaderTerm term;
+    final ReadService reads;
+    final PrepareService prepares;
+    final ResolveService resolutions;
+    final PullService pulls;
+
+    private final TimestampSamples attemptSamples = new TimestampSamples();
+    private long proposedWatermark;
+
+    PartitionLeader(PartitionContext context, PartitionState state, RaftGroup group) {
+        term = new LeaderTerm(context, state, group, this::recoverAbandonedTransactions);
+        reads = new ReadService(term);
+        prepares = new PrepareService(term);
+        resolutions = new ResolveService(term);
+        pulls = new PullService(term);
+        proposedWatermark = state.getLowWatermark();
+    }
+
+    void start() {
+        term.state.getGraph().setLeader(true);
+        term.proposeSchemaIfNewer(term.context.view().getMap().schema());
+        term.clock.fetchTimestamp();
+        resolutions.adoptPreparedTransactions();
+    }
+
+    /** Applies the entry at {@code index} from the objects that were proposed, and answers their requests. */
+    void applyEntry(long index) {
+        List<Command> commands = term.batcher.takeProposed(index);
+        if (commands == null) {
+            throw new IllegalStateException("The leader of partition=%d did not propose the entry at index=%d"
+                    .formatted(term.state.getPartition(), index));
+        }
+        for (Command command : commands) {
+            long intentStart = term.state.getIntentLog().getEnd();
+            term.state.apply(command);
+            switch (command) {
+                case Command.Prepare prepare ->
+                    prepares.onVoteApplied(prepare.transaction().getRecord().key(), intentStart);
+                case Command.Fence fence -> prepares.onVoteApplied(fence.key(), intentStart);
+                case Command.Resolve resolve -> resolutions.onResolveApplied(resolve, intentStart);
+                case Command.ExtendLease lease -> term.clock.onLeaseApplied(lease.timestamp());
+                case Command.RaiseWatermark _, Command.SetSchema _, Command.TrimIntents _ -> {}
+            }
+        }
+    }
+
+    void recoverAbandonedTransactions() {
+        resolutions.recoverAbandonedTransactions();
+    }
+
+    /** Advances the watermark and trims the intent log. Proposes nothing once an idle partition has caught up. */
+    void runMaintenance() {
+        long expiredAttempt = attemptSamples.addAndGetDelayed(
+                term.state.getHighestAttemptTimestamp(),
+                term.getNanos(),
+                term.context.options().outcomeWindow().toNanos());
+        if (expiredAttempt > 0 && expiredAttempt >= proposedWatermark) {
+            proposedWatermark = expiredAttempt + 1;
+            term.batcher.appendLazily(new Command.RaiseWatermark(proposedWatermark));
+        }
+        pulls.trimConsumedRecords();
+    }
+
+    void close() {
+        term.end();
+        prepares.close();
+        resolutions.close();
+        term.state.getGraph().setLeader(false);
+    }
+}

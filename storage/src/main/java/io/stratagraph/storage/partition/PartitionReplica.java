@@ -1,0 +1,249 @@
+package io.stratagraph.storage.partition;
+
+import io.stratagraph.protocol.transaction.PrepareRecord;
+import io.stratagraph.raft.KeyValueSnapshots;
+import io.stratagraph.raft.RaftGroup;
+import io.stratagraph.raft.RaftHost;
+import io.stratagraph.raft.StateMachine;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * This node's replica of one partition: connects its {@link PartitionState} to Raft and to the state store.
+ *
+ * <p>Invariant: {@code durableAppliedIndex <= written index <= applied index}. The store holds the exact state of the
+ * written index, and Raft keeps the log after the durable one.
+ */
+final class PartitionReplica implements StateMachine {
+    /** A follower needs history only for the requests that are running when it takes over. */
+    private static final long FOLLOWER_HISTORY_NANOS = TimeUnit.SECONDS.toNanos(5);
+
+    /** Applying pauses above this, so a replica that catches up cannot outrun its disk. */
+    private static final long MAX_DIRTY_BYTES = 96 << 20;
+
+    private record Loaded(PartitionState state, StateWriter writer, TimestampSamples commitSamples) {}
+
+    private final PartitionContext context;
+    private final PartitionKeys keys;
+    private final KeyValueSnapshots snapshots;
+    private final Runnable checkpointRequester;
+    private final RaftGroup group;
+
+    /** Null while a snapshot is being installed, and after the replica is closed. */
+    private @Nullable Loaded loaded;
+
+    /** Completes when no write of an unloaded state is in flight. */
+    private CompletableFuture<Void> unloaded = CompletableFuture.completedFuture(null);
+
+    private @Nullable PartitionLeader leader;
+    private long durableAppliedIndex;
+    private int installCount;
+    private boolean isClosed;
+
+    PartitionReplica(
+            PartitionContext context,
+            RaftHost host,
+            int partition,
+            List<String> initialVoters,
+            Runnable checkpointRequester) {
+        this.context = context;
+        this.keys = new PartitionKeys(partition);
+        this.checkpointRequester = checkpointRequester;
+        this.snapshots = KeyValueSnapshots.open(context.loop(), context.store(), keys.getPrefix());
+        load();
+        this.group = host.openGroup(partition, initialVoters, this);
+    }
+
+    RaftGroup getGroup() {
+        return group;
+    }
+
+    @Nullable
+    PartitionLeader getLeader() {
+        return leader;
+    }
+
+    @Nullable
+    PartitionState getState() {
+        return loaded == null ? null : loaded.state;
+    }
+
+    @Override
+    public void apply(long index, long term, byte[] entry) {
+        PartitionState state = Objects.requireNonNull(loaded).state;
+        state.setAppliedIndex(index);
+        if (entry.length == 0) {
+            return;
+        }
+        if (leader != null) {
+            leader.applyEntry(index);
+            return;
+        }
+        for (Command command : Command.Entries.decode(entry)) {
+            state.apply(command);
+            if (command instanceof Command.Prepare prepare) {
+                prefetchLargeTransaction(state, prepare.transaction());
+            }
+        }
+    }
+
+    private static void prefetchLargeTransaction(PartitionState state, PreparedTransaction transaction) {
+        PrepareRecord record = transaction.getRecord();
+        if (record.getByteCount() >= PrepareService.LARGE_TRANSACTION_BYTES && !record.hasSingleParticipant()) {
+            state.getGraph().prefetch(List.of(), transaction.getMutations());
+        }
+    }
+
+    @Override
+    public void onBatchApplied() {
+        if (loaded != null) {
+            loaded.writer.markChanged();
+        }
+    }
+
+    @Override
+    public boolean isReadyToApply() {
+        // A snapshot holds the state as of openSnapshot, so nothing is applied until that state has been captured.
+        return loaded != null
+                && !loaded.writer.isCapturePending()
+                && loaded.state.getGraph().getDirtyBytes() < MAX_DIRTY_BYTES;
+    }
+
+    @Override
+    public void onLeaderReady(long term) {
+        leader = new PartitionLeader(context, Objects.requireNonNull(loaded).state, group);
+        leader.start();
+    }
+
+    @Override
+    public void onStepDown() {
+        PartitionLeader previous = leader;
+        leader = null;
+        if (previous != null) {
+            previous.close();
+        }
+    }
+
+    /** Collects what has left the retention windows. Called about once a second. */
+    void runMaintenance(OutcomeTable.ResolutionOracle oracle) {
+        if (loaded == null) {
+            return;
+        }
+        PartitionState state = loaded.state;
+        long historyNanos = context.options().historyWindow().toNanos();
+        state.getGraph()
+                .collectHistory(loaded.commitSamples.addAndGetDelayed(
+                        state.getHighestCommitTimestamp(),
+                        context.loop().getNanos(),
+                        leader == null ? Math.min(historyNanos, FOLLOWER_HISTORY_NANOS) : historyNanos));
+        if (state.getOutcomes().collect(state.getLowWatermark(), oracle) || state.getGraph().getDirtyBytes() > 0) {
+            loaded.writer.markChanged();
+        }
+        if (leader != null) {
+            leader.runMaintenance();
+        }
+    }
+
+    @Override
+    public long getDurableAppliedIndex() {
+        return durableAppliedIndex;
+    }
+
+    @Override
+    public void requestCheckpoint() {
+        checkpointRequester.run();
+    }
+
+    /** Returns how many written entries a crash would lose from the store. */
+    long getUnflushedEntryCount() {
+        return loaded == null ? 0 : loaded.writer.getWrittenIndex() - durableAppliedIndex;
+    }
+
+    /** Returns the action that follows a flush of the store which begins now. */
+    Runnable beginCheckpoint() {
+        Loaded checkpointed = loaded;
+        long index = checkpointed == null ? 0 : checkpointed.writer.getWrittenIndex();
+        return () -> {
+            if (Objects.equals(loaded, checkpointed)) {
+                durableAppliedIndex = Math.max(durableAppliedIndex, index);
+            }
+        };
+    }
+
+    @Override
+    public SnapshotSource openSnapshot() {
+        CompletableFuture<SnapshotSource> source =
+                Objects.requireNonNull(loaded).writer.writeNow().thenApply(_ -> snapshots.openSource());
+        return new SnapshotSource() {
+            @Override
+            public CompletableFuture<byte[]> readChunk() {
+                return source.thenCompose(SnapshotSource::readChunk);
+            }
+
+            @Override
+            public void close() {
+                source.thenAccept(SnapshotSource::close);
+            }
+        };
+    }
+
+    @Override
+    public SnapshotSink installSnapshot(long index) {
+        int installNumber = ++installCount;
+        durableAppliedIndex = 0;
+        CompletableFuture<SnapshotSink> sink = unload().thenCompose(_ -> isCurrentInstall(installNumber)
+                ? CompletableFuture.completedFuture(snapshots.openSink(() -> finishInstall(installNumber, index)))
+                : new CompletableFuture<>());
+        return new SnapshotSink() {
+            @Override
+            public CompletableFuture<Void> writeChunk(byte[] chunk) {
+                return sink.thenCompose(opened -> opened.writeChunk(chunk));
+            }
+
+            @Override
+            public CompletableFuture<Void> finish() {
+                return sink.thenCompose(SnapshotSink::finish);
+            }
+        };
+    }
+
+    private boolean isCurrentInstall(int installNumber) {
+        return installNumber == installCount && !isClosed;
+    }
+
+    private void finishInstall(int installNumber, long index) {
+        if (!isCurrentInstall(installNumber)) {
+            return;
+        }
+        load();
+        if (durableAppliedIndex != index) {
+            throw new IllegalStateException("The snapshot of partition=%d has appliedIndex=%d instead of index=%d"
+                    .formatted(keys.partition(), durableAppliedIndex, index));
+        }
+    }
+
+    /** Stops the replica. The future completes when it no longer writes to the store. */
+    CompletableFuture<Void> close() {
+        isClosed = true;
+        return unload();
+    }
+
+    private void load() {
+        PartitionState state = new PartitionState(keys, context);
+        loaded = new Loaded(state, new StateWriter(context, state), new TimestampSamples());
+        durableAppliedIndex = state.getAppliedIndex();
+    }
+
+    private CompletableFuture<Void> unload() {
+        onStepDown();
+        Loaded previous = loaded;
+        loaded = null;
+        if (previous != null) {
+            unloaded = previous.writer.stop().thenRun(previous.state::close);
+        }
+        return unloaded;
+    }
+}

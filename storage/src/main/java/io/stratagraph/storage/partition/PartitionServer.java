@@ -1,0 +1,143 @@
+package io.stratagraph.storage.partition;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import io.stratagraph.model.StratagraphException;
+import io.stratagraph.model.schema.IndexDefinition;
+import io.stratagraph.model.graph.IntentRecord;
+import io.stratagraph.protocol.index.IndexMethods;
+import io.stratagraph.protocol.index.PostingScanResponse;
+import io.stratagraph.protocol.index.PostingScanRequest;
+import io.stratagraph.protocol.index.PullRequest;
+import io.stratagraph.protocol.index.PullResponse;
+import io.stratagraph.protocol.storage.ReadRequest;
+import io.stratagraph.protocol.storage.ReadResult;
+import io.stratagraph.protocol.storage.StorageMethods;
+import io.stratagraph.protocol.transaction.TransactionMethods;
+import io.stratagraph.protocol.transaction.TransactionMethods.ResolveRequest;
+import io.stratagraph.protocol.transaction.TransactionStatus;
+import io.stratagraph.runtime.Rpc;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** Dispatches the requests of front servers, index nodes and other storage nodes to this node's replicas. */
+final class PartitionServer {
+    private static final int MAX_SCAN_PAGE_VERTEX_COUNT = 20_000;
+
+    private final PartitionHost host;
+    private final SnapshotScans scans;
+
+    PartitionServer(PartitionHost host, SnapshotScans scans) {
+        this.host = host;
+        this.scans = scans;
+    }
+
+    void registerHandlers(Rpc rpc) {
+        rpc.register(StorageMethods.READ, (_, request) -> read(request));
+        rpc.register(
+                TransactionMethods.PREPARE,
+                (peer, request) -> callLeader(
+                        request.partition(),
+                        leader -> leader.prepares.prepare(peer, request.record(), request.returnsIntents())));
+        rpc.register(
+                TransactionMethods.FENCE,
+                (_, request) -> callLeader(request.partition(), leader -> leader.prepares.fence(request.key())));
+        rpc.registerOneWay(TransactionMethods.RESOLVE, (_, request) -> resolve(request));
+        rpc.register(
+                TransactionMethods.RESOLVE_WITH_INTENTS,
+                (_, request) -> callLeader(
+                        request.partition(),
+                        leader -> leader.resolutions.commitWithIntents(
+                                request.transactionId(), request.commitTimestamp())));
+        rpc.register(
+                TransactionMethods.GET_RESOLVED_TIMESTAMP,
+                (_, partition) -> completedFuture(getResolvedTimestamp(partition)));
+        rpc.register(IndexMethods.PULL, (_, request) -> completedFuture(pull(request)));
+        rpc.register(IndexMethods.SCAN_POSTINGS, (_, request) -> scanPostings(request));
+        rpc.registerOneWay(IndexMethods.CLOSE_SCAN, (_, scanId) -> scans.close(scanId));
+    }
+
+    private @Nullable PartitionLeader findLeader(int partition) {
+        PartitionReplica replica = host.findReplica(partition);
+        return replica == null ? null : replica.getLeader();
+    }
+
+    private @Nullable String getLeaderHint(int partition) {
+        PartitionReplica replica = host.findReplica(partition);
+        return replica == null ? null : replica.getGroup().getLeaderName();
+    }
+
+    private CompletableFuture<ReadResult> read(ReadRequest request) {
+        PartitionLeader leader = findLeader(request.partition());
+        return leader == null
+                ? completedFuture(new ReadResult.NotLeader(getLeaderHint(request.partition())))
+                : leader.reads.read(request.operation(), request.readTimestamp());
+    }
+
+    private CompletableFuture<TransactionStatus> callLeader(
+            int partition, Function<PartitionLeader, CompletableFuture<TransactionStatus>> call) {
+        PartitionLeader leader = findLeader(partition);
+        return leader == null
+                ? completedFuture(new TransactionStatus.NotLeader(getLeaderHint(partition)))
+                : call.apply(leader);
+    }
+
+    private void resolve(ResolveRequest request) {
+        PartitionLeader leader = findLeader(request.partition());
+        if (leader != null) {
+            leader.resolutions.resolve(request.transactionId(), request.commitTimestamp());
+        }
+    }
+
+    private long getResolvedTimestamp(int partition) {
+        PartitionReplica replica = host.findReplica(partition);
+        PartitionState state = replica == null ? null : replica.getState();
+        return state == null ? 0 : state.getResolvedTimestamp();
+    }
+
+    private PullResponse pull(PullRequest request) {
+        List<PullResponse.Partition> results = new ArrayList<>();
+        for (PullRequest.Partition partition : request.partitions()) {
+            PartitionLeader leader = findLeader(partition.partitionId());
+            results.add(
+                    leader == null
+                            ? new PullResponse.Unavailable(getLeaderHint(partition.partitionId()))
+                            : leader.pulls.pull(request, partition));
+        }
+        return new PullResponse(results);
+    }
+
+    private CompletableFuture<PostingScanResponse> scanPostings(PostingScanRequest request) {
+        SnapshotScans.Scan scan = scans.find(request.scanId(), request.partitionId());
+        if (scan != null) {
+            return readPostings(scan, request);
+        }
+        PartitionLeader leader = findLeader(request.partitionId());
+        if (leader == null) {
+            return completedFuture(new PostingScanResponse.NotLeader(getLeaderHint(request.partitionId())));
+        }
+        if (!leader.term.state.hasSettledSchema(request.schemaVersion())) {
+            throw StratagraphException.retryable("Partition=%d has not finished the change to schemaVersion=%d"
+                    .formatted(request.partitionId(), request.schemaVersion()));
+        }
+        return readPostings(scans.open(request.scanId(), leader.term.state, Long.MAX_VALUE), request);
+    }
+
+    private CompletableFuture<PostingScanResponse> readPostings(SnapshotScans.Scan scan, PostingScanRequest request) {
+        List<IndexDefinition> indexes = scan.schema.indexes().stream()
+                .filter(index -> request.indexIds().contains(index.id()))
+                .toList();
+        return scans.readPage(scan, () -> {
+            List<IntentRecord> postings = new ArrayList<>();
+            byte[] nextCursor = scan.snapshot.scanPostings(
+                    indexes,
+                    request.cursor().length == 0 ? null : request.cursor(),
+                    Math.min(request.maxVertexCount(), MAX_SCAN_PAGE_VERTEX_COUNT),
+                    postings::add);
+            return new PostingScanResponse.Page(scan.intentLogEnd, postings, nextCursor);
+        });
+    }
+}

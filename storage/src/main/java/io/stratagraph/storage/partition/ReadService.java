@@ -1,0 +1,132 @@
+package io.stratagraph.storage.partition;
+
+import io.stratagraph.model.ErrorCode;
+import io.stratagraph.model.StratagraphException;
+import io.stratagraph.protocol.storage.ReadOperation;
+import io.stratagraph.protocol.storage.ReadResult;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Serves a leader's snapshot reads. A read raises {@code maxTimestamp}, so that later prepares commit above it. It then
+ * waits for the lease and for the writes to its own keys that were already pending, a set that can only shrink.
+ */
+final class ReadService {
+    private static final int MAX_BLOCKED_READ_COUNT = 16_384;
+
+    /** Longer than a failover of another participant plus the recovery of its transactions. */
+    private static final long MAX_BLOCKED_NANOS = TimeUnit.SECONDS.toNanos(2);
+
+    private final LeaderTerm term;
+    private final PartitionMetrics metrics;
+    private int blockedReadCount;
+
+    ReadService(LeaderTerm term) {
+        this.term = term;
+        this.metrics = term.context.metrics();
+    }
+
+    CompletableFuture<ReadResult> read(ReadOperation operation, long readTimestamp) {
+        metrics.reads.increment();
+        metrics.readKeys.increment(getKeyCount(operation));
+        if (term.clock.admitRead(readTimestamp) && term.locks.findBlockingWriter(operation, readTimestamp) == null) {
+            return loadAndRead(operation, readTimestamp);
+        }
+        metrics.blockedReads.increment();
+        return waitUntilStable(readTimestamp, () -> term.locks.findBlockingWriter(operation, readTimestamp))
+                .thenCompose(refusal ->
+                        refusal == null ? loadAndRead(operation, readTimestamp) : CompletableFuture.completedFuture(refusal));
+    }
+
+    /**
+     * Completes with null once the applied state holds every write of the partition at or below {@code readTimestamp},
+     * or with {@link ReadResult.NotLeader} or {@link ReadResult.Refused}.
+     */
+    CompletableFuture<@Nullable ReadResult> waitForAllWrites(long readTimestamp) {
+        return waitUntilStable(readTimestamp, () -> term.locks.findAnyWriter(readTimestamp));
+    }
+
+    private CompletableFuture<@Nullable ReadResult> waitUntilStable(
+            long readTimestamp, Supplier<@Nullable PendingTransaction> blockerFinder) {
+        BlockedRead read = new BlockedRead(readTimestamp, blockerFinder);
+        blockedReadCount++;
+        if (blockedReadCount > MAX_BLOCKED_READ_COUNT) {
+            read.finish(refuse("has more than maxBlockedReads=" + MAX_BLOCKED_READ_COUNT));
+        } else {
+            read.run();
+        }
+        return read.result;
+    }
+
+    private final class BlockedRead implements Runnable {
+        final CompletableFuture<@Nullable ReadResult> result = new CompletableFuture<>();
+        private final long readTimestamp;
+        private final Supplier<@Nullable PendingTransaction> blockerFinder;
+        private final long startNanos = term.getNanos();
+
+        BlockedRead(long readTimestamp, Supplier<@Nullable PendingTransaction> blockerFinder) {
+            this.readTimestamp = readTimestamp;
+            this.blockerFinder = blockerFinder;
+        }
+
+        @Override
+        public void run() {
+            if (term.isEnded()) {
+                finish(new ReadResult.NotLeader(term.getLeaderHint()));
+                return;
+            }
+            boolean isLeased = term.clock.admitRead(readTimestamp);
+            PendingTransaction blocker = blockerFinder.get();
+            if (isLeased && blocker == null) {
+                finish(null);
+            } else if (term.getNanos() - startNanos > MAX_BLOCKED_NANOS) {
+                finish(refuse(isLeased ? "has an unresolved write to the same keys" : "cannot renew its lease"));
+            } else if (blocker != null) {
+                term.waitForTransaction(blocker, this);
+            } else {
+                term.waitForClock(this);
+            }
+        }
+
+        void finish(@Nullable ReadResult refusal) {
+            blockedReadCount--;
+            result.complete(refusal);
+        }
+    }
+
+    private CompletableFuture<ReadResult> loadAndRead(ReadOperation operation, long readTimestamp) {
+        CompletableFuture<Void> loaded = term.state.getGraph().prefetch(operation);
+        return loaded == null
+                ? CompletableFuture.completedFuture(readNow(operation, readTimestamp))
+                : loaded.thenApply(_ -> readNow(operation, readTimestamp));
+    }
+
+    private ReadResult readNow(ReadOperation operation, long readTimestamp) {
+        if (term.isEnded()) {
+            return new ReadResult.NotLeader(term.getLeaderHint());
+        }
+        try {
+            return term.state.getGraph().read(operation, readTimestamp);
+        } catch (StratagraphException e) {
+            metrics.refusedReads.increment();
+            return new ReadResult.Refused(e.getCode(), e.getDetail());
+        }
+    }
+
+    private ReadResult refuse(String cause) {
+        metrics.refusedReads.increment();
+        return new ReadResult.Refused(
+                ErrorCode.RETRYABLE, "Partition=%d %s".formatted(term.state.getPartition(), cause));
+    }
+
+    private static int getKeyCount(ReadOperation operation) {
+        return switch (operation) {
+            case ReadOperation.Vertices read -> read.ids().size();
+            case ReadOperation.Adjacency read -> read.ids().size();
+            case ReadOperation.Claims read -> read.keys().size();
+            case ReadOperation.VertexScan _, ReadOperation.EdgeScan _ -> 1;
+        };
+    }
+}

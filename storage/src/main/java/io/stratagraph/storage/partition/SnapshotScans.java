@@ -1,0 +1,128 @@
+package io.stratagraph.storage.partition;
+
+import io.stratagraph.model.StratagraphException;
+import io.stratagraph.model.schema.Schema;
+import io.stratagraph.runtime.EventLoop;
+import io.stratagraph.runtime.Futures;
+import io.stratagraph.storage.graph.GraphSnapshot;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The snapshots that a node keeps pinned for long scans, such as index rebuilds and backups.
+ *
+ * <p>Pages are read off the event loop and one at a time per node, so scans yield to live traffic and still get a
+ * guaranteed share: at most one thread.
+ */
+final class SnapshotScans {
+    private static final int MAX_SCAN_COUNT = 256;
+    private static final int MAX_QUEUED_PAGE_COUNT = 256;
+    private static final long IDLE_TIMEOUT_NANOS = TimeUnit.MINUTES.toNanos(5);
+
+    private record ScanKey(long scanId, int partition) {}
+
+    /** A pinned snapshot, with the schema and the end of the intent log when it was taken. */
+    static final class Scan {
+        final GraphSnapshot snapshot;
+        final Schema schema;
+        final long intentLogEnd;
+        private long lastUsedNanos;
+        private int queuedPageCount;
+        private boolean isClosed;
+
+        private Scan(PartitionState state, long timestamp) {
+            snapshot = state.getGraph().pin(timestamp);
+            schema = state.getSchema();
+            intentLogEnd = state.getIntentLog().getEnd();
+        }
+
+        private void releaseIfUnused() {
+            if (isClosed && queuedPageCount == 0) {
+                snapshot.close();
+            }
+        }
+    }
+
+    private final EventLoop loop;
+    private final Map<ScanKey, Scan> scans = new LinkedHashMap<>();
+
+    /** The first page is being read. */
+    private final Deque<Runnable> pages = new ArrayDeque<>();
+
+    SnapshotScans(EventLoop loop) {
+        this.loop = loop;
+    }
+
+    @Nullable
+    Scan find(long scanId, int partition) {
+        return scans.get(new ScanKey(scanId, partition));
+    }
+
+    /** Pins {@code state} at {@code timestamp}, unless the scan has a snapshot already. */
+    Scan open(long scanId, PartitionState state, long timestamp) {
+        return scans.computeIfAbsent(new ScanKey(scanId, state.getPartition()), _ -> {
+            if (scans.size() >= MAX_SCAN_COUNT) {
+                throw StratagraphException.retryable("The node has maxOpenScans=" + MAX_SCAN_COUNT);
+            }
+            Scan scan = new Scan(state, timestamp);
+            scan.lastUsedNanos = loop.getNanos();
+            return scan;
+        });
+    }
+
+    /** Queues {@code pageReader}, which reads from the snapshot of {@code scan} on another thread. */
+    <T> CompletableFuture<T> readPage(Scan scan, Callable<T> pageReader) {
+        if (pages.size() >= MAX_QUEUED_PAGE_COUNT) {
+            throw StratagraphException.retryable("The node has maxQueuedScanPages=" + MAX_QUEUED_PAGE_COUNT);
+        }
+        scan.lastUsedNanos = loop.getNanos();
+        scan.queuedPageCount++;
+        CompletableFuture<T> page = new CompletableFuture<>();
+        pages.addLast(() -> Futures.forward(loop.runInBackground(pageReader), page));
+        page.whenComplete((_, _) -> {
+            scan.queuedPageCount--;
+            scan.releaseIfUnused();
+            pages.removeFirst();
+            if (!pages.isEmpty()) {
+                pages.getFirst().run();
+            }
+        });
+        if (pages.size() == 1) {
+            pages.getFirst().run();
+        }
+        return page;
+    }
+
+    /** Releases the snapshots of {@code scanId} on all partitions. */
+    void close(long scanId) {
+        List.copyOf(scans.keySet()).stream().filter(key -> key.scanId == scanId).forEach(this::close);
+    }
+
+    void closeIdleScans() {
+        long nowNanos = loop.getNanos();
+        for (Map.Entry<ScanKey, Scan> entry : List.copyOf(scans.entrySet())) {
+            if (nowNanos - entry.getValue().lastUsedNanos > IDLE_TIMEOUT_NANOS) {
+                close(entry.getKey());
+            }
+        }
+    }
+
+    void closeAll() {
+        List.copyOf(scans.keySet()).forEach(this::close);
+    }
+
+    private void close(ScanKey key) {
+        Scan scan = scans.remove(key);
+        if (scan != null) {
+            scan.isClosed = true;
+            scan.releaseIfUnused();
+        }
+    }
+}
