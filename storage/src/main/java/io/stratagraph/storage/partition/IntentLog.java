@@ -77,7 +77,8 @@ final class IntentLog {
         for (long next = position; next < end; next = position + records.size()) {
             long sourceStart = Math.min(tailStart, next - next % CHUNK_SIZE);
             List<IntentRecord> source = sourceStart == tailStart ? tail : loadChunk(next / CHUNK_SIZE);
-            records.addAll(source.subList((int) (next - sourceStart), (int) Math.min(source.size(), end - sourceStart)));
+            records.addAll(
+                    source.subList((int) (next - sourceStart), (int) Math.min(source.size(), end - sourceStart)));
         }
         return records;
     }

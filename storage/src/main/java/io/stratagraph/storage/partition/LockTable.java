@@ -99,7 +99,8 @@ final class LockTable {
         return null;
     }
 
-    private @Nullable PendingTransaction findWriter(List<?> keys, long readTimestamp, Predicate<Footprint> changesResult) {
+    private @Nullable PendingTransaction findWriter(
+            List<?> keys, long readTimestamp, Predicate<Footprint> changesResult) {
         for (Object key : keys) {
             for (Footprint held = footprints.get(key); held != null; held = held.next) {
                 if (Objects.requireNonNull(held.owner).mayBeVisibleAt(readTimestamp) && changesResult.test(held)) {

@@ -79,7 +79,9 @@ final class OutcomeTable {
         }
         AbortReason reason = ABORT_REASONS.get((int) ~outcome);
         return new TransactionStatus.Aborted(
-                reason, "Partition=%d aborted the transaction with reason=%s".formatted(keys.partition(), reason), null);
+                reason,
+                "Partition=%d aborted the transaction with reason=%s".formatted(keys.partition(), reason),
+                null);
     }
 
     int getCount() {

@@ -65,8 +65,9 @@ public final class PartitionHost implements AutoCloseable {
         this.resolvedTimestamps = new ResolvedTimestamps(context);
         this.lastCheckpointNanos = runtime.getLoop().getNanos();
         this.gauges = List.of(
-                createGauge("prepared.transactions", state -> state.getPreparedTransactions()
-                        .size()),
+                createGauge(
+                        "prepared.transactions",
+                        state -> state.getPreparedTransactions().size()),
                 createGauge("outcomes", state -> state.getOutcomes().getCount()),
                 createGauge("dirty.bytes", state -> state.getGraph().getDirtyBytes()),
                 createGauge(

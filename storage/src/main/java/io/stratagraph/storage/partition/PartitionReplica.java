@@ -139,7 +139,8 @@ final class PartitionReplica implements StateMachine {
                         state.getHighestCommitTimestamp(),
                         context.loop().getNanos(),
                         leader == null ? Math.min(historyNanos, FOLLOWER_HISTORY_NANOS) : historyNanos));
-        if (state.getOutcomes().collect(state.getLowWatermark(), oracle) || state.getGraph().getDirtyBytes() > 0) {
+        if (state.getOutcomes().collect(state.getLowWatermark(), oracle)
+                || state.getGraph().getDirtyBytes() > 0) {
             loaded.writer.markChanged();
         }
         if (leader != null) {

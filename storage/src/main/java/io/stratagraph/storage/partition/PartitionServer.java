@@ -3,11 +3,11 @@ package io.stratagraph.storage.partition;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.stratagraph.model.StratagraphException;
-import io.stratagraph.model.schema.IndexDefinition;
 import io.stratagraph.model.graph.IntentRecord;
+import io.stratagraph.model.schema.IndexDefinition;
 import io.stratagraph.protocol.index.IndexMethods;
-import io.stratagraph.protocol.index.PostingScanResponse;
 import io.stratagraph.protocol.index.PostingScanRequest;
+import io.stratagraph.protocol.index.PostingScanResponse;
 import io.stratagraph.protocol.index.PullRequest;
 import io.stratagraph.protocol.index.PullResponse;
 import io.stratagraph.protocol.storage.ReadRequest;

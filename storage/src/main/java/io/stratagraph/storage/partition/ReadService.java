@@ -36,8 +36,9 @@ final class ReadService {
         }
         metrics.blockedReads.increment();
         return waitUntilStable(readTimestamp, () -> term.locks.findBlockingWriter(operation, readTimestamp))
-                .thenCompose(refusal ->
-                        refusal == null ? loadAndRead(operation, readTimestamp) : CompletableFuture.completedFuture(refusal));
+                .thenCompose(refusal -> refusal == null
+                        ? loadAndRead(operation, readTimestamp)
+                        : CompletableFuture.completedFuture(refusal));
     }
 
     /**
