@@ -10,7 +10,10 @@ import java.util.concurrent.CompletableFuture;
  * the caller as an {@link java.io.UncheckedIOException}.
  */
 public interface KeyValueStore extends KeyValueReader, AutoCloseable {
-    /** Applies {@code batch} atomically; it is visible on return. The caller may then clear and reuse the batch. */
+    /**
+     * Applies {@code batch} atomically; it is visible on return. The caller may then clear and reuse the batch. Usable
+     * on the loop and inside {@link EventLoop#runInBackground}.
+     */
     void write(WriteBatch batch);
 
     /** Completes on the loop when every batch written before this call is durable. Writes a file: call it rarely. */
@@ -21,7 +24,7 @@ public interface KeyValueStore extends KeyValueReader, AutoCloseable {
     /** Returns true while flushes or compactions are so far behind that new bulk writes should be refused. */
     boolean isOverloaded();
 
-    /** Releases the store without a flush. Closing the runtime closes its stores. */
+    /** Ends the use of the store, without a flush. Its resources are released when the process closes. */
     @Override
     void close();
 }

@@ -35,7 +35,7 @@ final class ImmutableTree implements KeyValueSnapshot {
         Node node = root;
         for (WriteBatch.Operation operation : batch.getOperations()) {
             node = switch (operation) {
-                case WriteBatch.Put(byte[] key, byte[] value) -> insert(node, key.clone(), value.clone());
+                case WriteBatch.Put(byte[] key, byte[] value) -> insert(node, key, value);
                 case WriteBatch.Delete(byte[] key) -> removeRange(node, key, Arrays.copyOf(key, key.length + 1));
                 case WriteBatch.DeleteRange(byte[] fromKey, byte[] toKey) -> removeRange(node, fromKey, toKey);
             };

@@ -1,0 +1,90 @@
+package io.stratagraph.runtime.disk;
+
+import io.micrometer.core.instrument.Gauge;
+import io.micrometer.core.instrument.MeterRegistry;
+import io.stratagraph.runtime.Disk;
+import io.stratagraph.runtime.KeyValueStore;
+import java.io.File;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.channels.FileChannel;
+import java.nio.channels.OverlappingFileLockException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.util.HashMap;
+import java.util.Map;
+
+/**
+ * A node's data directory: {@code files/} for its {@link Disk}, {@code stores/NAME/} for each store, and {@code lock},
+ * which keeps a second process out.
+ */
+public final class DataDirectory implements AutoCloseable {
+    private final Path root;
+    private final DiskContext context;
+    private final MeterRegistry registry;
+    private final FileChannel lockFile;
+    private final FileDisk disk;
+    private final Map<String, RocksStore> stores = new HashMap<>();
+
+    /** Creates and locks {@code root}. Throws {@link UncheckedIOException} if it is unusable or in use. */
+    public DataDirectory(Path root, DiskContext context, MeterRegistry registry) {
+        this.root = root.toAbsolutePath();
+        this.context = context;
+        this.registry = registry;
+        try {
+            Files.createDirectories(root.resolve("files"));
+            Files.createDirectories(root.resolve("stores"));
+            FileDisk.syncDirectory(root);
+            FileDisk.syncDirectory(root.resolve(".."));
+            this.lockFile = lock(root.resolve("lock"));
+        } catch (IOException e) {
+            throw new UncheckedIOException("Cannot use the data directory %s: %s".formatted(root, e), e);
+        }
+        this.disk = new FileDisk(this.root.resolve("files"), context);
+        File volume = this.root.toFile();
+        Gauge.builder("stratagraph.disk.free.bytes", volume::getUsableSpace).register(registry);
+        Gauge.builder("stratagraph.disk.total.bytes", volume::getTotalSpace).register(registry);
+    }
+
+    public Disk getDisk() {
+        return disk;
+    }
+
+    public synchronized KeyValueStore openStore(String name, int prefixLength, RocksEnvironment environment) {
+        return stores.computeIfAbsent(FileDisk.checkName(name), ignored -> {
+            RocksStore store = new RocksStore(root.resolve("stores").resolve(name), prefixLength, environment, context);
+            registerGauge(name, store, "file.bytes", "total-sst-files-size");
+            registerGauge(name, store, "pending.compaction.bytes", "estimate-pending-compaction-bytes");
+            registerGauge(name, store, "level0.files", "num-files-at-level0");
+            return store;
+        });
+    }
+
+    /** Releases the stores and the lock. No other thread may still use them. */
+    @Override
+    public synchronized void close() throws IOException {
+        stores.values().forEach(RocksStore::release);
+        stores.clear();
+        lockFile.close();
+    }
+
+    private void registerGauge(String storeName, RocksStore store, String gaugeName, String property) {
+        Gauge.builder("stratagraph.store." + gaugeName, () -> store.getProperty(property))
+                .tag("store", storeName)
+                .register(registry);
+    }
+
+    private static FileChannel lock(Path path) throws IOException {
+        FileChannel channel = FileChannel.open(path, StandardOpenOption.CREATE, StandardOpenOption.WRITE);
+        try {
+            if (channel.tryLock() == null) {
+                throw new OverlappingFileLockException();
+            }
+            return channel;
+        } catch (OverlappingFileLockException e) {
+            channel.close();
+            throw new IOException("another node is using it", e);
+        }
+    }
+}

@@ -1,0 +1,209 @@
+package io.stratagraph.runtime.disk;
+
+import io.stratagraph.runtime.KeyValueIterator;
+import io.stratagraph.runtime.KeyValueSnapshot;
+import java.io.UncheckedIOException;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+import org.rocksdb.ReadOptions;
+import org.rocksdb.RocksDB;
+import org.rocksdb.RocksDBException;
+import org.rocksdb.RocksIterator;
+import org.rocksdb.Slice;
+import org.rocksdb.Snapshot;
+
+/** Reads a RocksDB database, either its current state or a snapshot. Every block read is checksummed. */
+final class RocksReader implements KeyValueSnapshot {
+    private final RocksDB database;
+    private final int prefixLength;
+    private final @Nullable Snapshot snapshot;
+    private final Function<RocksDBException, UncheckedIOException> errorReporter;
+    private final ReadOptions pointOptions;
+    private boolean isClosed;
+
+    RocksReader(
+            RocksDB database,
+            int prefixLength,
+            @Nullable Snapshot snapshot,
+            Function<RocksDBException, UncheckedIOException> errorReporter) {
+        this.database = database;
+        this.prefixLength = prefixLength;
+        this.snapshot = snapshot;
+        this.errorReporter = errorReporter;
+        this.pointOptions = new ReadOptions().setSnapshot(snapshot);
+    }
+
+    RocksReader createSnapshot() {
+        return new RocksReader(database, prefixLength, database.getSnapshot(), errorReporter);
+    }
+
+    @Override
+    public byte @Nullable [] get(byte[] key) {
+        checkOpen();
+        try {
+            return database.get(pointOptions, key);
+        } catch (RocksDBException e) {
+            throw errorReporter.apply(e);
+        }
+    }
+
+    /** Reads key by key: RocksJava's {@code multiGetAsList} reports a failed read as an absent key. */
+    @Override
+    public List<byte @Nullable []> multiGet(List<byte[]> keys) {
+        List<byte @Nullable []> values = new ArrayList<>(keys.size());
+        keys.forEach(key -> values.add(get(key)));
+        return values;
+    }
+
+    @Override
+    public KeyValueIterator scan(byte[] fromKey, byte[] toKey) {
+        return new Cursor(fromKey, toKey, false);
+    }
+
+    @Override
+    public KeyValueIterator scanReverse(byte[] fromKey, byte[] toKey) {
+        return new Cursor(fromKey, toKey, true);
+    }
+
+    @Override
+    public void close() {
+        if (!isClosed) {
+            isClosed = true;
+            pointOptions.close();
+            if (snapshot != null) {
+                database.releaseSnapshot(snapshot);
+            }
+        }
+    }
+
+    /** A call through a released native handle would crash the process. */
+    private void checkOpen() {
+        if (isClosed) {
+            throw new IllegalStateException("The snapshot or store is closed");
+        }
+    }
+
+    /** Returns true if every key in the range has the prefix of {@code fromKey}. */
+    private boolean isWithinOnePrefix(byte[] fromKey, byte[] toKey) {
+        if (prefixLength == 0 || fromKey.length < prefixLength || toKey.length < prefixLength) {
+            return false;
+        }
+        int last = prefixLength - 1;
+        int mismatch = Arrays.mismatch(fromKey, 0, prefixLength, toKey, 0, prefixLength);
+        return mismatch < 0
+                || (mismatch == last && toKey.length == prefixLength && toKey[last] == (byte) (fromKey[last] + 1));
+    }
+
+    private final class Cursor implements KeyValueIterator {
+        private final ReadOptions options;
+        private final Slice upperBound;
+        private final @Nullable Slice lowerBound;
+        private final RocksIterator iterator;
+        private final boolean isReverse;
+        private final boolean isEmpty;
+        private byte @Nullable [] seekKey;
+        private boolean hasStarted;
+        private boolean isValid;
+
+        Cursor(byte[] fromKey, byte[] toKey, boolean isReverse) {
+            checkOpen();
+            this.isReverse = isReverse;
+            this.isEmpty = Arrays.compareUnsigned(fromKey, toKey) >= 0;
+            this.upperBound = new Slice(toKey);
+            this.lowerBound = isReverse ? new Slice(fromKey) : null;
+            this.options = new ReadOptions().setIterateUpperBound(upperBound);
+            if (lowerBound != null) {
+                options.setIterateLowerBound(lowerBound);
+            }
+            if (snapshot != null) {
+                options.setSnapshot(snapshot);
+            }
+            if (!isReverse && isWithinOnePrefix(fromKey, toKey)) {
+                options.setPrefixSameAsStart(true);
+            } else if (prefixLength > 0) {
+                options.setTotalOrderSeek(true);
+            }
+            this.iterator = database.newIterator(options);
+            this.seekKey = isReverse ? null : fromKey.clone();
+        }
+
+        @Override
+        public boolean next() {
+            if (isEmpty || !iterator.isOwningHandle() || (hasStarted && !isValid)) {
+                return false;
+            }
+            if (hasStarted) {
+                step();
+            } else {
+                position();
+            }
+            hasStarted = true;
+            isValid = iterator.isValid();
+            if (!isValid) {
+                try {
+                    iterator.status();
+                } catch (RocksDBException e) {
+                    throw errorReporter.apply(e);
+                }
+            }
+            return isValid;
+        }
+
+        @Override
+        public void seek(byte[] key) {
+            seekKey = key.clone();
+            hasStarted = false;
+            isValid = false;
+        }
+
+        @Override
+        public byte[] getKey() {
+            checkValid();
+            return iterator.key();
+        }
+
+        @Override
+        public byte[] getValue() {
+            checkValid();
+            return iterator.value();
+        }
+
+        @Override
+        public void close() {
+            isValid = false;
+            iterator.close();
+            options.close();
+            upperBound.close();
+            if (lowerBound != null) {
+                lowerBound.close();
+            }
+        }
+
+        private void position() {
+            if (seekKey == null) {
+                iterator.seekToLast();
+            } else if (isReverse) {
+                iterator.seekForPrev(seekKey);
+            } else {
+                iterator.seek(seekKey);
+            }
+        }
+
+        private void step() {
+            if (isReverse) {
+                iterator.prev();
+            } else {
+                iterator.next();
+            }
+        }
+
+        private void checkValid() {
+            if (!isValid) {
+                throw new IllegalStateException("The iterator has no current entry");
+            }
+        }
+    }
+}

@@ -1,0 +1,131 @@
+package io.stratagraph.runtime.disk;
+
+import io.stratagraph.runtime.KeyValueIterator;
+import io.stratagraph.runtime.KeyValueSnapshot;
+import io.stratagraph.runtime.KeyValueStore;
+import io.stratagraph.runtime.WriteBatch;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+import org.rocksdb.FlushOptions;
+import org.rocksdb.Options;
+import org.rocksdb.RocksDB;
+import org.rocksdb.RocksDBException;
+import org.rocksdb.WriteOptions;
+
+/**
+ * A {@link KeyValueStore} on one RocksDB database with its write-ahead log off. A batch never spans two write buffers,
+ * and RocksDB installs flushed buffers in order, so a crash keeps a prefix of the batches.
+ */
+public final class RocksStore implements KeyValueStore {
+    private static final long OVERLOAD_CHECK_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
+
+    private final Path directory;
+    private final DiskContext context;
+    private final Options options;
+    private final WriteOptions writeOptions;
+    private final RocksDB database;
+    private final RocksReader reader;
+    private volatile long nextOverloadCheckNanos = System.nanoTime();
+    private volatile boolean isOverloaded;
+
+    public RocksStore(Path directory, int prefixLength, RocksEnvironment environment, DiskContext context) {
+        this.directory = directory;
+        this.context = context;
+        this.options = environment.createOptions(prefixLength);
+        this.writeOptions = new WriteOptions().setDisableWAL(true);
+        try {
+            this.database = RocksDB.open(options, directory.toString());
+            FileDisk.syncDirectory(directory.resolve(".."));
+        } catch (RocksDBException | IOException e) {
+            throw context.reportError("open", directory, e);
+        }
+        this.reader = new RocksReader(database, prefixLength, null, e -> context.reportError("read", directory, e));
+    }
+
+    @Override
+    public void write(WriteBatch batch) {
+        if (batch.isEmpty()) {
+            return;
+        }
+        try (org.rocksdb.WriteBatch nativeBatch = new org.rocksdb.WriteBatch(batch.toByteArray())) {
+            database.write(writeOptions, nativeBatch);
+        } catch (RocksDBException e) {
+            throw context.reportError("write", directory, e);
+        }
+    }
+
+    @Override
+    public CompletableFuture<Void> flush() {
+        return context.runBlocking(() -> {
+            try (FlushOptions flushOptions = new FlushOptions().setWaitForFlush(true)) {
+                database.flush(flushOptions);
+                return null;
+            } catch (RocksDBException e) {
+                throw context.reportError("flush", directory, e);
+            }
+        });
+    }
+
+    @Override
+    public KeyValueSnapshot createSnapshot() {
+        return reader.createSnapshot();
+    }
+
+    /** Reports overload before RocksDB would stall writes, because a stalled write blocks its thread. */
+    @Override
+    public boolean isOverloaded() {
+        long nowNanos = System.nanoTime();
+        if (nowNanos - nextOverloadCheckNanos >= 0) {
+            nextOverloadCheckNanos = nowNanos + OVERLOAD_CHECK_INTERVAL_NANOS;
+            isOverloaded = getProperty("num-immutable-mem-table") >= RocksEnvironment.MAX_WRITE_BUFFER_COUNT - 3
+                    || getProperty("num-files-at-level0") >= RocksEnvironment.LEVEL0_SLOWDOWN_FILE_COUNT - 8
+                    || getProperty("actual-delayed-write-rate") > 0;
+        }
+        return isOverloaded;
+    }
+
+    /** Returns the value of the numeric property {@code rocksdb.NAME}. */
+    public long getProperty(String name) {
+        try {
+            return Long.parseLong(database.getProperty("rocksdb." + name));
+        } catch (RocksDBException e) {
+            throw new IllegalArgumentException("Unknown RocksDB property name=" + name, e);
+        }
+    }
+
+    @Override
+    public byte @Nullable [] get(byte[] key) {
+        return reader.get(key);
+    }
+
+    @Override
+    public List<byte @Nullable []> multiGet(List<byte[]> keys) {
+        return reader.multiGet(keys);
+    }
+
+    @Override
+    public KeyValueIterator scan(byte[] fromKey, byte[] toKey) {
+        return reader.scan(fromKey, toKey);
+    }
+
+    @Override
+    public KeyValueIterator scanReverse(byte[] fromKey, byte[] toKey) {
+        return reader.scanReverse(fromKey, toKey);
+    }
+
+    /** Does nothing, since background work may still be reading; see {@link #release}. */
+    @Override
+    public void close() {}
+
+    /** Frees the database. No thread may use the store, its snapshots or its iterators during or after this call. */
+    public void release() {
+        reader.close();
+        database.close();
+        writeOptions.close();
+        options.close();
+    }
+}

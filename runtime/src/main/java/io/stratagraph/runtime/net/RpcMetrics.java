@@ -1,0 +1,27 @@
+package io.stratagraph.runtime.net;
+
+import io.micrometer.core.instrument.FunctionCounter;
+import io.micrometer.core.instrument.MeterRegistry;
+import java.util.concurrent.atomic.LongAdder;
+
+/** Traffic counters that all RPC endpoints of a process share. They are updated once per frame. */
+public final class RpcMetrics {
+    final LongAdder sentFrames = new LongAdder();
+    final LongAdder sentBytes = new LongAdder();
+    final LongAdder receivedMessages = new LongAdder();
+    final LongAdder timeouts = new LongAdder();
+    final LongAdder rejectedConnections = new LongAdder();
+
+    public RpcMetrics(MeterRegistry registry) {
+        register(registry, "sent.frames", sentFrames);
+        register(registry, "sent.bytes", sentBytes);
+        register(registry, "received.messages", receivedMessages);
+        register(registry, "timeouts", timeouts);
+        register(registry, "rejected.connections", rejectedConnections);
+    }
+
+    private static void register(MeterRegistry registry, String name, LongAdder counter) {
+        FunctionCounter.builder("stratagraph.rpc." + name, counter, LongAdder::sum)
+                .register(registry);
+    }
+}

@@ -1,0 +1,113 @@
+package io.stratagraph.runtime.process;
+
+import io.micrometer.core.instrument.MeterRegistry;
+import io.stratagraph.runtime.Disk;
+import io.stratagraph.runtime.Futures;
+import io.stratagraph.runtime.KeyValueStore;
+import io.stratagraph.runtime.NodeAddress;
+import io.stratagraph.runtime.NodeRuntime;
+import io.stratagraph.runtime.disk.DataDirectory;
+import io.stratagraph.runtime.disk.DiskContext;
+import io.stratagraph.runtime.net.NettyLoop;
+import io.stratagraph.runtime.net.NettyRpc;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** The real {@link NodeRuntime}: one loop with its RPC endpoint and, for a stateful node, a data directory. */
+public final class NettyRuntime implements NodeRuntime, DiskContext {
+    private static final Logger LOG = LoggerFactory.getLogger(NettyRuntime.class);
+
+    private final ProcessRuntime process;
+    private final String name;
+    private final NettyLoop loop;
+    private final NettyRpc rpc;
+    private final @Nullable DataDirectory dataDirectory;
+
+    NettyRuntime(ProcessRuntime process, String name, @Nullable Path dataPath) {
+        this.process = process;
+        this.name = name;
+        this.dataDirectory = dataPath == null ? null : new DataDirectory(dataPath, this, process.getMeterRegistry());
+        this.loop = process.createLoop(name, this::handleUncaught);
+        this.rpc = process.createRpc(loop);
+    }
+
+    /**
+     * Accepts RPC connections on {@code address} and returns the bound address, which differs only for port 0. Blocks,
+     * so it must not be called on the loop.
+     */
+    public NodeAddress listen(NodeAddress address) {
+        return rpc.listen(address);
+    }
+
+    /** Runs {@code task} on the loop and waits for its result. For start-up and shutdown, from another thread. */
+    public <T> T callAndWait(Supplier<T> task) {
+        try {
+            return CompletableFuture.supplyAsync(task, loop).join();
+        } catch (RuntimeException e) {
+            throw Futures.unwrap(e) instanceof RuntimeException cause ? cause : e;
+        }
+    }
+
+    @Override
+    public NettyLoop getLoop() {
+        return loop;
+    }
+
+    @Override
+    public NettyRpc getRpc() {
+        return rpc;
+    }
+
+    @Override
+    public Disk getDisk() {
+        return getDataDirectory().getDisk();
+    }
+
+    @Override
+    public KeyValueStore openStore(String storeName, int prefixLength) {
+        return getDataDirectory().openStore(storeName, prefixLength, process.getRocksEnvironment());
+    }
+
+    @Override
+    public MeterRegistry getMeterRegistry() {
+        return process.getMeterRegistry();
+    }
+
+    @Override
+    public <T> CompletableFuture<T> runBlocking(Callable<T> work) {
+        return loop.runOn(process.getDiskExecutor(), work);
+    }
+
+    @Override
+    public void failNode(String message, @Nullable Throwable cause) {
+        process.fail(message, cause);
+    }
+
+    void closeDataDirectory() throws IOException {
+        if (dataDirectory != null) {
+            dataDirectory.close();
+        }
+    }
+
+    /** An aborted task may have left replicated state half-changed, so a stateful node must not go on. */
+    private void handleUncaught(Throwable error) {
+        if (dataDirectory != null || error instanceof OutOfMemoryError) {
+            failNode("Unexpected %s on the event loop of %s; restart the node".formatted(error, name), error);
+        } else {
+            LOG.error("Unexpected exception on the event loop of {}", name, error);
+        }
+    }
+
+    private DataDirectory getDataDirectory() {
+        if (dataDirectory == null) {
+            throw new IllegalStateException("Runtime %s has no data directory".formatted(name));
+        }
+        return dataDirectory;
+    }
+}

@@ -1,0 +1,173 @@
+package io.stratagraph.runtime.process;
+
+import io.micrometer.core.instrument.MeterRegistry;
+import io.micrometer.prometheusmetrics.PrometheusConfig;
+import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
+import io.stratagraph.runtime.EventLoop;
+import io.stratagraph.runtime.NodeAddress;
+import io.stratagraph.runtime.NodeRuntime;
+import io.stratagraph.runtime.disk.RocksEnvironment;
+import io.stratagraph.runtime.net.NettyLoop;
+import io.stratagraph.runtime.net.NettyRpc;
+import io.stratagraph.runtime.net.RpcMetrics;
+import io.stratagraph.runtime.net.TransportSecurity;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.Executor;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.SynchronousQueue;
+import java.util.concurrent.ThreadFactory;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * What the loops of one process share: credentials, background threads, RocksDB's memory, metrics and the failure state.
+ *
+ * <pre>{@code
+ * ProcessRuntime process = new ProcessRuntime(options);
+ * NettyRuntime runtime = process.createRuntime("storage-1", dataDirectory);
+ * StorageNode node = runtime.callAndWait(() -> new StorageNode(runtime, config));
+ * runtime.listen(config.address());
+ * process.startAdminServer(adminAddress, runtime.getLoop(), node::isReady);
+ * String failure = process.getFailure().join();
+ * }</pre>
+ */
+public final class ProcessRuntime implements AutoCloseable {
+    private static final Logger LOG = LoggerFactory.getLogger(ProcessRuntime.class);
+    private static final long IDLE_THREAD_SECONDS = 10;
+    private static final long CLOSE_TIMEOUT_SECONDS = 10;
+
+    private final RuntimeOptions options;
+    private final TransportSecurity security;
+    private final PrometheusMeterRegistry registry = new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
+    private final RpcMetrics rpcMetrics = new RpcMetrics(registry);
+    private final ThreadPoolExecutor backgroundExecutor;
+    private final ThreadPoolExecutor diskExecutor;
+    private final List<NettyRuntime> runtimes = new CopyOnWriteArrayList<>();
+    private final AtomicBoolean isOutOfService = new AtomicBoolean();
+    private final CompletableFuture<String> failure = new CompletableFuture<>();
+    private @Nullable RocksEnvironment rocksEnvironment;
+    private @Nullable AdminServer adminServer;
+
+    public ProcessRuntime(RuntimeOptions options) {
+        this.options = options;
+        this.security = new TransportSecurity(options.clusterSecret(), options.tls());
+        int threadCount = Math.clamp(Runtime.getRuntime().availableProcessors(), 3, 8);
+        this.backgroundExecutor = createPool("background-", threadCount, threadCount, new LinkedBlockingQueue<>());
+        // Each open file and each flush occupies at most one thread, which bounds this pool.
+        this.diskExecutor = createPool("disk-", 0, Integer.MAX_VALUE, new SynchronousQueue<>());
+    }
+
+    /** Starts a loop named {@code name}. A front server's lanes have no {@code dataDirectory}. */
+    public NettyRuntime createRuntime(String name, @Nullable Path dataDirectory) {
+        NettyRuntime runtime = new NettyRuntime(this, name, dataDirectory);
+        runtimes.add(runtime);
+        return runtime;
+    }
+
+    /** Serves {@code /metrics} and {@code /health}, and returns the bound address. {@code isReady} runs on {@code loop}. */
+    public synchronized NodeAddress startAdminServer(NodeAddress address, EventLoop loop, BooleanSupplier isReady) {
+        Supplier<CompletableFuture<Optional<String>>> findProblem = () -> failure.isDone()
+                ? failure.thenApply(message -> Optional.of("out of service: " + message))
+                : CompletableFuture.supplyAsync(
+                        () -> isReady.getAsBoolean() ? Optional.empty() : Optional.of("not ready"), loop);
+        adminServer = new AdminServer(address, registry, findProblem);
+        return adminServer.getAddress();
+    }
+
+    public MeterRegistry getMeterRegistry() {
+        return registry;
+    }
+
+    /** Completes, on any thread, with the message of the first {@link NodeRuntime#failNode}. */
+    public CompletableFuture<String> getFailure() {
+        return failure.copy();
+    }
+
+    /** Stops every loop and releases the data directories, without a flush. Must not be called on a loop. */
+    @Override
+    public void close() {
+        isOutOfService.set(true);
+        closeAdminServer();
+        runtimes.forEach(runtime -> runtime.getRpc().stop());
+        runtimes.forEach(runtime -> runtime.getLoop().close());
+        backgroundExecutor.shutdown();
+        diskExecutor.shutdown();
+        try {
+            // Freeing a database under a running thread would crash the process.
+            if (backgroundExecutor.awaitTermination(CLOSE_TIMEOUT_SECONDS, TimeUnit.SECONDS)
+                    && diskExecutor.awaitTermination(CLOSE_TIMEOUT_SECONDS, TimeUnit.SECONDS)) {
+                releaseStorage();
+            }
+        } catch (InterruptedException e) {
+            Thread.currentThread().interrupt();
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    NettyLoop createLoop(String name, Consumer<Throwable> uncaughtHandler) {
+        return new NettyLoop(name, options.maxTick().toNanos(), backgroundExecutor, uncaughtHandler);
+    }
+
+    NettyRpc createRpc(NettyLoop loop) {
+        return new NettyRpc(loop, security, rpcMetrics);
+    }
+
+    Executor getDiskExecutor() {
+        return diskExecutor;
+    }
+
+    /** Loads RocksDB on first use, so that a front server never does. */
+    synchronized RocksEnvironment getRocksEnvironment() {
+        if (rocksEnvironment == null) {
+            rocksEnvironment = new RocksEnvironment(options.storeMemoryBytes());
+        }
+        return rocksEnvironment;
+    }
+
+    void fail(String message, @Nullable Throwable cause) {
+        runtimes.forEach(runtime -> runtime.getRpc().stop());
+        if (isOutOfService.compareAndSet(false, true)) {
+            LOG.error("The node is out of service: {}", message, cause);
+            failure.complete(message);
+        }
+    }
+
+    private synchronized void closeAdminServer() {
+        if (adminServer != null) {
+            adminServer.close();
+        }
+    }
+
+    private synchronized void releaseStorage() throws IOException {
+        for (NettyRuntime runtime : runtimes) {
+            runtime.closeDataDirectory();
+        }
+        if (rocksEnvironment != null) {
+            rocksEnvironment.close();
+        }
+    }
+
+    private static ThreadPoolExecutor createPool(
+            String name, int coreSize, int maxSize, BlockingQueue<Runnable> queue) {
+        ThreadFactory threads = Thread.ofPlatform().name(name, 0).daemon().factory();
+        ThreadPoolExecutor pool =
+                new ThreadPoolExecutor(coreSize, maxSize, IDLE_THREAD_SECONDS, TimeUnit.SECONDS, queue, threads);
+        pool.allowCoreThreadTimeOut(true);
+        return pool;
+    }
+}

@@ -1,0 +1,127 @@
+package io.stratagraph.runtime.process;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.stratagraph.runtime.Disk;
+import io.stratagraph.runtime.DiskFile;
+import io.stratagraph.runtime.Futures;
+import io.stratagraph.runtime.KeyValueStore;
+import io.stratagraph.runtime.NodeAddress;
+import io.stratagraph.runtime.WriteBatch;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.net.InetAddress;
+import java.net.Socket;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class ProcessRuntimeTest {
+    private static final RuntimeOptions OPTIONS = new RuntimeOptions(new byte[] {1}, null, 32 << 20);
+
+    @TempDir
+    Path directory;
+
+    @Test
+    void filesSurviveARestart() {
+        try (ProcessRuntime process = new ProcessRuntime(OPTIONS)) {
+            NettyRuntime runtime = process.createRuntime("node", directory);
+            Disk disk = runtime.getDisk();
+            DiskFile file = disk.open("draft");
+            disk.open("obsolete").close();
+            Futures.callOnLoop(
+                            runtime.getLoop(),
+                            () -> file.preallocate(100_000)
+                                    .thenCompose(ignored -> {
+                                        file.write(99_998, new byte[] {1, 2, 3}, 1, 2);
+                                        return file.sync();
+                                    })
+                                    .thenCompose(ignored -> disk.rename("draft", "log"))
+                                    .thenCompose(ignored -> disk.delete("obsolete")))
+                    .join();
+        }
+        try (ProcessRuntime process = new ProcessRuntime(OPTIONS)) {
+            Disk disk = process.createRuntime("node", directory).getDisk();
+            assertThat(disk.listFiles()).containsExactly("log");
+            byte[] tail = new byte[4];
+            assertThat(disk.open("log").read(99_997, tail, 0, 4)).isEqualTo(3);
+            assertThat(tail).containsExactly(0, 2, 3, 0);
+            assertThatThrownBy(() -> disk.open("../lock")).isInstanceOf(IllegalArgumentException.class);
+        }
+    }
+
+    @Test
+    void refusesADataDirectoryInUse() {
+        try (ProcessRuntime process = new ProcessRuntime(OPTIONS)) {
+            process.createRuntime("first", directory);
+            assertThatThrownBy(() -> process.createRuntime("second", directory))
+                    .hasMessageContaining("another node is using it");
+        }
+    }
+
+    @Test
+    void corruptStoreTakesTheNodeOutOfService() throws IOException {
+        SplittableRandom random = new SplittableRandom(1);
+        List<byte[]> keys = new ArrayList<>();
+        try (ProcessRuntime process = new ProcessRuntime(OPTIONS)) {
+            KeyValueStore store = process.createRuntime("node", directory).openStore("state");
+            for (int i = 0; i < 1000; i++) {
+                byte[] key = new byte[100];
+                random.nextBytes(key);
+                keys.add(key);
+                store.write(new WriteBatch().put(key, key));
+            }
+            store.flush().join();
+        }
+        try (Stream<Path> files = Files.list(directory.resolve("stores/state"))) {
+            Path table = files.filter(path -> path.toString().endsWith(".sst"))
+                    .findFirst()
+                    .orElseThrow();
+            byte[] content = Files.readAllBytes(table);
+            content[content.length / 2] ^= 1;
+            Files.write(table, content);
+        }
+        try (ProcessRuntime process = new ProcessRuntime(OPTIONS)) {
+            KeyValueStore store = process.createRuntime("node", directory).openStore("state");
+            assertThatThrownBy(() -> store.multiGet(keys)).isInstanceOf(UncheckedIOException.class);
+            assertThat(process.getFailure().join()).contains("checksum", "empty data directory");
+        }
+    }
+
+    @Test
+    void adminServerReportsHealthAndMetrics() throws IOException {
+        try (ProcessRuntime process = new ProcessRuntime(OPTIONS)) {
+            NettyRuntime runtime = process.createRuntime("node", directory);
+            runtime.openStore("state");
+            AtomicBoolean isReady = new AtomicBoolean();
+            NodeAddress admin =
+                    process.startAdminServer(new NodeAddress("127.0.0.1", 0), runtime.getLoop(), isReady::get);
+            assertThat(get(admin, "/health", "localhost")).startsWith("HTTP/1.1 503");
+            isReady.set(true);
+            assertThat(get(admin, "/health", admin.toString())).startsWith("HTTP/1.1 200");
+            assertThat(get(admin, "/metrics", "[::1]:80"))
+                    .contains("stratagraph_store_level0_files{store=\"state\"} 0", "jvm_memory_used_bytes");
+            assertThat(get(admin, "/metrics", "rebound.example:80")).startsWith("HTTP/1.1 403");
+            runtime.failNode("disk is full", null);
+            assertThat(get(admin, "/health", "localhost"))
+                    .startsWith("HTTP/1.1 503")
+                    .contains("disk is full");
+        }
+    }
+
+    private static String get(NodeAddress address, String path, String host) throws IOException {
+        try (Socket socket = new Socket(InetAddress.getLoopbackAddress(), address.port())) {
+            String request = "GET %s HTTP/1.1\r\nHost: %s\r\n\r\n".formatted(path, host);
+            socket.getOutputStream().write(request.getBytes(StandardCharsets.UTF_8));
+            return new String(socket.getInputStream().readAllBytes(), StandardCharsets.UTF_8);
+        }
+    }
+}

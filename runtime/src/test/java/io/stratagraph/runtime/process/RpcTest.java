@@ -1,0 +1,177 @@
+package io.stratagraph.runtime.process;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.stratagraph.model.StratagraphException;
+import io.stratagraph.model.codec.ByteReader;
+import io.stratagraph.model.codec.ByteWriter;
+import io.stratagraph.model.codec.Codec;
+import io.stratagraph.runtime.Futures;
+import io.stratagraph.runtime.NodeAddress;
+import io.stratagraph.runtime.RpcException;
+import io.stratagraph.runtime.RpcMethod;
+import io.stratagraph.runtime.net.TlsFiles;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class RpcTest {
+    private static final Codec<byte[]> BYTES = Codec.of(ByteWriter::writeBytes, ByteReader::readBytes);
+    private static final RpcMethod<byte[], byte[]> ECHO = new RpcMethod<>(200, "echo", BYTES, BYTES);
+    private static final long TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(30);
+    private static final NodeAddress ANY_PORT = new NodeAddress("127.0.0.1", 0);
+
+    private final List<ProcessRuntime> processes = new ArrayList<>();
+    private final AtomicInteger requestCount = new AtomicInteger();
+
+    @TempDir
+    Path directory;
+
+    @AfterEach
+    void closeProcesses() {
+        processes.forEach(ProcessRuntime::close);
+    }
+
+    @Test
+    void matchesResponsesOfAllSizesToTheirCalls() {
+        NodeAddress server = startEcho(start("secret", null));
+        NettyRuntime client = start("secret", null);
+        SplittableRandom random = new SplittableRandom(1);
+        List<byte[]> requests = new ArrayList<>();
+        for (int i = 0; i < 5000; i++) {
+            byte[] request = new byte[i % 1000 == 7 ? 6 << 20 : random.nextInt(300)];
+            random.nextBytes(request);
+            requests.add(request);
+        }
+        List<byte[]> responses = Futures.callOnLoop(
+                        client.getLoop(),
+                        () -> Futures.collectAll(requests.stream()
+                                .map(request -> client.getRpc().call(server, ECHO, request, TIMEOUT_NANOS))
+                                .toList()))
+                .join();
+        assertThat(Arrays.deepEquals(responses.toArray(), requests.toArray())).isTrue();
+    }
+
+    @Test
+    void sendsTheMessagesOfOneIterationInOneFrame() {
+        NodeAddress server = startEcho(start("secret", null));
+        NettyRuntime client = start("secret", null);
+        call(client, server, TIMEOUT_NANOS).join();
+        CompletableFuture<byte[]> last = new CompletableFuture<>();
+        client.getLoop().execute(() -> {
+            client.getRpc().send(server, ECHO, new byte[1]);
+            client.getLoop()
+                    .runBeforeFlush(() ->
+                            Futures.forward(client.getRpc().call(server, ECHO, new byte[1], TIMEOUT_NANOS), last));
+        });
+        last.join();
+        assertThat(requestCount).hasValue(3);
+        assertThat(client.getMeterRegistry()
+                        .get("stratagraph.rpc.sent.frames")
+                        .functionCounter()
+                        .count())
+                .isEqualTo(2);
+    }
+
+    @Test
+    void passesErrorCodesToTheCaller() {
+        NettyRuntime server = start("secret", null);
+        server.getRpc().register(ECHO, (peer, request) -> {
+            throw StratagraphException.constraintViolation("duplicate");
+        });
+        assertThatThrownBy(call(start("secret", null), server.listen(ANY_PORT), TIMEOUT_NANOS)::join)
+                .cause()
+                .isInstanceOf(StratagraphException.class)
+                .hasMessage("CONSTRAINT_VIOLATION: duplicate");
+    }
+
+    @Test
+    void reportsWhatTheCallerMayConclude() {
+        NettyRuntime server = start("secret", null);
+        NettyRuntime client = start("secret", null);
+        NodeAddress address = server.listen(ANY_PORT);
+        CompletableFuture<NodeAddress> closed = new CompletableFuture<>();
+        client.getRpc().addOutboundCloseListener(closed::complete);
+        assertFailsAs(RpcException.Kind.NOT_SENT, call(client, address, TIMEOUT_NANOS));
+        server.getRpc().register(ECHO, (peer, request) -> new CompletableFuture<>());
+        CompletableFuture<byte[]> unanswered = call(client, address, TIMEOUT_NANOS);
+        assertFailsAs(RpcException.Kind.TIMEOUT, call(client, address, 1));
+        server.failNode("disk is full", null);
+        assertFailsAs(RpcException.Kind.CONNECTION_LOST, unanswered);
+        assertThat(closed.join()).isEqualTo(address);
+        assertFailsAs(RpcException.Kind.NOT_SENT, call(client, address, TIMEOUT_NANOS));
+    }
+
+    @Test
+    void refusesAWrongSecret() {
+        NodeAddress server = startEcho(start("secret", null));
+        CompletableFuture<byte[]> call = call(start("other secret", null), server, TIMEOUT_NANOS);
+        assertFailsAs(RpcException.Kind.NOT_SENT, call);
+        assertThat(call.exceptionNow()).hasMessageContaining("different cluster secret");
+        assertThat(requestCount).hasValue(0);
+    }
+
+    @Test
+    void tlsAcceptsOnlyTrustedCertificatesWithTheRightSecret() throws Exception {
+        TlsFiles trusted = TestCertificates.create(directory, "trusted", "127.0.0.1");
+        TlsFiles foreign = TestCertificates.create(directory, "foreign", "127.0.0.1");
+        TlsFiles untrustedClient =
+                new TlsFiles(foreign.certificateChain(), foreign.privateKey(), trusted.trustedCertificates());
+        TlsFiles distrustingClient =
+                new TlsFiles(trusted.certificateChain(), trusted.privateKey(), foreign.trustedCertificates());
+        NodeAddress server = startEcho(start("secret", trusted));
+        for (NettyRuntime client : List.of(
+                start("secret", untrustedClient),
+                start("secret", distrustingClient),
+                start("secret", null),
+                start("other secret", trusted))) {
+            assertFailsAs(RpcException.Kind.NOT_SENT, call(client, server, TIMEOUT_NANOS));
+        }
+        assertThat(requestCount).hasValue(0);
+        assertThat(call(start("secret", trusted), server, TIMEOUT_NANOS).join()).hasSize(1);
+    }
+
+    @Test
+    void tlsRefusesACertificateForAnotherHost() throws Exception {
+        TlsFiles files = TestCertificates.create(directory, "other-host", "192.0.2.1");
+        NodeAddress server = startEcho(start("secret", files));
+        assertFailsAs(RpcException.Kind.NOT_SENT, call(start("secret", files), server, TIMEOUT_NANOS));
+    }
+
+    private NettyRuntime start(String secret, TlsFiles tls) {
+        ProcessRuntime process =
+                new ProcessRuntime(new RuntimeOptions(secret.getBytes(StandardCharsets.UTF_8), tls, 0));
+        processes.add(process);
+        return process.createRuntime("node", null);
+    }
+
+    private NodeAddress startEcho(NettyRuntime server) {
+        server.getRpc().register(ECHO, (peer, request) -> {
+            requestCount.incrementAndGet();
+            return CompletableFuture.completedFuture(request);
+        });
+        return server.listen(ANY_PORT);
+    }
+
+    private static CompletableFuture<byte[]> call(NettyRuntime client, NodeAddress server, long timeoutNanos) {
+        return Futures.callOnLoop(
+                client.getLoop(), () -> client.getRpc().call(server, ECHO, new byte[1], timeoutNanos));
+    }
+
+    private static void assertFailsAs(RpcException.Kind kind, CompletableFuture<?> call) {
+        assertThatThrownBy(call::join)
+                .cause()
+                .isInstanceOfSatisfying(
+                        RpcException.class, error -> assertThat(error.getKind()).isEqualTo(kind));
+    }
+}
