@@ -1,0 +1,195 @@
+package io.stratagraph.index;
+
+import io.stratagraph.model.StratagraphException;
+import io.stratagraph.protocol.cluster.ClusterMap;
+import io.stratagraph.protocol.cluster.ClusterView;
+import io.stratagraph.protocol.cluster.NodeConfig;
+import io.stratagraph.protocol.cluster.NodeStatus;
+import io.stratagraph.protocol.cluster.ShardPlacement;
+import io.stratagraph.protocol.index.AuditMethods;
+import io.stratagraph.protocol.index.IndexMethods;
+import io.stratagraph.protocol.index.KeyRange;
+import io.stratagraph.protocol.index.ReplicaStatus;
+import io.stratagraph.runtime.KeyValueIterator;
+import io.stratagraph.runtime.KeyValueStore;
+import io.stratagraph.runtime.NodeRuntime;
+import io.stratagraph.runtime.Rpc;
+import io.stratagraph.runtime.WriteBatch;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
+
+/**
+ * A node of the index tier. It runs the shard replicas that the cluster map assigns to it and deletes the others. All
+ * methods except {@link #isReady} run on the node's event loop.
+ */
+public final class IndexNode implements AutoCloseable {
+    private static final String STORE_NAME = "index";
+
+    private final NodeRuntime runtime;
+    private final ClusterView view;
+    private final KeyValueStore store;
+    private final IndexMetrics metrics;
+    private final Map<Integer, ShardReplica> replicas = new TreeMap<>();
+    /** Shards whose last batch is still being written; they can be neither deleted nor opened. */
+    private final Set<Integer> closingShardIds = new HashSet<>();
+
+    private final AtomicLong lagGauge = new AtomicLong();
+    private final AtomicLong retiredBytesGauge = new AtomicLong();
+    private volatile boolean ready;
+    private boolean closed;
+
+    public IndexNode(NodeRuntime runtime, NodeConfig config) {
+        this.runtime = runtime;
+        this.view = new ClusterView(runtime, config);
+        this.store = runtime.openStore(STORE_NAME);
+        this.metrics = IndexMetrics.register(runtime.getMeterRegistry());
+        runtime.getMeterRegistry().gauge("stratagraph.index.lag.records", lagGauge);
+        runtime.getMeterRegistry().gauge("stratagraph.index.retired.bytes", retiredBytesGauge);
+    }
+
+    public void start() {
+        byte[] expectedFormat = {StoreKeys.FORMAT_VERSION};
+        byte[] format = store.get(StoreKeys.getFormatKey());
+        if (format == null) {
+            store.write(new WriteBatch().put(StoreKeys.getFormatKey(), expectedFormat));
+        } else if (!Arrays.equals(format, expectedFormat)) {
+            runtime.failNode(
+                    "The index store has formatVersion=%s, not %d. Empty the data directory; the node then rebuilds it."
+                            .formatted(Arrays.toString(format), StoreKeys.FORMAT_VERSION),
+                    null);
+            return;
+        }
+        registerHandlers(runtime.getRpc());
+        view.addListener(this::applyMap);
+        view.start(this::getStatus);
+    }
+
+    /** Returns whether every replica of this node has caught up and has all ready indexes. Thread-safe. */
+    public boolean isReady() {
+        return ready;
+    }
+
+    @Override
+    public void close() {
+        closed = true;
+        ready = false;
+        view.close();
+        replicas.values().forEach(ShardReplica::close);
+        replicas.clear();
+    }
+
+    private void registerHandlers(Rpc rpc) {
+        rpc.register(
+                IndexMethods.SEARCH,
+                (peer, request) -> getReplica(request.shardId()).search(request));
+        rpc.registerOneWay(
+                IndexMethods.PUSH, (peer, batch) -> replicas.values().forEach(replica -> replica.push(batch)));
+        rpc.register(
+                IndexMethods.GET_STATUS,
+                (peer, shardId) ->
+                        CompletableFuture.completedFuture(getReplica(shardId).getStatus()));
+        rpc.registerOneWay(
+                IndexMethods.REBUILD, (peer, shardId) -> getReplica(shardId).rebuild());
+        rpc.register(AuditMethods.OPEN, (peer, key) -> getAudits(key).open(key));
+        rpc.register(
+                AuditMethods.ALIGN,
+                (peer, request) -> getAudits(request.audit()).align(request));
+        rpc.register(
+                AuditMethods.DIGEST,
+                (peer, request) -> getAudits(request.audit()).digestPage(request));
+        rpc.registerOneWay(AuditMethods.CLOSE, (peer, key) -> getAudits(key).close(key));
+    }
+
+    private AuditTable getAudits(AuditMethods.AuditKey key) {
+        return getReplica(key.shardId()).getAudits();
+    }
+
+    private ShardReplica getReplica(int shardId) {
+        ShardReplica replica = replicas.get(shardId);
+        if (replica == null) {
+            throw StratagraphException.retryable("the node has no replica of shard=" + shardId);
+        }
+        return replica;
+    }
+
+    private void applyMap(ClusterMap map) {
+        if (closed) {
+            return;
+        }
+        for (ShardPlacement shard : map.shards()) {
+            boolean assigned = shard.replicas().contains(view.getConfig().name());
+            ShardReplica replica = replicas.get(shard.id());
+            if (replica != null && assigned) {
+                replica.applySchema();
+            } else if (replica != null) {
+                closeReplica(shard.id(), replica);
+            } else if (assigned && !closingShardIds.contains(shard.id())) {
+                ShardReplica opened = new ShardReplica(runtime, view, store, shard, metrics, this::updateReadiness);
+                replicas.put(shard.id(), opened);
+                opened.start();
+            }
+        }
+        for (int shardId : listStoredShardIds()) {
+            if (!replicas.containsKey(shardId) && !closingShardIds.contains(shardId)) {
+                ShardStore.deleteShard(store, shardId);
+            }
+        }
+        updateReadiness();
+    }
+
+    private void closeReplica(int shardId, ShardReplica replica) {
+        replicas.remove(shardId);
+        closingShardIds.add(shardId);
+        replica.close()
+                .thenRun(() -> runtime.getLoop().execute(() -> {
+                    closingShardIds.remove(shardId);
+                    applyMap(view.getMap());
+                }));
+    }
+
+    private List<Integer> listStoredShardIds() {
+        List<Integer> shardIds = new ArrayList<>();
+        KeyRange checkpoints = StoreKeys.getCheckpointRange();
+        try (KeyValueIterator iterator = store.scan(checkpoints.from(), checkpoints.to())) {
+            while (iterator.next()) {
+                shardIds.add(StoreKeys.getShardId(iterator.getKey()));
+            }
+        }
+        return shardIds;
+    }
+
+    private void updateReadiness() {
+        ready = !closed
+                && view.isReady()
+                && view.getMap().shards().stream()
+                        .filter(shard ->
+                                shard.replicas().contains(view.getConfig().name()))
+                        .map(shard -> replicas.get(shard.id()))
+                        .allMatch(replica -> replica != null && replica.isReady());
+    }
+
+    private NodeStatus getStatus() {
+        List<String> problems = new ArrayList<>();
+        long lag = 0;
+        long retiredByteCount = 0;
+        for (Map.Entry<Integer, ShardReplica> entry : replicas.entrySet()) {
+            ReplicaStatus status = entry.getValue().getStatus();
+            lag += status.lagRecordCount();
+            retiredByteCount += entry.getValue().getRetiredByteCount();
+            if (status.rebuilding()) {
+                problems.add("Index shard %d is being rebuilt from storage (%d postings so far); wait for it."
+                        .formatted(entry.getKey(), status.scannedPostingCount()));
+            }
+        }
+        lagGauge.set(lag);
+        retiredBytesGauge.set(retiredByteCount);
+        return new NodeStatus(ready, List.of(), lag, problems);
+    }
+}

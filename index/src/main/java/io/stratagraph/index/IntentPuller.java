@@ -1,0 +1,253 @@
+package io.stratagraph.index;
+
+import io.stratagraph.protocol.cluster.ClusterView;
+import io.stratagraph.protocol.cluster.PartitionRouter;
+import io.stratagraph.protocol.index.IndexMethods;
+import io.stratagraph.protocol.index.PullRequest;
+import io.stratagraph.protocol.index.PullResponse;
+import io.stratagraph.runtime.Cancellable;
+import io.stratagraph.runtime.EventLoop;
+import io.stratagraph.runtime.NodeRuntime;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Decides when a shard replica pulls. A round sends one request per storage node, for the partitions that need one:
+ * because a search waits, because records are known to be missing, or because the polling interval has passed.
+ *
+ * <p>A partition has one pull in flight and a pull has a bounded size, so a backlog stays on storage's disk and drains
+ * at the replica's pace, in steps between which both nodes serve other requests.
+ */
+final class IntentPuller {
+    /** About a millisecond of work on either node. */
+    private static final int MAX_RECORD_COUNT = 1024;
+
+    /** Polling backs off between these while no record arrives, which keeps an idle cluster quiet. */
+    private static final long MIN_POLL_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
+
+    static final long MAX_POLL_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);
+
+    /** A lone search pulls at once. Each further search in a round delays the next round, so that more share it. */
+    private static final long ROUND_DELAY_PER_SEARCH_NANOS = TimeUnit.MICROSECONDS.toNanos(750);
+
+    private static final long MAX_ROUND_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(3);
+    private static final long FIRST_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
+    private static final long TIMEOUT_INCREMENT_NANOS = TimeUnit.MILLISECONDS.toNanos(25);
+    private static final int MAX_COUNTED_FAILURES = 100;
+
+    /** Reports to the replica. */
+    interface Listener {
+        /** Called after each response. */
+        void onProgress();
+
+        /** The records after the applied position of {@code follower} are gone. */
+        void onTrimmed(PartitionFollower follower, long logEnd);
+    }
+
+    private static final class Source {
+        final PartitionFollower follower;
+        boolean inFlight;
+        int failureCount;
+        long retryNanos;
+        boolean pollDue = true;
+        boolean contacted;
+
+        Source(PartitionFollower follower) {
+            this.follower = follower;
+        }
+    }
+
+    private final NodeRuntime runtime;
+    private final EventLoop loop;
+    private final ClusterView view;
+    private final ShardStore store;
+    private final Listener listener;
+    private final IndexMetrics metrics;
+    private final List<Source> sources;
+
+    private long requiredTimestamp;
+    private int searchCountSinceRound;
+    private long nextRoundNanos;
+    private boolean roundScheduled;
+    private long pollIntervalNanos = MIN_POLL_INTERVAL_NANOS;
+    private boolean recordsSincePoll;
+    private @Nullable Cancellable pollTimer;
+    private boolean closed;
+
+    IntentPuller(
+            NodeRuntime runtime,
+            ClusterView view,
+            ShardStore store,
+            Collection<PartitionFollower> followers,
+            Listener listener,
+            IndexMetrics metrics) {
+        this.runtime = runtime;
+        this.loop = runtime.getLoop();
+        this.view = view;
+        this.store = store;
+        this.listener = listener;
+        this.metrics = metrics;
+        this.sources = followers.stream().map(Source::new).toList();
+        this.nextRoundNanos = loop.getNanos();
+    }
+
+    /** Pulls every partition now, and periodically from then on. */
+    void poll() {
+        sources.forEach(source -> source.pollDue = true);
+        scheduleRound();
+        pollIntervalNanos =
+                recordsSincePoll ? MIN_POLL_INTERVAL_NANOS : Math.min(2 * pollIntervalNanos, MAX_POLL_INTERVAL_NANOS);
+        recordsSincePoll = false;
+        pollTimer = loop.schedule(pollIntervalNanos, this::poll);
+    }
+
+    /** Pulls until every partition is fresh at {@code timestamp}. */
+    void requireFreshness(long timestamp) {
+        requiredTimestamp = Math.max(requiredTimestamp, timestamp);
+        searchCountSinceRound++;
+        scheduleRound();
+    }
+
+    /** Returns whether every partition has reported its log end since the start, so that the lag is meaningful. */
+    boolean hasContactedAll() {
+        return sources.stream().allMatch(source -> source.contacted);
+    }
+
+    void close() {
+        closed = true;
+        if (pollTimer != null) {
+            pollTimer.cancel();
+        }
+    }
+
+    private void scheduleRound() {
+        if (roundScheduled) {
+            return;
+        }
+        roundScheduled = true;
+        long delayNanos = nextRoundNanos - loop.getNanos();
+        if (delayNanos > 0) {
+            loop.schedule(delayNanos, this::runRound);
+        } else {
+            loop.runBeforeFlush(this::runRound);
+        }
+    }
+
+    private void runRound() {
+        if (!closed && store.isBufferFull()) {
+            store.writeBack().thenRun(() -> loop.execute(this::runRound));
+            return;
+        }
+        roundScheduled = false;
+        Map<String, List<Source>> sourcesByNode = new TreeMap<>();
+        for (Source source : sources) {
+            if (needsPull(source)) {
+                String nodeName = view.getRouter().getLeader(source.follower.getPartitionId());
+                sourcesByNode
+                        .computeIfAbsent(nodeName, name -> new ArrayList<>())
+                        .add(source);
+            }
+        }
+        if (!sourcesByNode.isEmpty()) {
+            sourcesByNode.forEach(this::pull);
+            if (searchCountSinceRound > 0) {
+                nextRoundNanos = loop.getNanos()
+                        + Math.min((searchCountSinceRound - 1) * ROUND_DELAY_PER_SEARCH_NANOS, MAX_ROUND_DELAY_NANOS);
+            }
+            searchCountSinceRound = 0;
+        }
+    }
+
+    private boolean needsPull(Source source) {
+        if (closed || source.inFlight || (source.failureCount > 0 && loop.getNanos() - source.retryNanos < 0)) {
+            return false;
+        }
+        return source.pollDue || source.follower.getLag() > 0 || source.follower.needsBarrier(requiredTimestamp);
+    }
+
+    private void pull(String nodeName, List<Source> batch) {
+        List<PullRequest.Partition> partitions = new ArrayList<>(batch.size());
+        long readTimestamp = PullRequest.NO_TIMESTAMP;
+        int failureCount = 0;
+        for (Source source : batch) {
+            PartitionFollower follower = source.follower;
+            int partitionId = follower.getPartitionId();
+            long position = follower.getAppliedPosition();
+            partitions.add(new PullRequest.Partition(
+                    partitionId, position, Math.min(position, store.getDurablePosition(partitionId))));
+            readTimestamp = follower.needsBarrier(requiredTimestamp) ? requiredTimestamp : readTimestamp;
+            failureCount = Math.max(failureCount, source.failureCount);
+            source.inFlight = true;
+            source.pollDue = false;
+        }
+        PullRequest request = new PullRequest(view.getConfig().name(), readTimestamp, MAX_RECORD_COUNT, partitions);
+        long timeoutNanos = FIRST_TIMEOUT_NANOS + failureCount * TIMEOUT_INCREMENT_NANOS;
+        metrics.pulls().increment();
+        runtime.getRpc()
+                .call(view.getRouter().getAddress(nodeName), IndexMethods.PULL, request, timeoutNanos)
+                .handle((response, error) -> {
+                    onResponse(nodeName, batch, request, error == null ? response : null);
+                    return null;
+                })
+                .exceptionally(error -> {
+                    runtime.failNode("Cannot apply the intent records from node=" + nodeName, error);
+                    return null;
+                });
+    }
+
+    private void onResponse(String nodeName, List<Source> batch, PullRequest request, @Nullable PullResponse response) {
+        if (closed) {
+            return;
+        }
+        for (int i = 0; i < batch.size(); i++) {
+            Source source = batch.get(i);
+            long requestedPosition = request.partitions().get(i).appliedPosition();
+            source.inFlight = false;
+            switch (response == null ? null : response.partitions().get(i)) {
+                case PullResponse.Intents intents -> {
+                    recordSuccess(source, nodeName);
+                    recordsSincePoll |= !intents.records().isEmpty();
+                    source.follower.deliver(requestedPosition + 1, intents.records());
+                    source.follower.observeLogEnd(request.readTimestamp(), intents.logEnd(), intents.pending());
+                    if (intents.records().isEmpty() && source.follower.getLag() > 0) {
+                        // A deposed leader lacks records that its successor has reported.
+                        recordFailure(source, nodeName, null);
+                    }
+                }
+                case PullResponse.Trimmed trimmed -> {
+                    recordSuccess(source, nodeName);
+                    source.pollDue = true;
+                    if (source.follower.getAppliedPosition() == requestedPosition) {
+                        listener.onTrimmed(source.follower, trimmed.logEnd());
+                    }
+                }
+                case PullResponse.Unavailable unavailable -> recordFailure(source, nodeName, unavailable.leaderName());
+                case null -> recordFailure(source, nodeName, null);
+            }
+        }
+        listener.onProgress();
+        if (batch.stream().anyMatch(this::needsPull)) {
+            scheduleRound();
+        }
+    }
+
+    private void recordSuccess(Source source, String nodeName) {
+        view.getRouter().reportSuccess(source.follower.getPartitionId(), nodeName);
+        source.failureCount = 0;
+        source.contacted = true;
+    }
+
+    private void recordFailure(Source source, String nodeName, @Nullable String leaderHint) {
+        view.getRouter().reportFailure(source.follower.getPartitionId(), nodeName, leaderHint);
+        source.failureCount = Math.min(source.failureCount + 1, MAX_COUNTED_FAILURES);
+        source.pollDue = true;
+        long delayNanos = PartitionRouter.getRetryDelayNanos(source.failureCount + 1);
+        source.retryNanos = loop.getNanos() + delayNanos;
+        loop.schedule(delayNanos, this::scheduleRound);
+    }
+}

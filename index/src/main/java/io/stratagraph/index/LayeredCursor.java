@@ -1,0 +1,136 @@
+package io.stratagraph.index;
+
+import io.stratagraph.protocol.index.KeyRange;
+import io.stratagraph.protocol.index.Postings;
+import io.stratagraph.runtime.KeyValueIterator;
+import io.stratagraph.runtime.KeyValueReader;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Iterates in order over the postings of one index within a range, across in-memory layers and the state store. Where
+ * layers hold the same posting, the first decides whether it is live. The layers must not change meanwhile.
+ */
+final class LayeredCursor implements AutoCloseable {
+    private final List<Layer> layers = new ArrayList<>();
+    private final KeyValueIterator storeIterator;
+    private final Comparator<byte[]> order;
+    private byte @Nullable [] posting;
+    private boolean live;
+
+    /** Creates a cursor that is positioned before the first posting. */
+    LayeredCursor(
+            List<NavigableMap<byte[], PostingChange>> memoryLayers,
+            KeyValueReader store,
+            byte[] indexPrefix,
+            KeyRange range,
+            boolean descending) {
+        order = Postings.getOrder(descending);
+        for (NavigableMap<byte[], PostingChange> changes : memoryLayers) {
+            if (!changes.isEmpty()) {
+                NavigableMap<byte[], PostingChange> inRange = changes.subMap(range.from(), true, range.to(), false);
+                layers.add(new MemoryLayer(descending ? inRange.descendingMap() : inRange));
+            }
+        }
+        byte[] fromKey = StoreKeys.getPostingKey(indexPrefix, range.from());
+        byte[] toKey = StoreKeys.getPostingKey(indexPrefix, range.to());
+        storeIterator = descending ? store.scanReverse(fromKey, toKey) : store.scan(fromKey, toKey);
+        layers.add(new StoreLayer(storeIterator, indexPrefix));
+        layers.forEach(Layer::advance);
+    }
+
+    /** Returns the next posting, which may be retired, or null at the end. */
+    byte @Nullable [] next() {
+        byte[] previous = posting;
+        byte[] first = null;
+        for (Layer layer : layers) {
+            if (previous != null && Arrays.equals(layer.posting, previous)) {
+                layer.advance();
+            }
+            if (layer.posting != null && (first == null || order.compare(layer.posting, first) < 0)) {
+                first = layer.posting;
+                live = layer.live;
+            }
+        }
+        posting = first;
+        return first;
+    }
+
+    /** Returns whether the posting that {@link #next} returned is live. */
+    boolean isLive() {
+        return live;
+    }
+
+    /** Makes {@link #next} skip the postings before {@code target}, which must be within the range. */
+    void skipTo(byte[] target) {
+        for (Layer layer : layers) {
+            if (layer.posting != null && order.compare(layer.posting, target) < 0) {
+                layer.seek(target);
+                layer.advance();
+            }
+        }
+    }
+
+    @Override
+    public void close() {
+        storeIterator.close();
+    }
+
+    private abstract static class Layer {
+        byte @Nullable [] posting;
+        boolean live = true;
+
+        abstract void advance();
+
+        abstract void seek(byte[] target);
+    }
+
+    private static final class MemoryLayer extends Layer {
+        private final NavigableMap<byte[], PostingChange> changes;
+        private Iterator<Map.Entry<byte[], PostingChange>> iterator;
+
+        MemoryLayer(NavigableMap<byte[], PostingChange> changes) {
+            this.changes = changes;
+            this.iterator = changes.entrySet().iterator();
+        }
+
+        @Override
+        void advance() {
+            Map.Entry<byte[], PostingChange> entry = iterator.hasNext() ? iterator.next() : null;
+            posting = entry == null ? null : entry.getKey();
+            live = entry != null && entry.getValue() != PostingChange.RETIRED;
+        }
+
+        @Override
+        void seek(byte[] target) {
+            iterator = changes.tailMap(target, true).entrySet().iterator();
+        }
+    }
+
+    private static final class StoreLayer extends Layer {
+        private final KeyValueIterator iterator;
+        private final byte[] indexPrefix;
+
+        StoreLayer(KeyValueIterator iterator, byte[] indexPrefix) {
+            this.iterator = iterator;
+            this.indexPrefix = indexPrefix;
+        }
+
+        @Override
+        void advance() {
+            byte[] key = iterator.next() ? iterator.getKey() : null;
+            posting = key == null ? null : Arrays.copyOfRange(key, indexPrefix.length, key.length);
+        }
+
+        @Override
+        void seek(byte[] target) {
+            iterator.seek(StoreKeys.getPostingKey(indexPrefix, target));
+        }
+    }
+}

@@ -1,0 +1,87 @@
+package io.stratagraph.index;
+
+import io.stratagraph.protocol.index.FuzzyMatcher;
+import io.stratagraph.protocol.index.FuzzyWord;
+import io.stratagraph.protocol.index.KeyRange;
+import io.stratagraph.protocol.index.SearchPage;
+import io.stratagraph.protocol.index.SearchRequest;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Reads one page of a search from a cursor, with a bounded amount of work. */
+final class PageReader {
+    /** In units of one step of the cursor; a few milliseconds. */
+    private static final int MAX_WORK = 2 * SearchRequest.MAX_POSTING_COUNT;
+
+    private static final int SEEK_WORK = 16;
+
+    private final boolean descending;
+    private final int maxPostingCount;
+    /** In the direction of the scan. */
+    private final List<KeyRange> ranges;
+
+    private final KeyRange bounds;
+    private final @Nullable FuzzyMatcher fuzzyMatcher;
+    private int rangeIndex;
+
+    /** Prepares to read {@code request}, whose ranges must not be empty. */
+    PageReader(SearchRequest request) {
+        List<KeyRange> ascending = request.ranges().ranges();
+        FuzzyWord fuzzyWord = request.fuzzyWord();
+        descending = request.descending();
+        maxPostingCount = Math.clamp(request.maxPostingCount(), 1, SearchRequest.MAX_POSTING_COUNT);
+        ranges = descending ? ascending.reversed() : ascending;
+        bounds = new KeyRange(ascending.getFirst().from(), ascending.getLast().to());
+        fuzzyMatcher = fuzzyWord == null ? null : new FuzzyMatcher(fuzzyWord);
+    }
+
+    /** Returns the range that the cursor must cover. */
+    KeyRange getBounds() {
+        return bounds;
+    }
+
+    SearchPage read(LayeredCursor cursor) {
+        List<byte[]> postings = new ArrayList<>();
+        byte[] previous = null;
+        int work = 0;
+        for (byte[] posting = cursor.next(); posting != null; posting = cursor.next()) {
+            if (postings.size() == maxPostingCount || work >= MAX_WORK) {
+                return new SearchPage(postings, previous);
+            }
+            previous = posting;
+            byte[] skipTarget = findSkipTarget(posting);
+            if (skipTarget == null) {
+                work++;
+                if (cursor.isLive()) {
+                    postings.add(posting);
+                }
+            } else if (bounds.contains(skipTarget)) {
+                work += SEEK_WORK;
+                cursor.skipTo(skipTarget);
+            } else {
+                break;
+            }
+        }
+        return new SearchPage(postings, null);
+    }
+
+    /** Returns null if the search covers {@code posting}, and otherwise where the next covered one could be. */
+    private byte @Nullable [] findSkipTarget(byte[] posting) {
+        while (isPast(posting, ranges.get(rangeIndex))) {
+            rangeIndex++;
+        }
+        KeyRange range = ranges.get(rangeIndex);
+        if (!range.contains(posting)) {
+            return descending ? range.to() : range.from();
+        }
+        return fuzzyMatcher == null ? null : fuzzyMatcher.findSkipTarget(posting);
+    }
+
+    private boolean isPast(byte[] posting, KeyRange range) {
+        return descending
+                ? Arrays.compareUnsigned(posting, range.from()) < 0
+                : Arrays.compareUnsigned(posting, range.to()) >= 0;
+    }
+}

@@ -1,0 +1,59 @@
+package io.stratagraph.index;
+
+import io.stratagraph.model.StratagraphException;
+import io.stratagraph.protocol.index.SearchPage;
+import io.stratagraph.protocol.index.SearchRequest;
+import java.util.ArrayDeque;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
+
+/** The searches that wait for a replica to become fresh at their snapshots, in the order of arrival. */
+final class SearchQueue {
+    private static final int MAX_SEARCH_COUNT = 8192;
+    private static final long TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(1);
+
+    private record Waiter(SearchRequest request, long deadlineNanos, CompletableFuture<SearchPage> response) {}
+
+    private final ArrayDeque<Waiter> waiters = new ArrayDeque<>();
+
+    CompletableFuture<SearchPage> add(SearchRequest request, long nowNanos) {
+        if (waiters.size() >= MAX_SEARCH_COUNT) {
+            throw StratagraphException.retryable("maxSearchCount=%d searches are waiting".formatted(MAX_SEARCH_COUNT));
+        }
+        Waiter waiter = new Waiter(request, nowNanos + TIMEOUT_NANOS, new CompletableFuture<>());
+        waiters.add(waiter);
+        return waiter.response();
+    }
+
+    boolean isEmpty() {
+        return waiters.isEmpty();
+    }
+
+    /** Answers the searches whose snapshot is at most {@code freshTimestamp}, and fails those that have timed out. */
+    void serve(long freshTimestamp, long nowNanos, Function<SearchRequest, SearchPage> searcher) {
+        for (int remaining = waiters.size(); remaining > 0; remaining--) {
+            Waiter waiter = waiters.remove();
+            if (waiter.request().readTimestamp() <= freshTimestamp) {
+                try {
+                    waiter.response().complete(searcher.apply(waiter.request()));
+                } catch (RuntimeException e) {
+                    waiter.response().completeExceptionally(e);
+                }
+            } else if (nowNanos - waiter.deadlineNanos() >= 0) {
+                waiter.response()
+                        .completeExceptionally(StratagraphException.retryable(
+                                "a partition did not confirm readTimestamp=%d; freshTimestamp=%d"
+                                        .formatted(waiter.request().readTimestamp(), freshTimestamp)));
+            } else {
+                waiters.add(waiter);
+            }
+        }
+    }
+
+    void failAll(StratagraphException error) {
+        while (!waiters.isEmpty()) {
+            waiters.remove().response().completeExceptionally(error);
+        }
+    }
+}

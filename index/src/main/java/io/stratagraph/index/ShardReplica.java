@@ -1,0 +1,291 @@
+package io.stratagraph.index;
+
+import io.stratagraph.model.StratagraphException;
+import io.stratagraph.model.graph.IntentRecord;
+import io.stratagraph.model.schema.IndexDefinition;
+import io.stratagraph.protocol.cluster.ClusterView;
+import io.stratagraph.protocol.cluster.ShardPlacement;
+import io.stratagraph.protocol.index.IntentBatch;
+import io.stratagraph.protocol.index.ReplicaStatus;
+import io.stratagraph.protocol.index.SearchPage;
+import io.stratagraph.protocol.index.SearchRequest;
+import io.stratagraph.runtime.Cancellable;
+import io.stratagraph.runtime.KeyValueStore;
+import io.stratagraph.runtime.NodeRuntime;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * One replica of an index shard. It shares nothing with the other replicas and can be rebuilt from storage.
+ *
+ * <p>Freshness: it answers at snapshot {@code r} only when every partition's follower is fresh at {@code r} or later.
+ * A posting that was live at {@code r} is then live, retired after {@code r} or pending, and the answer includes all
+ * three kinds. The front server removes the others by reading storage at {@code r}.
+ */
+final class ShardReplica implements IntentPuller.Listener {
+    private static final Logger LOG = LoggerFactory.getLogger(ShardReplica.class);
+
+    /** Above this the replica refuses searches, which another one answers sooner than it could catch up. */
+    private static final long MAX_SERVING_LAG = 16_384;
+
+    private static final long WRITE_BACK_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(2);
+    /** Bounds how much of each log storage retains, and a restart applies again. */
+    private static final long FLUSH_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(10);
+
+    private final NodeRuntime runtime;
+    private final ClusterView view;
+    private final int shardId;
+    private final IndexMetrics metrics;
+    private final Runnable readinessListener;
+    private final Map<Integer, PartitionFollower> followers = new TreeMap<>();
+    private final ShardStore store;
+    private final IntentPuller puller;
+    private final SearchQueue searches = new SearchQueue();
+    private final AuditTable audits;
+    private final List<Cancellable> timers = new ArrayList<>();
+    private @Nullable IndexBuilder builder;
+    /** Whether the replica has been within {@link #MAX_SERVING_LAG} of every log since it opened. */
+    private boolean caughtUp;
+
+    private boolean closed;
+
+    ShardReplica(
+            NodeRuntime runtime,
+            ClusterView view,
+            KeyValueStore keyValueStore,
+            ShardPlacement placement,
+            IndexMetrics metrics,
+            Runnable readinessListener) {
+        this.runtime = runtime;
+        this.view = view;
+        this.shardId = placement.id();
+        this.metrics = metrics;
+        this.readinessListener = readinessListener;
+        this.store = new ShardStore(
+                runtime, keyValueStore, shardId, view.getConfig().cacheBytes(), this::getAppliedPositions);
+        for (int partitionId : placement.partitions()) {
+            followers.put(
+                    partitionId,
+                    new PartitionFollower(partitionId, store.getDurablePosition(partitionId), this::applyRecord));
+        }
+        this.puller = new IntentPuller(runtime, view, store, followers.values(), this, metrics);
+        this.audits = new AuditTable(runtime.getLoop(), store, this::getAppliedPositions);
+    }
+
+    void start() {
+        timers.add(runtime.getLoop().scheduleRepeating(WRITE_BACK_INTERVAL_NANOS, store::writeBack));
+        timers.add(runtime.getLoop().scheduleRepeating(FLUSH_INTERVAL_NANOS, store::flush));
+        puller.poll();
+        applySchema();
+    }
+
+    /** Discards the indexes that the current schema lacks, and builds those that are not built. */
+    void applySchema() {
+        List<Integer> indexIds = view.getMap().schema().indexes().stream()
+                .map(IndexDefinition::id)
+                .toList();
+        if (builder != null && !indexIds.containsAll(builder.getIndexIds())) {
+            cancelBuild();
+        }
+        for (IndexPostings index : List.copyOf(store.getIndexes())) {
+            if (!indexIds.contains(index.getId())) {
+                store.discardIndex(index.getId());
+            }
+        }
+        List<Integer> unbuiltIds = new ArrayList<>(indexIds);
+        unbuiltIds.removeAll(store.getBuiltIndexIds());
+        if (builder == null && !unbuiltIds.isEmpty()) {
+            LOG.info("Building indexIds={} of shard={}", unbuiltIds, shardId);
+            builder = new IndexBuilder(
+                    runtime, view, store, List.copyOf(followers.values()), unbuiltIds, this::finishBuild);
+            builder.start();
+        }
+        readinessListener.run();
+    }
+
+    CompletableFuture<SearchPage> search(SearchRequest request) {
+        if (builder != null) {
+            builder.recordLiveTraffic();
+        }
+        getBuiltIndex(request.indexId()).checkSnapshot(request.readTimestamp());
+        if (request.readTimestamp() <= getFreshTimestamp()) {
+            return CompletableFuture.completedFuture(readPage(request));
+        }
+        if (getLag() > MAX_SERVING_LAG) {
+            throw createLagRefusal();
+        }
+        puller.requireFreshness(request.readTimestamp());
+        return searches.add(request, runtime.getLoop().getNanos());
+    }
+
+    /** Accepts records that a front server forwards or replays, if the shard follows their partition. */
+    void push(IntentBatch batch) {
+        PartitionFollower follower = followers.get(batch.partitionId());
+        if (follower != null && !store.isBufferFull()) {
+            follower.deliver(batch.firstPosition(), batch.records());
+            store.writeBackIfDue();
+        }
+    }
+
+    /** Discards all postings and positions. */
+    void rebuild() {
+        LOG.info("Rebuilding shard={} on request", shardId);
+        followers.values().forEach(follower -> follower.restartAfter(0));
+        discardIndexes();
+    }
+
+    @Override
+    public void onTrimmed(PartitionFollower follower, long logEnd) {
+        LOG.info(
+                "Rebuilding shard={}: partition={} no longer has the record after position={}",
+                shardId,
+                follower.getPartitionId(),
+                follower.getAppliedPosition());
+        follower.restartAfter(logEnd);
+        discardIndexes();
+    }
+
+    @Override
+    public void onProgress() {
+        store.writeBackIfDue();
+        boolean lagging = getLag() > MAX_SERVING_LAG;
+        if (!searches.isEmpty()) {
+            searches.serve(getFreshTimestamp(), runtime.getLoop().getNanos(), this::readPage);
+            if (lagging) {
+                searches.failAll(createLagRefusal());
+            }
+        }
+        if (!caughtUp && !lagging && puller.hasContactedAll()) {
+            caughtUp = true;
+            readinessListener.run();
+        }
+    }
+
+    AuditTable getAudits() {
+        return audits;
+    }
+
+    boolean isReady() {
+        return caughtUp && !isRebuilding();
+    }
+
+    ReplicaStatus getStatus() {
+        return new ReplicaStatus(
+                getAppliedPositions(),
+                getLag(),
+                store.getBuiltIndexIds(),
+                isRebuilding(),
+                builder == null ? 0 : builder.getScannedPostingCount());
+    }
+
+    long getLag() {
+        long lag = 0;
+        for (PartitionFollower follower : followers.values()) {
+            lag += follower.getLag();
+        }
+        return lag;
+    }
+
+    long getRetiredByteCount() {
+        return store.getIndexes().stream()
+                .mapToLong(IndexPostings::getRetiredByteCount)
+                .sum();
+    }
+
+    /** Stops all work, and completes when nothing more is written to the store. */
+    CompletableFuture<Void> close() {
+        closed = true;
+        timers.forEach(Cancellable::cancel);
+        puller.close();
+        cancelBuild();
+        audits.closeAll();
+        searches.failAll(StratagraphException.retryable("the replica has closed"));
+        return store.close();
+    }
+
+    private void applyRecord(int partitionId, long position, IntentRecord record) {
+        metrics.appliedRecords().increment();
+        audits.record(partitionId, position, record);
+        IndexPostings index = store.findIndex(record.indexId());
+        if (index != null && index.isBuilt()) {
+            index.apply(record);
+        } else if (builder != null) {
+            builder.onRecord(partitionId, record);
+        }
+        if (builder != null) {
+            builder.recordLiveTraffic();
+        }
+    }
+
+    private SearchPage readPage(SearchRequest request) {
+        List<List<IntentRecord>> pendingWrites = new ArrayList<>(followers.size());
+        followers.values().forEach(follower -> pendingWrites.add(follower.getPendingWrites()));
+        metrics.searches().increment();
+        return getBuiltIndex(request.indexId()).search(store.getKeyValueStore(), request, pendingWrites);
+    }
+
+    private IndexPostings getBuiltIndex(int indexId) {
+        IndexPostings index = store.findIndex(indexId);
+        if (index == null || !index.isBuilt()) {
+            throw StratagraphException.retryable("indexId=%d is being built or was dropped".formatted(indexId));
+        }
+        return index;
+    }
+
+    private StratagraphException createLagRefusal() {
+        metrics.lagRefusals().increment();
+        return StratagraphException.retryable("catching up with lagRecordCount=" + getLag());
+    }
+
+    private void discardIndexes() {
+        metrics.rebuilds().increment();
+        cancelBuild();
+        audits.closeAll();
+        List.copyOf(store.getIndexes()).forEach(index -> store.discardIndex(index.getId()));
+        searches.failAll(StratagraphException.retryable("the replica is rebuilding"));
+        applySchema();
+    }
+
+    private void finishBuild() {
+        if (!closed && builder != null && store.getBuiltIndexIds().containsAll(builder.getIndexIds())) {
+            LOG.info("Built shard={} from postingCount={}", shardId, builder.getScannedPostingCount());
+            builder = null;
+            store.flush();
+            applySchema();
+        }
+    }
+
+    private void cancelBuild() {
+        if (builder != null) {
+            builder.cancel();
+            builder = null;
+        }
+    }
+
+    private boolean isRebuilding() {
+        List<Integer> builtIds = store.getBuiltIndexIds();
+        return view.getMap().schema().indexes().stream()
+                .anyMatch(index -> !index.isBuilding() && !builtIds.contains(index.id()));
+    }
+
+    private long getFreshTimestamp() {
+        long timestamp = Long.MAX_VALUE;
+        for (PartitionFollower follower : followers.values()) {
+            timestamp = Math.min(timestamp, follower.getFreshTimestamp());
+        }
+        return timestamp;
+    }
+
+    private Map<Integer, Long> getAppliedPositions() {
+        Map<Integer, Long> positions = new TreeMap<>();
+        followers.forEach((partitionId, follower) -> positions.put(partitionId, follower.getAppliedPosition()));
+        return positions;
+    }
+}

@@ -1,0 +1,209 @@
+package io.stratagraph.index;
+
+import io.stratagraph.protocol.index.KeyRange;
+import io.stratagraph.runtime.KeyValueStore;
+import io.stratagraph.runtime.NodeRuntime;
+import io.stratagraph.runtime.WriteBatch;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The indexes of one shard replica, and the write-back of their changes.
+ *
+ * <p>Invariant: the store always holds a {@link Checkpoint} together with exactly the postings that it describes,
+ * because one atomic batch carries discarded ranges, changed postings and the checkpoint, and one batch is written at
+ * a time.
+ */
+final class ShardStore {
+    private static final int CACHE_BYTES_PER_CHANGE = 1024;
+    private static final int MIN_WRITE_BACK_COUNT = 4096;
+    private static final int MAX_WRITE_BACK_COUNT = 32_768;
+    private static final int CACHE_BYTES_PER_RETIRED_BYTE = 16;
+
+    private final NodeRuntime runtime;
+    private final KeyValueStore store;
+    private final int shardId;
+    private final Supplier<Map<Integer, Long>> positionsSupplier;
+    private final long writeBackCount;
+    private final long maxRetiredBytes;
+    private final Map<Integer, IndexPostings> indexes = new TreeMap<>();
+    private final List<KeyRange> discardedRanges = new ArrayList<>();
+
+    /** The checkpoint of the last completed batch. */
+    private Checkpoint writtenCheckpoint;
+
+    private Checkpoint durableCheckpoint;
+    private @Nullable CompletableFuture<Void> runningWriteBack;
+    private @Nullable CompletableFuture<Void> queuedWriteBack;
+    private boolean closed;
+
+    /** Opens the shard; {@code positionsSupplier} returns the positions that the applied records have reached. */
+    ShardStore(
+            NodeRuntime runtime,
+            KeyValueStore store,
+            int shardId,
+            long cacheBytes,
+            Supplier<Map<Integer, Long>> positionsSupplier) {
+        this.runtime = runtime;
+        this.store = store;
+        this.shardId = shardId;
+        this.positionsSupplier = positionsSupplier;
+        this.writeBackCount =
+                Math.clamp(cacheBytes / CACHE_BYTES_PER_CHANGE, MIN_WRITE_BACK_COUNT, MAX_WRITE_BACK_COUNT);
+        this.maxRetiredBytes = cacheBytes / CACHE_BYTES_PER_RETIRED_BYTE;
+        byte[] stored = store.get(StoreKeys.getCheckpointKey(shardId));
+        this.writtenCheckpoint = stored == null ? Checkpoint.EMPTY : Checkpoint.CODEC.fromBytes(stored);
+        this.durableCheckpoint = writtenCheckpoint;
+        for (Checkpoint.Index state : writtenCheckpoint.indexes()) {
+            indexes.put(state.id(), new IndexPostings(shardId, state, maxRetiredBytes));
+        }
+    }
+
+    /** Removes everything that {@code store} holds for a shard that is not open. */
+    static void deleteShard(KeyValueStore store, int shardId) {
+        KeyRange postings = StoreKeys.getShardRange(shardId);
+        store.write(new WriteBatch()
+                .deleteRange(postings.from(), postings.to())
+                .delete(StoreKeys.getCheckpointKey(shardId)));
+    }
+
+    KeyValueStore getKeyValueStore() {
+        return store;
+    }
+
+    @Nullable
+    IndexPostings findIndex(int indexId) {
+        return indexes.get(indexId);
+    }
+
+    Collection<IndexPostings> getIndexes() {
+        return indexes.values();
+    }
+
+    List<Integer> getBuiltIndexIds() {
+        return indexes.values().stream()
+                .filter(IndexPostings::isBuilt)
+                .map(IndexPostings::getId)
+                .toList();
+    }
+
+    /** Replaces the index by an empty, unbuilt one. Its old postings leave the store with the next write-back. */
+    IndexPostings resetIndex(int indexId) {
+        discardIndex(indexId);
+        IndexPostings index = new IndexPostings(shardId, new Checkpoint.Index(indexId, false, 0), maxRetiredBytes);
+        indexes.put(indexId, index);
+        return index;
+    }
+
+    void discardIndex(int indexId) {
+        IndexPostings index = indexes.remove(indexId);
+        if (index != null) {
+            discardedRanges.add(KeyRange.ofPrefix(index.getPrefix()));
+        }
+    }
+
+    /** Returns the position from which a restart would continue at the latest. */
+    long getDurablePosition(int partitionId) {
+        return durableCheckpoint.positions().getOrDefault(partitionId, 0L);
+    }
+
+    /** Returns true while so many changes wait for the store that no more records should be requested. */
+    boolean isBufferFull() {
+        return countRecentChanges() >= 2 * writeBackCount;
+    }
+
+    void writeBackIfDue() {
+        if (countRecentChanges() >= writeBackCount) {
+            writeBack();
+        }
+    }
+
+    /** Completes when the store has every change made before this call. Its dependents run before the next batch. */
+    CompletableFuture<Void> writeBack() {
+        if (runningWriteBack == null) {
+            return startWriteBack(new CompletableFuture<>());
+        }
+        if (queuedWriteBack == null) {
+            queuedWriteBack = new CompletableFuture<>();
+        }
+        return queuedWriteBack;
+    }
+
+    /** Makes every change made before this call durable. */
+    void flush() {
+        writeBack().thenRun(() -> {
+            Checkpoint checkpoint = writtenCheckpoint;
+            if (!checkpoint.equals(durableCheckpoint)) {
+                store.flush().thenRun(() -> durableCheckpoint = checkpoint);
+            }
+        });
+    }
+
+    /** Starts no further batch, and completes once none is being written. */
+    CompletableFuture<Void> close() {
+        closed = true;
+        return runningWriteBack == null ? CompletableFuture.completedFuture(null) : runningWriteBack;
+    }
+
+    private long countRecentChanges() {
+        long count = 0;
+        for (IndexPostings index : indexes.values()) {
+            count += index.getRecentChangeCount();
+        }
+        return count;
+    }
+
+    private CompletableFuture<Void> startWriteBack(CompletableFuture<Void> result) {
+        if (closed) {
+            return result;
+        }
+        List<IndexPostings> frozen = List.copyOf(indexes.values());
+        Checkpoint checkpoint = new Checkpoint(
+                positionsSupplier.get(),
+                frozen.stream().map(IndexPostings::createCheckpoint).toList());
+        if (checkpoint.equals(writtenCheckpoint) && discardedRanges.isEmpty() && countRecentChanges() == 0) {
+            result.complete(null);
+            return result;
+        }
+        WriteBatch batch = new WriteBatch();
+        discardedRanges.forEach(range -> batch.deleteRange(range.from(), range.to()));
+        discardedRanges.clear();
+        batch.put(StoreKeys.getCheckpointKey(shardId), Checkpoint.CODEC.toBytes(checkpoint));
+        List<Consumer<WriteBatch>> changeWriters =
+                frozen.stream().map(IndexPostings::freezeChanges).toList();
+        runningWriteBack = result;
+        runtime.getLoop()
+                .runInBackground(() -> {
+                    changeWriters.forEach(writer -> writer.accept(batch));
+                    store.write(batch);
+                    return checkpoint;
+                })
+                .whenComplete((written, error) -> {
+                    if (error == null) {
+                        frozen.forEach(IndexPostings::releaseFrozenChanges);
+                        finishWriteBack(written, result);
+                    } else if (!closed) {
+                        runtime.failNode("Cannot write the postings of index shard=" + shardId, error);
+                    }
+                });
+        return result;
+    }
+
+    private void finishWriteBack(Checkpoint checkpoint, CompletableFuture<Void> result) {
+        writtenCheckpoint = checkpoint;
+        result.complete(null);
+        runningWriteBack = null;
+        CompletableFuture<Void> queued = queuedWriteBack;
+        queuedWriteBack = null;
+        if (queued != null) {
+            startWriteBack(queued);
+        }
+    }
+}

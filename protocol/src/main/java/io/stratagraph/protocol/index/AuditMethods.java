@@ -1,0 +1,48 @@
+package io.stratagraph.protocol.index;
+
+import io.stratagraph.runtime.RpcMethod;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The calls with which {@code index verify} reads a replica's live postings as of exact log positions, while writes go
+ * on. None of them makes the replica pull.
+ *
+ * <p>The caller first opens an audit: the replica takes a snapshot and records the intent records that it applies from
+ * then on. The caller then takes snapshots of the partitions, whose log ends are therefore not below the replica's
+ * snapshot, and aligns the audit with them. Both sides now describe the same prefix of each log.
+ */
+public final class AuditMethods {
+    /** Returns the ids of the indexes that are complete in the snapshot. */
+    public static final RpcMethod<AuditKey, Opened> OPEN =
+            RpcMethod.of(77, "index.openAudit", AuditKey.class, Opened.class);
+
+    /** Returns how many records the replica was still missing after a short wait for its own periodic pull. */
+    public static final RpcMethod<Alignment, Long> ALIGN =
+            RpcMethod.of(78, "index.alignAudit", Alignment.class, Long.class);
+
+    public static final RpcMethod<DigestRequest, DigestPage> DIGEST =
+            RpcMethod.of(79, "index.digest", DigestRequest.class, DigestPage.class);
+
+    /** One-way. */
+    public static final RpcMethod<AuditKey, Void> CLOSE =
+            RpcMethod.of(80, "index.closeAudit", AuditKey.class, Void.class);
+
+    private AuditMethods() {}
+
+    /** Names an audit; the caller chooses {@code auditId} at random. */
+    public record AuditKey(int shardId, long auditId) {}
+
+    /** The indexes that an audit covers. */
+    public record Opened(List<Integer> builtIndexIds) {}
+
+    /** The log end, by partition id, of the storage snapshots. */
+    public record Alignment(AuditKey audit, Map<Integer, Long> logEnds) {}
+
+    /** Asks for the digest of the next postings of one index, from {@code cursor} on; empty for the first page. */
+    public record DigestRequest(AuditKey audit, int indexId, byte[] cursor, long[] selectedBuckets) {}
+
+    /** One page; {@code nextCursor} is null after the last. */
+    public record DigestPage(PostingDigest.Part digest, byte @Nullable [] nextCursor) {}
+}

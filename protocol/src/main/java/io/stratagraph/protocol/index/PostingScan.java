@@ -1,0 +1,80 @@
+package io.stratagraph.protocol.index;
+
+import io.stratagraph.protocol.cluster.ClusterView;
+import io.stratagraph.protocol.cluster.PartitionRouter;
+import io.stratagraph.runtime.NodeRuntime;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+
+/** The caller's side of {@link IndexMethods#SCAN_POSTINGS} for one partition. One page is in progress at a time. */
+public final class PostingScan implements AutoCloseable {
+    /** A few milliseconds of work for the storage node. */
+    public static final int PAGE_VERTEX_COUNT = 1024;
+
+    private static final long PAGE_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(10);
+    private static final byte[] FIRST_CURSOR = new byte[0];
+
+    private final NodeRuntime runtime;
+    private final ClusterView view;
+    private final int partitionId;
+    private final long schemaVersion;
+    private final List<Integer> indexIds;
+    private long scanId;
+    private byte[] cursor = FIRST_CURSOR;
+    private boolean finished;
+
+    public PostingScan(
+            NodeRuntime runtime, ClusterView view, int partitionId, long schemaVersion, List<Integer> indexIds) {
+        this.runtime = runtime;
+        this.view = view;
+        this.partitionId = partitionId;
+        this.schemaVersion = schemaVersion;
+        this.indexIds = indexIds;
+        this.scanId = runtime.getLoop().getRandom().nextLong();
+    }
+
+    public int getPartitionId() {
+        return partitionId;
+    }
+
+    /** Reads the page at the cursor without moving it. After a change of leader it comes from a new snapshot. */
+    public CompletableFuture<PostingScanResponse.Page> readPage(int maxVertexCount) {
+        return view.getRouter()
+                .callLeader(
+                        partitionId,
+                        IndexMethods.SCAN_POSTINGS,
+                        new PostingScanRequest(partitionId, scanId, schemaVersion, indexIds, cursor, maxVertexCount),
+                        runtime.getLoop().getNanos() + PAGE_TIMEOUT_NANOS,
+                        response -> response instanceof PostingScanResponse.NotLeader notLeader
+                                ? new PartitionRouter.Redirect(notLeader.leaderHint())
+                                : null)
+                .thenApply(PostingScanResponse.Page.class::cast);
+    }
+
+    /** Moves the cursor past {@code page}. */
+    public void advance(PostingScanResponse.Page page) {
+        byte[] nextCursor = page.nextCursor();
+        finished = nextCursor == null;
+        cursor = nextCursor == null ? FIRST_CURSOR : nextCursor;
+    }
+
+    public boolean isFinished() {
+        return finished;
+    }
+
+    /** Moves the cursor to the start of the same snapshot. */
+    public void rewind() {
+        cursor = FIRST_CURSOR;
+        finished = false;
+    }
+
+    /** Releases the snapshot. A later page continues at the cursor in a new one. */
+    @Override
+    public void close() {
+        for (String nodeName : view.getMap().partitions().get(partitionId).replicas()) {
+            runtime.getRpc().send(view.getRouter().getAddress(nodeName), IndexMethods.CLOSE_SCAN, scanId);
+        }
+        scanId = runtime.getLoop().getRandom().nextLong();
+    }
+}
