@@ -1,0 +1,101 @@
+package io.stratagraph.storage.graph;
+
+import io.stratagraph.runtime.KeyValueIterator;
+import io.stratagraph.runtime.KeyValueSnapshot;
+import io.stratagraph.runtime.KeyValueStore;
+import io.stratagraph.runtime.WriteBatch;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/** Counts the look-ups and iterator steps of a store, so that tests can assert a cost without a clock. */
+final class CountingStore implements KeyValueStore {
+    private final KeyValueStore store;
+    private long accessCount;
+
+    CountingStore(KeyValueStore store) {
+        this.store = store;
+    }
+
+    long countAccesses(Runnable action) {
+        long before = accessCount;
+        action.run();
+        return accessCount - before;
+    }
+
+    @Override
+    public byte[] get(byte[] key) {
+        accessCount++;
+        return store.get(key);
+    }
+
+    @Override
+    public List<byte[]> multiGet(List<byte[]> keys) {
+        accessCount += keys.size();
+        return store.multiGet(keys);
+    }
+
+    @Override
+    public KeyValueIterator scan(byte[] fromKey, byte[] toKey) {
+        return countSteps(store.scan(fromKey, toKey));
+    }
+
+    @Override
+    public KeyValueIterator scanReverse(byte[] fromKey, byte[] toKey) {
+        return countSteps(store.scanReverse(fromKey, toKey));
+    }
+
+    @Override
+    public void write(WriteBatch batch) {
+        store.write(batch);
+    }
+
+    @Override
+    public CompletableFuture<Void> flush() {
+        return store.flush();
+    }
+
+    @Override
+    public KeyValueSnapshot createSnapshot() {
+        return store.createSnapshot();
+    }
+
+    @Override
+    public boolean isOverloaded() {
+        return store.isOverloaded();
+    }
+
+    @Override
+    public void close() {
+        store.close();
+    }
+
+    private KeyValueIterator countSteps(KeyValueIterator iterator) {
+        return new KeyValueIterator() {
+            @Override
+            public boolean next() {
+                accessCount++;
+                return iterator.next();
+            }
+
+            @Override
+            public void seek(byte[] key) {
+                iterator.seek(key);
+            }
+
+            @Override
+            public byte[] getKey() {
+                return iterator.getKey();
+            }
+
+            @Override
+            public byte[] getValue() {
+                return iterator.getValue();
+            }
+
+            @Override
+            public void close() {
+                iterator.close();
+            }
+        };
+    }
+}

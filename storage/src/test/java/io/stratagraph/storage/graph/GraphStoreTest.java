@@ -1,0 +1,172 @@
+package io.stratagraph.storage.graph;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.tuple;
+
+import io.stratagraph.model.ElementId;
+import io.stratagraph.model.graph.ClaimKey;
+import io.stratagraph.model.graph.Direction;
+import io.stratagraph.model.graph.EdgeKey;
+import io.stratagraph.model.graph.EdgeRecord;
+import io.stratagraph.model.graph.IntentRecord;
+import io.stratagraph.model.graph.Mutation;
+import io.stratagraph.model.graph.PropertyValue;
+import io.stratagraph.model.graph.ReadCondition;
+import io.stratagraph.model.graph.VertexRecord;
+import io.stratagraph.model.query.AdjacencyPage;
+import io.stratagraph.model.query.AdjacencyQuery;
+import io.stratagraph.model.query.PropertyOrder;
+import io.stratagraph.model.query.VertexQuery;
+import io.stratagraph.model.schema.EdgeOrder;
+import io.stratagraph.model.schema.IndexDefinition;
+import io.stratagraph.model.schema.IndexType;
+import io.stratagraph.protocol.storage.ReadOperation;
+import io.stratagraph.protocol.storage.ReadResult;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+
+class GraphStoreTest {
+    private static final ElementId CARD = ElementId.of(1);
+    private static final IndexDefinition STATUS_INDEX =
+            new IndexDefinition(0, "card", "status", IndexType.STRING, false, 0);
+    private static final AdjacencyQuery NEWEST_PAYMENT = new AdjacencyQuery(
+            Direction.OUT,
+            List.of(),
+            null,
+            List.of(),
+            new PropertyOrder("time", true),
+            1,
+            AdjacencyQuery.Output.EDGES,
+            null);
+
+    private final StoreFixture fixture = new StoreFixture(1, 16 << 20);
+
+    @Test
+    void lateBlindWriteIsVisibleOnlyBelowNewerWriteAndRetiresItsValue() {
+        fixture.setSchema(List.of(STATUS_INDEX), List.of());
+        fixture.commit(1, createCard(CARD));
+        fixture.commit(7, setStatus("blocked"));
+
+        assertThat(fixture.commit(5, setStatus("flagged")))
+                .extracting(IntentRecord::key, IntentRecord::live, IntentRecord::timestamp)
+                .containsExactly(tuple(IndexType.STRING.encodeKey("flagged"), false, 7L));
+        assertThat(readStatus(4)).isEmpty();
+        assertThat(readStatus(6)).containsExactly(PropertyValue.of("flagged"));
+        assertThat(readStatus(7)).containsExactly(PropertyValue.of("blocked"));
+    }
+
+    @Test
+    void derivesPendingPostingsForVertexCreatedInSameTransaction() {
+        fixture.setSchema(List.of(STATUS_INDEX), List.of());
+        List<IntentRecord> postings = new ArrayList<>();
+        fixture.graph.derivePendingPostings(List.of(createCard(CARD), setStatus("flagged")), postings::add);
+
+        assertThat(postings).extracting(IntentRecord::key).containsExactly(IndexType.STRING.encodeKey("flagged"));
+    }
+
+    @Test
+    void refusesSnapshotsOlderThanStateAfterRestart() {
+        fixture.commit(5, createCard(CARD));
+        fixture.reopen();
+
+        assertThatThrownBy(() -> readStatus(4)).hasMessageStartingWith("RETRYABLE: The snapshot at timestamp=4");
+        assertThat(fixture.graph.hasChangedSince(new ReadCondition.VertexExistence(CARD), 4))
+                .isTrue();
+        assertThat(readStatus(5)).isEmpty();
+    }
+
+    @Test
+    void edgeLoadThatExceedsHistoryBudgetKeepsVertexSnapshotsValid() {
+        fixture.commit(1, createCard(CARD));
+        addPayments(2, 100_000);
+
+        assertThat(fixture.graph.hasChangedSince(new ReadCondition.VertexExistence(CARD), 1))
+                .isFalse();
+        assertThat(readStatus(1)).isEmpty();
+        assertThatThrownBy(() -> fixture.readPage(NEWEST_PAYMENT, CARD, null, 1))
+                .hasMessageStartingWith("RETRYABLE");
+    }
+
+    @Test
+    void expiresOnlyClaimsWhoseCurrentExpiryHasPassed() {
+        List<ClaimKey> keys = List.of("expired", "extended", "permanent").stream()
+                .map(ClaimKey::forIdempotencyKey)
+                .toList();
+        keys.forEach(key -> fixture.commit(1, new Mutation.PutClaim(key, new byte[] {1}, 10)));
+        fixture.commit(2, new Mutation.PutClaim(keys.get(1), new byte[] {1}, 30));
+        fixture.commit(2, new Mutation.PutClaim(keys.get(2), new byte[] {1}, 0));
+
+        fixture.graph.expireClaims(20);
+        assertThat(keys).map(fixture.graph::containsClaim).containsExactly(false, true, true);
+        fixture.reopen();
+        fixture.graph.expireClaims(40);
+        assertThat(keys).map(fixture.graph::containsClaim).containsExactly(false, false, true);
+    }
+
+    @Test
+    void migratesExistingEdgesToNewOrderAcrossRestart() {
+        addPayments(1, 5000);
+        fixture.setSchema(List.of(), List.of(new EdgeOrder("paid", "time")));
+        AdjacencyPage firstPage = fixture.readPage(NEWEST_PAYMENT, CARD, null, 1);
+        assertThat(firstPage.cursor()).isNotNull();
+        fixture.simulation.runUntil(() -> fixture.graph.getDirtyBytes() > 10_000);
+        assertThatThrownBy(() -> fixture.readPage(NEWEST_PAYMENT, CARD, firstPage.cursor(), 1))
+                .hasMessageStartingWith("RETRYABLE: The edge order changed");
+
+        fixture.reopen();
+        assertThat(fixture.graph.isMigratingEdgeOrder()).isTrue();
+        fixture.simulation.runUntil(() -> !fixture.graph.isMigratingEdgeOrder());
+
+        assertThat(fixture.readPage(NEWEST_PAYMENT, CARD, null, 1))
+                .isEqualTo(new AdjacencyPage(1, List.of(), List.of(createPayment(4999)), null));
+    }
+
+    @Test
+    void leaderWarmsCacheAfterManyMisses() {
+        List<ElementId> ids = LongStream.range(0, 5000).mapToObj(ElementId::of).toList();
+        ids.forEach(id -> fixture.commit(1, createCard(id)));
+        addPayments(1, 500);
+        fixture.reopen();
+        fixture.graph.setLeader(true);
+        fixture.graph.read(new ReadOperation.Vertices(VertexQuery.WHOLE, ids.subList(0, 1000)), 1);
+        fixture.simulation.runFor(Duration.ofSeconds(2));
+
+        AdjacencyQuery neighbors = AdjacencyQuery.of(Direction.OUT, List.of(), 20, AdjacencyQuery.Output.NEIGHBORS);
+        assertThat(fixture.disk.countAccesses(() -> {
+                    fixture.graph.read(new ReadOperation.Vertices(VertexQuery.WHOLE, ids), 1);
+                    assertThat(fixture.readPage(neighbors, CARD, null, 1).count())
+                            .isEqualTo(20);
+                }))
+                .isZero();
+    }
+
+    private void addPayments(long timestamp, int count) {
+        for (int index = 0; index < count; index++) {
+            fixture.commit(timestamp, new Mutation.AddEdge(Direction.OUT, createPayment(index)));
+        }
+        fixture.writeBack();
+    }
+
+    private List<PropertyValue> readStatus(long timestamp) {
+        ReadResult result = fixture.graph.read(new ReadOperation.Vertices(VertexQuery.WHOLE, List.of(CARD)), timestamp);
+        return ((ReadResult.Vertices) result).records().getFirst().getValues("status");
+    }
+
+    private static Mutation createCard(ElementId id) {
+        return new Mutation.CreateVertex(new VertexRecord(id, "card", Map.of()));
+    }
+
+    private static Mutation setStatus(String status) {
+        return new Mutation.SetProperty(CARD, "status", List.of(PropertyValue.of(status)));
+    }
+
+    private static EdgeRecord createPayment(long time) {
+        return new EdgeRecord(
+                new EdgeKey(CARD, "paid", ElementId.of(time), ElementId.of(1), false), Map.of("time", time));
+    }
+}

@@ -1,0 +1,89 @@
+package io.stratagraph.storage.graph;
+
+import io.stratagraph.model.ElementId;
+import io.stratagraph.model.Version;
+import io.stratagraph.model.graph.IntentRecord;
+import io.stratagraph.model.graph.Mutation;
+import io.stratagraph.model.query.AdjacencyPage;
+import io.stratagraph.model.query.AdjacencyQuery;
+import io.stratagraph.model.schema.EdgeOrder;
+import io.stratagraph.model.schema.IndexDefinition;
+import io.stratagraph.model.schema.Schema;
+import io.stratagraph.protocol.storage.ReadOperation;
+import io.stratagraph.protocol.storage.ReadResult;
+import io.stratagraph.runtime.NodeRuntime;
+import io.stratagraph.runtime.WriteBatch;
+import io.stratagraph.simulation.Simulation;
+import java.util.ArrayList;
+import java.util.List;
+
+/** A {@link GraphStore} on a simulated node, with the calls that a partition replica makes around it. */
+final class StoreFixture {
+    private static final byte[] PREFIX = {7, (byte) 0xFF};
+
+    final Simulation simulation;
+    final CountingStore disk;
+    private final GraphEngine engine;
+    private Schema schema = Schema.EMPTY;
+    GraphStore graph;
+
+    StoreFixture(long seed, long cacheBytes) {
+        simulation = new Simulation(seed);
+        NodeRuntime runtime = simulation.addNode("storage").start();
+        disk = new CountingStore(runtime.openStore("state"));
+        engine = new GraphEngine(runtime, disk, cacheBytes);
+        graph = engine.open(PREFIX);
+    }
+
+    void setSchema(List<IndexDefinition> indexes, List<EdgeOrder> edgeOrders) {
+        schema = new Schema(schema.version() + 1, indexes.size(), indexes, edgeOrders);
+        graph.setSchema(schema);
+    }
+
+    List<IntentRecord> commit(long timestamp, Mutation... mutations) {
+        List<IntentRecord> intents = new ArrayList<>();
+        graph.apply(new Version(timestamp, 1), List.of(mutations), intents::add);
+        return intents;
+    }
+
+    DirtyState writeWithoutMarking() {
+        DirtyState state = graph.captureDirtyState();
+        WriteBatch batch = new WriteBatch();
+        state.writeTo(batch);
+        disk.write(batch);
+        return state;
+    }
+
+    void writeBack() {
+        graph.markWritten(writeWithoutMarking());
+    }
+
+    /** Writes back and opens the store again, which empties its cache and history. */
+    void reopen() {
+        writeBack();
+        graph.close();
+        graph = engine.open(PREFIX);
+        graph.setSchema(schema);
+    }
+
+    AdjacencyPage readPage(AdjacencyQuery query, ElementId vertex, byte[] cursor, long timestamp) {
+        ReadResult result = graph.read(new ReadOperation.Adjacency(query, List.of(vertex), cursor), timestamp);
+        return ((ReadResult.Adjacency) result).pages().getFirst();
+    }
+
+    /** Returns all pages as one, and runs {@code betweenPages} after each but the last. */
+    AdjacencyPage readAllPages(AdjacencyQuery query, ElementId vertex, long timestamp, Runnable betweenPages) {
+        AdjacencyPage all = new AdjacencyPage(0, new ArrayList<>(), new ArrayList<>(), null);
+        int count = 0;
+        for (byte[] cursor = null; ; betweenPages.run()) {
+            AdjacencyPage page = readPage(query, vertex, cursor, timestamp);
+            count += page.count();
+            all.neighbors().addAll(page.neighbors());
+            all.edges().addAll(page.edges());
+            cursor = page.cursor();
+            if (cursor == null) {
+                return new AdjacencyPage(count, all.neighbors(), all.edges(), null);
+            }
+        }
+    }
+}
