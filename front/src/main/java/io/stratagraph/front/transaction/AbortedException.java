@@ -1,0 +1,17 @@
+package io.stratagraph.front.transaction;
+
+import io.stratagraph.model.ErrorCode;
+import io.stratagraph.model.StratagraphException;
+import io.stratagraph.protocol.transaction.CommitResult;
+
+/** A commit that is aborted for good, so that a new attempt cannot apply the writes twice. */
+final class AbortedException extends StratagraphException {
+    private static final long serialVersionUID = 1L;
+
+    final transient CommitResult.Aborted abort;
+
+    AbortedException(CommitResult.Aborted abort) {
+        super(ErrorCode.RETRYABLE, abort.message());
+        this.abort = abort;
+    }
+}

@@ -1,0 +1,232 @@
+package io.stratagraph.front.transaction;
+
+import io.stratagraph.model.ElementId;
+import io.stratagraph.model.StratagraphException;
+import io.stratagraph.model.graph.ClaimKey;
+import io.stratagraph.model.graph.Direction;
+import io.stratagraph.model.graph.EdgeRecord;
+import io.stratagraph.model.graph.Mutation;
+import io.stratagraph.model.graph.PropertyValue;
+import io.stratagraph.model.graph.ReadCondition;
+import io.stratagraph.model.graph.VertexRecord;
+import io.stratagraph.model.query.AdjacencyQuery;
+import io.stratagraph.model.schema.IndexDefinition;
+import io.stratagraph.runtime.Futures;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Turns a write set into mutations, and adds the read conditions that they require. Used once per transaction.
+ *
+ * <p>It reads what the transaction has not read yet, in at most three parallel rounds: the edges of dropped vertices;
+ * the written vertices and the endpoints of added edges; the claims. Mutations are ordered so that each applies to the
+ * result of the earlier ones: edge removals, vertex drops, creations and properties, edge additions, claims.
+ */
+final class CommitPlanner {
+    private static final List<Direction> HALVES = List.of(Direction.OUT, Direction.IN);
+
+    private final Snapshot snapshot;
+    private final SnapshotCache cache;
+    private final WriteSet writes;
+    private final ReadSet reads;
+    private final Map<ElementId, VertexRecord> storedVertices = new HashMap<>();
+    private final ClaimSet claims = new ClaimSet();
+    private final List<Mutation> mutations = new ArrayList<>();
+
+    CommitPlanner(Snapshot snapshot, WriteState state) {
+        this.snapshot = snapshot;
+        this.cache = state.cache();
+        this.writes = state.writes();
+        this.reads = state.reads();
+    }
+
+    CompletableFuture<List<Mutation>> planMutations() {
+        return removeEdgesOfDroppedVertices()
+                .thenCompose(removed -> {
+                    List<ElementId> wholeIds = new ArrayList<>();
+                    Set<ElementId> labelIds = collectStoredEndpoints();
+                    for (VertexChange change : writes.getVertexChanges()) {
+                        if (needsOldValues(change)) {
+                            wholeIds.add(change.id);
+                        } else if (change.createdLabel == null) {
+                            labelIds.add(change.id);
+                        }
+                    }
+                    return readStoredVertices(wholeIds, true)
+                            .thenCombine(readStoredVertices(new ArrayList<>(labelIds), false), (whole, labels) -> null);
+                })
+                .thenCompose(read -> {
+                    planEdgeRemovals();
+                    writes.getVertexChanges().forEach(change -> planVertex(change, storedVertices.get(change.id)));
+                    planEdgeAdditions();
+                    return planClaims();
+                });
+    }
+
+    /** Returns whether the commit has to release claims of the stored vertex, whatever its label turns out to be. */
+    private boolean needsOldValues(VertexChange change) {
+        if (change.hidesStored()) {
+            return change.dropsStored;
+        }
+        for (IndexDefinition index : snapshot.getSchema().indexes()) {
+            if (index.unique() && change.properties.containsKey(index.property())) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    /** Requires the vertices to exist, in the snapshot and until the commit, unless the transaction drops them. */
+    private CompletableFuture<Void> readStoredVertices(List<ElementId> ids, boolean needsProperties) {
+        return cache.readVertices(ids, needsProperties).thenAccept(records -> {
+            for (int index = 0; index < ids.size(); index++) {
+                ElementId id = ids.get(index);
+                VertexRecord record = records.get(index);
+                VertexChange change = writes.findVertexChange(id);
+                if (record == null && (change == null || !change.dropsStored)) {
+                    throw StratagraphException.invalidRequest("No vertex has id=" + id);
+                }
+                reads.addCondition(new ReadCondition.VertexExistence(id));
+                if (record != null && change != null && (needsProperties || !needsOldValues(change))) {
+                    storedVertices.put(id, record);
+                }
+            }
+        });
+    }
+
+    private CompletableFuture<Void> removeEdgesOfDroppedVertices() {
+        List<ElementId> droppedIds = new ArrayList<>(0);
+        for (VertexChange change : writes.getVertexChanges()) {
+            if (change.dropsStored) {
+                droppedIds.add(change.id);
+            }
+        }
+        if (droppedIds.isEmpty()) {
+            return CompletableFuture.completedFuture(null);
+        }
+        List<CompletableFuture<Void>> directions = new ArrayList<>();
+        for (Direction half : HALVES) {
+            AdjacencyQuery query =
+                    AdjacencyQuery.of(half, List.of(), AdjacencyQuery.NO_LIMIT, AdjacencyQuery.Output.EDGES);
+            droppedIds.forEach(id -> reads.addAdjacencyRead(id, query));
+            directions.add(snapshot.readEdges(droppedIds, query).thenCompose(this::removeStoredEdges));
+        }
+        return Futures.collectAll(directions).thenApply(removed -> null);
+    }
+
+    /** The write limit ends the paging, so a supernode is refused after a bounded number of reads. */
+    private CompletableFuture<Void> removeStoredEdges(List<Page<EdgeRecord>> pages) {
+        List<CompletableFuture<Void>> visits = new ArrayList<>(pages.size());
+        for (Page<EdgeRecord> page : pages) {
+            visits.add(page.visitPages(edges -> {
+                edges.forEach(writes::removeStoredEdge);
+                return true;
+            }));
+        }
+        return Futures.collectAll(visits).thenApply(visited -> null);
+    }
+
+    private Set<ElementId> collectStoredEndpoints() {
+        Set<ElementId> endpoints = new LinkedHashSet<>();
+        for (EdgeChange change : writes.getEdgeChanges()) {
+            if (change.current != null) {
+                for (Direction half : HALVES) {
+                    VertexChange vertex = writes.findVertexChange(change.key.getVertex(half));
+                    if (vertex == null || vertex.createdLabel == null) {
+                        endpoints.add(change.key.getVertex(half));
+                    }
+                }
+            }
+        }
+        return endpoints;
+    }
+
+    private void planEdgeRemovals() {
+        for (EdgeChange change : writes.getEdgeChanges()) {
+            EdgeRecord stored = change.stored;
+            if (stored != null) {
+                for (Direction half : HALVES) {
+                    mutations.add(new Mutation.RemoveEdge(half, stored));
+                    reads.addEdgeRead(change.key, half);
+                    reads.addCondition(new ReadCondition.VertexExistence(change.key.getVertex(half)));
+                }
+                if (change.key.supplied() && change.current == null) {
+                    claims.releaseEdgeId(change.key);
+                }
+            }
+        }
+    }
+
+    private void planEdgeAdditions() {
+        for (EdgeChange change : writes.getEdgeChanges()) {
+            EdgeRecord current = change.current;
+            if (current != null) {
+                mutations.add(new Mutation.AddEdge(Direction.OUT, current));
+                mutations.add(new Mutation.AddEdge(Direction.IN, current));
+                if (change.key.supplied() && change.stored == null) {
+                    claims.acquireEdgeId(change.key);
+                }
+            }
+        }
+    }
+
+    private void planVertex(VertexChange change, @Nullable VertexRecord stored) {
+        reads.addCondition(new ReadCondition.VertexExistence(change.id));
+        if (change.dropsStored && stored != null) {
+            mutations.add(new Mutation.DropVertex(change.id));
+            reads.addCondition(new ReadCondition.AllProperties(change.id, List.of()));
+            stored.properties().forEach((key, values) -> {
+                IndexDefinition index = snapshot.getSchema().findIndex(stored.label(), key);
+                if (index != null && index.unique()) {
+                    claims.releaseValues(index, change.id, values);
+                }
+            });
+        }
+        String createdLabel = change.createdLabel;
+        if (createdLabel != null) {
+            mutations.add(new Mutation.CreateVertex(new VertexRecord(change.id, createdLabel, change.properties)));
+            change.properties.forEach((key, values) -> checkIndex(change.id, createdLabel, key, List.of(), values));
+        } else if (!change.dropsStored && stored != null) {
+            for (Map.Entry<String, List<PropertyValue>> property : change.properties.entrySet()) {
+                String key = property.getKey();
+                List<PropertyValue> values = property.getValue();
+                mutations.add(new Mutation.SetProperty(change.id, key, values));
+                boolean isUnique = checkIndex(change.id, stored.label(), key, stored.getValues(key), values);
+                if (isUnique || values.isEmpty()) {
+                    reads.addCondition(new ReadCondition.Property(change.id, key));
+                }
+            }
+        }
+    }
+
+    /** Checks the types of {@code newValues} and moves the claims. Returns whether {@code key} has a unique index. */
+    private boolean checkIndex(
+            ElementId vertex, String label, String key, List<PropertyValue> oldValues, List<PropertyValue> newValues) {
+        IndexDefinition index = snapshot.getSchema().findIndex(label, key);
+        if (index == null) {
+            return false;
+        }
+        newValues.forEach(value -> index.checkValue(value.value()));
+        if (index.unique()) {
+            claims.releaseValues(index, vertex, oldValues);
+            claims.acquireValues(index, vertex, newValues);
+        }
+        return index.unique();
+    }
+
+    private CompletableFuture<List<Mutation>> planClaims() {
+        List<ClaimKey> keys = claims.getKeys();
+        keys.forEach(key -> reads.addCondition(new ReadCondition.Claim(key)));
+        return cache.readClaims(keys).thenApply(storedOwners -> {
+            claims.appendMutations(storedOwners, mutations);
+            mutations.addAll(writes.getResultClaims());
+            return mutations;
+        });
+    }
+}

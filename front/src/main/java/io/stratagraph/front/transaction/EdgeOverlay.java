@@ -1,0 +1,118 @@
+package io.stratagraph.front.transaction;
+
+import io.stratagraph.model.ElementId;
+import io.stratagraph.model.graph.EdgeRecord;
+import io.stratagraph.model.query.AdjacencyQuery;
+import io.stratagraph.model.query.PropertyOrder;
+import io.stratagraph.model.value.GremlinValues;
+import io.stratagraph.runtime.Futures;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
+
+/**
+ * Merges a transaction's buffered writes into edge reads.
+ *
+ * <p>A read returns the edges that were changed before it started from the write set, and skips their stored versions.
+ * An edge that is first changed while the read is paging stays at its stored position, in its current version. So no
+ * edge appears twice, and a traversal that adds edges to the list that it reads terminates.
+ */
+final class EdgeOverlay {
+    private final Snapshot snapshot;
+    private final WriteSet writes;
+
+    EdgeOverlay(Snapshot snapshot, WriteSet writes) {
+        this.snapshot = snapshot;
+        this.writes = writes;
+    }
+
+    /** Returns the first page of whole edges at each of {@code ids}. */
+    CompletableFuture<List<Page<EdgeRecord>>> readEdges(List<ElementId> ids, AdjacencyQuery query) {
+        int startSequence = writes.getEdgeChanges().size();
+        // Storage cannot apply the limit when buffered writes may hide some of the edges that it counts.
+        boolean isAffected = ids.stream().anyMatch(id -> writes.affectsAdjacency(id, query.direction()));
+        AdjacencyQuery storedQuery = new AdjacencyQuery(
+                query.direction(),
+                query.labels(),
+                query.neighbor(),
+                query.filters(),
+                query.order(),
+                isAffected ? AdjacencyQuery.NO_LIMIT : query.limit(),
+                AdjacencyQuery.Output.EDGES,
+                null);
+        List<List<EdgeRecord>> ownEdges = new ArrayList<>(ids.size());
+        for (ElementId id : ids) {
+            ownEdges.add(
+                    isAffected
+                            ? selectCurrent(writes.getEdgeChanges(id, query.direction()), query::matches)
+                            : List.of());
+        }
+        return snapshot.readEdges(ids, storedQuery).thenCompose(storedPages -> {
+            List<CompletableFuture<Page<EdgeRecord>>> pages = new ArrayList<>(ids.size());
+            for (int index = 0; index < ids.size(); index++) {
+                Page<EdgeRecord> stored =
+                        storedPages.get(index).mapPages(edges -> applyChanges(edges, startSequence, query::matches));
+                pages.add(
+                        isAffected
+                                ? mergePages(stored, ownEdges.get(index), query)
+                                : CompletableFuture.completedFuture(stored));
+            }
+            return Futures.collectAll(pages);
+        });
+    }
+
+    /** Scans the whole graph for the edges that {@code query} matches; its direction, order and limit are unused. */
+    CompletableFuture<Page<EdgeRecord>> scanEdges(AdjacencyQuery query) {
+        int startSequence = writes.getEdgeChanges().size();
+        List<EdgeRecord> ownEdges = selectCurrent(writes.getEdgeChanges(), query::matches);
+        return Scan.scanEdges(snapshot, query.labels(), query.filters())
+                .thenApply(page -> page.mapPages(edges -> applyChanges(edges, startSequence, query::matches))
+                        .mergeItems(ownEdges, null));
+    }
+
+    private static CompletableFuture<Page<EdgeRecord>> mergePages(
+            Page<EdgeRecord> stored, List<EdgeRecord> ownEdges, AdjacencyQuery query) {
+        PropertyOrder order = query.order();
+        Page<EdgeRecord> merged = stored.mergeItems(ownEdges, order == null ? null : createComparator(order));
+        return query.limit() == AdjacencyQuery.NO_LIMIT
+                ? CompletableFuture.completedFuture(merged)
+                : merged.collectItems(query.limit()).thenApply(Page::ofLast);
+    }
+
+    private List<EdgeRecord> applyChanges(List<EdgeRecord> stored, int startSequence, Predicate<EdgeRecord> filter) {
+        if (writes.isEmpty()) {
+            return stored;
+        }
+        List<EdgeRecord> visible = new ArrayList<>(stored.size());
+        for (EdgeRecord edge : stored) {
+            EdgeChange change = writes.findEdgeChange(edge.key());
+            if (change == null) {
+                if (!writes.hasDroppedEndpoint(edge.key())) {
+                    visible.add(edge);
+                }
+            } else if (change.sequence >= startSequence && change.current != null && filter.test(change.current)) {
+                visible.add(change.current);
+            }
+        }
+        return visible;
+    }
+
+    private static List<EdgeRecord> selectCurrent(List<EdgeChange> changes, Predicate<EdgeRecord> filter) {
+        List<EdgeRecord> edges = new ArrayList<>();
+        for (EdgeChange change : changes) {
+            if (change.current != null && filter.test(change.current)) {
+                edges.add(change.current);
+            }
+        }
+        return edges;
+    }
+
+    private static Comparator<EdgeRecord> createComparator(PropertyOrder order) {
+        Comparator<EdgeRecord> ascending = Comparator.comparing(
+                edge -> Objects.requireNonNull(edge.properties().get(order.key())), GremlinValues::compareForOrder);
+        return order.descending() ? ascending.reversed() : ascending;
+    }
+}

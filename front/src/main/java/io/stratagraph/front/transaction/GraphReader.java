@@ -1,0 +1,239 @@
+package io.stratagraph.front.transaction;
+
+import io.stratagraph.model.ElementId;
+import io.stratagraph.model.graph.ClaimKey;
+import io.stratagraph.model.graph.Direction;
+import io.stratagraph.model.graph.EdgeKey;
+import io.stratagraph.model.graph.EdgeRecord;
+import io.stratagraph.model.graph.VertexRecord;
+import io.stratagraph.model.query.AdjacencyPage;
+import io.stratagraph.model.query.AdjacencyQuery;
+import io.stratagraph.model.query.PropertyFilter;
+import io.stratagraph.model.query.PropertyOrder;
+import io.stratagraph.model.query.VertexQuery;
+import io.stratagraph.runtime.Futures;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Batch reads of a transaction: its snapshot with its own writes applied. Results are in the order of the keys.
+ *
+ * <p>In a read-only transaction, queries go to storage as they are. In a write transaction, edges are always whole,
+ * and so is a vertex if the query names any key; the keys decide which read conditions a registering reader adds. The
+ * value of a claim is always registered. A search registers its hits but no range, so it does not exclude phantoms.
+ */
+public final class GraphReader {
+    private final Snapshot snapshot;
+    private final VertexFinder finder;
+    private final @Nullable WriteState state;
+
+    /** Null if this reader registers nothing. */
+    private final @Nullable ReadSet reads;
+
+    GraphReader(Snapshot snapshot, VertexFinder finder, @Nullable WriteState state, boolean registersReads) {
+        this.snapshot = snapshot;
+        this.finder = finder;
+        this.state = state;
+        this.reads = state != null && registersReads ? state.reads() : null;
+    }
+
+    /** Returns each vertex, or null if it is absent or does not match. {@code query} must return records. */
+    public CompletableFuture<List<@Nullable VertexRecord>> readVertices(List<ElementId> ids, VertexQuery query) {
+        if (state == null) {
+            return snapshot.readVertices(ids, query);
+        }
+        registerVertices(ids, query);
+        return state.readVertices(ids, query);
+    }
+
+    /** Returns whether each vertex exists and matches. {@code query} must not return records. */
+    public CompletableFuture<List<Boolean>> testVertices(List<ElementId> ids, VertexQuery query) {
+        if (state == null) {
+            return snapshot.testVertices(ids, query);
+        }
+        registerVertices(ids, query);
+
+        return state.readVertices(ids, query)
+                .thenApply(records -> records.stream().map(Objects::nonNull).toList());
+    }
+
+    /** Returns the first page of edges at each vertex. The output of {@code query} must be {@code EDGES}. */
+    public CompletableFuture<List<Page<EdgeRecord>>> readEdges(List<ElementId> ids, AdjacencyQuery query) {
+        if (state == null) {
+            return snapshot.readEdges(ids, query);
+        }
+        registerAdjacency(ids, query);
+        return new EdgeOverlay(snapshot, state.writes()).readEdges(ids, query);
+    }
+
+    /** Returns the first page of neighbors of each vertex. The output of {@code query} must be {@code NEIGHBORS}. */
+    public CompletableFuture<List<Page<ElementId>>> readNeighbors(List<ElementId> ids, AdjacencyQuery query) {
+        if (state == null) {
+            return snapshot.readAdjacency(ids, query, AdjacencyPage::neighbors);
+        }
+        Direction otherEnd = query.direction().getOpposite();
+        return readEdges(ids, query)
+                .thenApply(pages -> pages.stream()
+                        .map(page -> page.mapPages(edges -> edges.stream()
+                                .map(edge -> edge.key().getVertex(otherEnd))
+                                .toList()))
+                        .toList());
+    }
+
+    /** Returns the number of edges at each vertex. The output of {@code query} must be {@code COUNT}. */
+    public CompletableFuture<long[]> countEdges(List<ElementId> ids, AdjacencyQuery query) {
+        CompletableFuture<List<Page<Integer>>> firstPages;
+        if (state == null || state.writes().isEmpty()) {
+            registerAdjacency(ids, query);
+            firstPages = snapshot.readAdjacency(ids, query, page -> List.of(page.count()));
+        } else {
+            firstPages = readEdges(ids, query)
+                    .thenApply(pages -> pages.stream()
+                            .map(page -> page.mapPages(edges -> List.of(edges.size())))
+                            .toList());
+        }
+        return firstPages.thenCompose(GraphReader::sumCounts);
+    }
+
+    /** Returns the whole edge, or null, for each of the ids that clients see. */
+    public CompletableFuture<List<@Nullable EdgeRecord>> readEdgesById(List<?> clientIds) {
+        List<CompletableFuture<List<EdgeRecord>>> lookups = new ArrayList<>(clientIds.size());
+        for (Object clientId : clientIds) {
+            lookups.add(findEdgeKey(clientId)
+                    .thenCompose(keys -> keys.isEmpty()
+                            ? CompletableFuture.completedFuture(List.<EdgeRecord>of())
+                            : readEdge(keys.getFirst())));
+        }
+        return Futures.collectAll(lookups).thenApply(results -> {
+            List<@Nullable EdgeRecord> edges = new ArrayList<>(results.size());
+            results.forEach(result -> edges.add(result.isEmpty() ? null : result.getFirst()));
+            return edges;
+        });
+    }
+
+    /** Returns all edges that have one of {@code labels}, or any label if that is empty, and match {@code filters}. */
+    public CompletableFuture<Page<EdgeRecord>> scanEdges(List<String> labels, List<PropertyFilter> filters) {
+        if (state == null) {
+            return Scan.scanEdges(snapshot, labels, filters);
+        }
+        AdjacencyQuery query = new AdjacencyQuery(
+                Direction.OUT, labels, null, filters, null, AdjacencyQuery.NO_LIMIT, AdjacencyQuery.Output.EDGES, null);
+        return new EdgeOverlay(snapshot, state.writes())
+                .scanEdges(query)
+                .thenApply(page -> page.mapPages(edges -> {
+                    if (reads != null) {
+                        edges.forEach(edge -> reads.addEdgeRead(edge.key(), Direction.OUT));
+                    }
+                    return edges;
+                }));
+    }
+
+    /** Chooses a claim, an index or a scan for {@code query}, which must return records. */
+    public VertexSearch planSearch(VertexQuery query) {
+        return Objects.requireNonNull(finder.planSearch(query, null, false));
+    }
+
+    /**
+     * Returns a search that yields {@code order}, or null if the caller should sort the result of {@link #planSearch}.
+     *
+     * @param isLimited whether the caller needs only a prefix of the results
+     */
+    public @Nullable VertexSearch planOrderedSearch(VertexQuery query, PropertyOrder order, boolean isLimited) {
+        return finder.planSearch(query, order, isLimited);
+    }
+
+    /** Plans {@code g.call('search', parameters)}, whose results are whole records. */
+    public VertexSearch planTermSearch(Map<?, ?> parameters) {
+        return finder.planTermSearch(parameters);
+    }
+
+    /** Returns the vertices that match {@code query}, which must return records, through a claim, an index or a scan. */
+    public CompletableFuture<Page<VertexRecord>> findVertices(VertexQuery query, int expectedCount) {
+        return findVertices(planSearch(query), expectedCount);
+    }
+
+    /** Runs {@code search}. {@code expectedCount} sizes the first page and does not limit the result. */
+    public CompletableFuture<Page<VertexRecord>> findVertices(VertexSearch search, int expectedCount) {
+        CompletableFuture<Page<VertexRecord>> firstPage = finder.findVertices(search, expectedCount);
+        ReadSet readSet = reads;
+        if (readSet == null) {
+            return firstPage;
+        }
+        return firstPage.thenApply(page -> page.mapPages(vertices -> {
+            vertices.forEach(vertex -> readSet.addVertexRead(vertex.id(), search.query));
+            return vertices;
+        }));
+    }
+
+    /** Returns the key of the edge with {@code clientId}, or an empty list if there certainly is no such edge. */
+    private CompletableFuture<List<EdgeKey>> findEdgeKey(Object clientId) {
+        EdgeKey generatedKey = EdgeKey.tryParseGeneratedId(clientId);
+        if (generatedKey != null) {
+            return CompletableFuture.completedFuture(List.of(generatedKey));
+        }
+        ElementId suppliedId = ElementId.tryConvert(clientId);
+        if (suppliedId == null) {
+            return CompletableFuture.completedFuture(List.of());
+        }
+        EdgeRecord ownEdge = state == null ? null : state.writes().findEdgeBySuppliedId(suppliedId);
+        if (ownEdge != null) {
+            return CompletableFuture.completedFuture(List.of(ownEdge.key()));
+        }
+        List<ClaimKey> claims = List.of(ClaimKey.forEdgeId(suppliedId));
+        return (state == null ? snapshot.readClaims(claims) : state.readClaims(claims))
+                .thenApply(owners -> owners.getFirst().length == 0
+                        ? List.of()
+                        : List.of(EdgeKey.CODEC.fromBytes(owners.getFirst())));
+    }
+
+    private CompletableFuture<List<EdgeRecord>> readEdge(EdgeKey key) {
+        AdjacencyQuery parallelEdges = new AdjacencyQuery(
+                Direction.OUT,
+                List.of(key.label()),
+                key.inVertex(),
+                List.of(),
+                null,
+                AdjacencyQuery.NO_LIMIT,
+                AdjacencyQuery.Output.EDGES,
+                null);
+        return readEdges(List.of(key.outVertex()), parallelEdges)
+                .thenCompose(pages -> pages.getFirst()
+                        .mapPages(edges -> edges.stream()
+                                .filter(edge -> edge.key().equals(key))
+                                .toList())
+                        .collectItems(1));
+    }
+
+    private static CompletableFuture<long[]> sumCounts(List<Page<Integer>> pages) {
+        long[] counts = new long[pages.size()];
+        List<CompletableFuture<Void>> visits = new ArrayList<>(pages.size());
+        for (int index = 0; index < counts.length; index++) {
+            int vertexIndex = index;
+            visits.add(pages.get(index).visitPages(pageCounts -> {
+                pageCounts.forEach(count -> counts[vertexIndex] += count);
+                return true;
+            }));
+        }
+        return Futures.collectAll(visits).thenApply(visited -> counts);
+    }
+
+    private void registerVertices(List<ElementId> ids, VertexQuery query) {
+        if (reads != null) {
+            for (ElementId id : ids) {
+                reads.addVertexRead(id, query);
+            }
+        }
+    }
+
+    private void registerAdjacency(List<ElementId> ids, AdjacencyQuery query) {
+        if (reads != null) {
+            for (ElementId id : ids) {
+                reads.addAdjacencyRead(id, query);
+            }
+        }
+    }
+}

@@ -1,0 +1,123 @@
+package io.stratagraph.front.transaction;
+
+import io.stratagraph.front.search.IndexClient;
+import io.stratagraph.model.ElementId;
+import io.stratagraph.model.graph.EdgeRecord;
+import io.stratagraph.model.graph.PropertyValue;
+import io.stratagraph.model.graph.ReadCondition;
+import io.stratagraph.model.graph.VertexRecord;
+import io.stratagraph.model.schema.Schema;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One attempt of a transaction: a snapshot, buffered writes and read conditions. It holds nothing on any other node
+ * until it commits, so a rollback is to stop using it.
+ *
+ * <p>Writes are synchronous and perform no I/O. The commit checks them against the snapshot: that vertices exist, that
+ * ids and unique values are free, and that values fit their indexes. After a write has thrown, the transaction must not
+ * be committed.
+ */
+public final class GraphTransaction {
+    /** What a transaction may do. */
+    public enum Mode {
+        READ_ONLY,
+        WRITE,
+        /** A write transaction that spans requests, as with {@code g.tx()}. */
+        INTERACTIVE
+    }
+
+    final Snapshot snapshot;
+    final Mode mode;
+    private final @Nullable WriteState state;
+    private final GraphReader reader;
+    private final GraphReader prefetchReader;
+
+    GraphTransaction(IndexClient indexClient, Snapshot snapshot, Mode mode) {
+        this.snapshot = snapshot;
+        this.mode = mode;
+        this.state = mode == Mode.READ_ONLY ? null : WriteState.create(snapshot);
+        VertexFinder finder = new VertexFinder(indexClient, snapshot, state, mode == Mode.INTERACTIVE);
+        this.reader = new GraphReader(snapshot, finder, state, true);
+        this.prefetchReader = state == null ? reader : new GraphReader(snapshot, finder, state, false);
+    }
+
+    /** Returns the reader that makes the transaction serializable over what each query tests and returns. */
+    public GraphReader getReader() {
+        return reader;
+    }
+
+    /** Returns a reader that registers nothing, for a caller that reads ahead and uses {@link #registerRead}. */
+    public GraphReader getPrefetchReader() {
+        return prefetchReader;
+    }
+
+    /** Makes the commit fail if {@code condition} has changed since the snapshot. Ignored when read-only. */
+    public void registerRead(ReadCondition condition) {
+        if (state != null) {
+            state.reads().addCondition(condition);
+        }
+    }
+
+    /** Adds {@code vertex}, whose id comes from {@link ElementIds} if {@code isIdGenerated}. */
+    public void addVertex(VertexRecord vertex, boolean isIdGenerated) {
+        getWriteState().writes().addVertex(vertex, isIdGenerated);
+    }
+
+    /**
+     * Replaces all values of {@code key}; an empty list removes the property. The write is blind, so a caller that
+     * derives {@code values} from the old ones must have registered that read.
+     */
+    public void setProperty(ElementId vertex, String key, List<PropertyValue> values) {
+        getWriteState().writes().setProperty(vertex, key, values);
+    }
+
+    /** Removes the vertex with its properties, claims and edges. The edges count toward the write limit. */
+    public void dropVertex(ElementId vertex) {
+        getWriteState().writes().dropVertex(vertex);
+    }
+
+    /** Adds {@code edge}, whose key has a supplied id or comes from {@link ElementIds}. */
+    public void addEdge(EdgeRecord edge) {
+        getWriteState().writes().addEdge(edge);
+    }
+
+    /** Replaces all properties of {@code edge}, which this transaction read or added. */
+    public void updateEdge(EdgeRecord edge, Map<String, Object> properties) {
+        getWriteState().writes().replaceEdge(edge, properties);
+    }
+
+    /** Removes {@code edge}, which this transaction read or added. A second removal has no effect. */
+    public void removeEdge(EdgeRecord edge) {
+        getWriteState().writes().replaceEdge(edge, null);
+    }
+
+    public boolean isReadOnly() {
+        return state == null;
+    }
+
+    public long getTimestamp() {
+        return snapshot.getTimestamp();
+    }
+
+    public Schema getSchema() {
+        return snapshot.getSchema();
+    }
+
+    public ReadCounters getCounters() {
+        return snapshot.getCounters();
+    }
+
+    /** Sets the event loop time at which later reads and the commit give up, for each request of {@code g.tx()}. */
+    public void setDeadlineNanos(long deadlineNanos) {
+        snapshot.setDeadlineNanos(deadlineNanos);
+    }
+
+    WriteState getWriteState() {
+        if (state == null) {
+            throw new IllegalStateException("Cannot write in a transaction with mode=" + mode);
+        }
+        return state;
+    }
+}

@@ -1,0 +1,17 @@
+package io.stratagraph.front.transaction;
+
+/** The read work of one transaction. */
+public final class ReadCounters {
+    long roundTripCount;
+    long keyReadCount;
+
+    /** Returns the number of batches read. A batch goes to all of its partitions in parallel. */
+    public long getRoundTripCount() {
+        return roundTripCount;
+    }
+
+    /** Returns the number of vertices, adjacency pages and claims requested, plus the elements that scans examined. */
+    public long getKeyReadCount() {
+        return keyReadCount;
+    }
+}

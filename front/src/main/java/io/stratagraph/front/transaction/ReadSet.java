@@ -1,0 +1,82 @@
+package io.stratagraph.front.transaction;
+
+import io.stratagraph.model.ElementId;
+import io.stratagraph.model.StratagraphException;
+import io.stratagraph.model.graph.Direction;
+import io.stratagraph.model.graph.EdgeKey;
+import io.stratagraph.model.graph.ReadCondition;
+import io.stratagraph.model.query.AdjacencyQuery;
+import io.stratagraph.model.query.PropertyFilter;
+import io.stratagraph.model.query.VertexQuery;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+
+/** The distinct read conditions of a write transaction, in the order of their first registration. */
+final class ReadSet {
+    private final WriteSet writes;
+    private final Set<ReadCondition> distinctConditions = new HashSet<>();
+    private final List<ReadCondition> conditions = new ArrayList<>();
+
+    ReadSet(WriteSet writes) {
+        this.writes = writes;
+    }
+
+    void addCondition(ReadCondition condition) {
+        if (distinctConditions.add(condition)) {
+            conditions.add(condition);
+            if (conditions.size() > TransactionLimits.MAX_READ_CONDITION_COUNT) {
+                throw StratagraphException.invalidRequest(
+                        "The write transaction reads more than maxReadConditionCount=%d keys; split it"
+                                .formatted(TransactionLimits.MAX_READ_CONDITION_COUNT));
+            }
+        }
+    }
+
+    /** Adds what {@code query} tests and returns at {@code vertex}, except what the transaction wrote itself. */
+    void addVertexRead(ElementId vertex, VertexQuery query) {
+        VertexChange change = writes.findVertexChange(vertex);
+        if (change != null && change.hidesStored()) {
+            return;
+        }
+        addCondition(new ReadCondition.VertexExistence(vertex));
+        Set<String> writtenKeys = change == null ? Set.of() : change.properties.keySet();
+        List<String> keys = query.returnsRecord() ? query.propertyKeys() : List.of();
+        if (keys == null) {
+            addCondition(new ReadCondition.AllProperties(vertex, List.copyOf(writtenKeys)));
+            return;
+        }
+        for (PropertyFilter filter : query.filters()) {
+            addPropertyRead(vertex, filter.key(), writtenKeys);
+        }
+        for (String key : keys) {
+            addPropertyRead(vertex, key, writtenKeys);
+        }
+    }
+
+    void addAdjacencyRead(ElementId vertex, AdjacencyQuery query) {
+        if (query.labels().isEmpty()) {
+            addCondition(new ReadCondition.Adjacency(vertex, query.direction(), null, query.neighbor()));
+        }
+        for (String label : query.labels()) {
+            addCondition(new ReadCondition.Adjacency(vertex, query.direction(), label, query.neighbor()));
+        }
+    }
+
+    /** Adds the narrowest range that holds the half of {@code edge} in {@code direction}. */
+    void addEdgeRead(EdgeKey edge, Direction direction) {
+        addCondition(new ReadCondition.Adjacency(
+                edge.getVertex(direction), direction, edge.label(), edge.getVertex(direction.getOpposite())));
+    }
+
+    List<ReadCondition> getConditions() {
+        return conditions;
+    }
+
+    private void addPropertyRead(ElementId vertex, String key, Set<String> writtenKeys) {
+        if (!writtenKeys.contains(key)) {
+            addCondition(new ReadCondition.Property(vertex, key));
+        }
+    }
+}

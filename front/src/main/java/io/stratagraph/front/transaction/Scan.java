@@ -1,0 +1,130 @@
+package io.stratagraph.front.transaction;
+
+import io.stratagraph.model.StratagraphException;
+import io.stratagraph.model.graph.EdgeRecord;
+import io.stratagraph.model.graph.VertexRecord;
+import io.stratagraph.model.query.PropertyFilter;
+import io.stratagraph.model.query.VertexQuery;
+import io.stratagraph.protocol.storage.ReadOperation;
+import io.stratagraph.protocol.storage.ReadResult;
+import io.stratagraph.runtime.Futures;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Reads all matching vertices or edges of a snapshot, in partition order and then key order.
+ *
+ * <p>The first round trip reads a small chunk of every partition, which finishes a small graph and most limits. Later
+ * round trips continue one partition at a time, which bounds the load that one scan puts on the cluster. A scan with a
+ * property filter fails once it has examined {@link TransactionLimits#MAX_SCANNED_COUNT} elements.
+ */
+final class Scan<T> {
+    private static final int CHUNK_SIZE = 4096;
+    private static final int MIN_FIRST_CHUNK_SIZE = 64;
+
+    private record Chunk<T>(List<T> items, int examinedCount, byte @Nullable [] cursor) {}
+
+    @FunctionalInterface
+    private interface ChunkReader<T> {
+        CompletableFuture<Chunk<T>> readChunk(int partition, int maxExamined, byte @Nullable [] cursor);
+    }
+
+    private final Snapshot snapshot;
+    private final ChunkReader<T> reader;
+
+    /** Tells the user how to avoid the scan; null if the scan has no work limit. */
+    private final @Nullable Supplier<String> advice;
+
+    private final List<Chunk<T>> chunks = new ArrayList<>();
+    private long examinedCount;
+
+    private Scan(Snapshot snapshot, @Nullable Supplier<String> advice, ChunkReader<T> reader) {
+        this.snapshot = snapshot;
+        this.advice = advice;
+        this.reader = reader;
+    }
+
+    static CompletableFuture<Page<VertexRecord>> scanVertices(Snapshot snapshot, VertexQuery query) {
+        Supplier<String> advice = query.filters().isEmpty() ? null : () -> describeMissingIndex(query);
+        return new Scan<VertexRecord>(
+                        snapshot,
+                        advice,
+                        (partition, maxExamined, cursor) -> snapshot.readPartition(
+                                        partition, new ReadOperation.VertexScan(query, maxExamined, cursor))
+                                .thenApply(ReadResult.VertexScan.class::cast)
+                                .thenApply(page -> new Chunk<>(page.vertices(), page.examinedCount(), page.cursor())))
+                .readFirstPage();
+    }
+
+    static CompletableFuture<Page<EdgeRecord>> scanEdges(
+            Snapshot snapshot, List<String> labels, List<PropertyFilter> filters) {
+        Supplier<String> advice = filters.isEmpty() ? null : () -> "edges have no index, so start from a vertex";
+        return new Scan<EdgeRecord>(
+                        snapshot,
+                        advice,
+                        (partition, maxExamined, cursor) -> snapshot.readPartition(
+                                        partition, new ReadOperation.EdgeScan(labels, filters, maxExamined, cursor))
+                                .thenApply(ReadResult.EdgeScan.class::cast)
+                                .thenApply(page -> new Chunk<>(page.edges(), page.examinedCount(), page.cursor())))
+                .readFirstPage();
+    }
+
+    private static String describeMissingIndex(VertexQuery query) {
+        String property = query.filters().getFirst().key();
+        return query.labels().size() == 1
+                ? "add the index {label: %s, property: %s} with `schema apply`, and use a predicate that it answers"
+                        .formatted(query.labels().getFirst(), property)
+                : "name one label with hasLabel(), and add the index {label: LABEL, property: %s} with `schema apply`"
+                        .formatted(property);
+    }
+
+    private CompletableFuture<Page<T>> readFirstPage() {
+        int chunkSize = Math.max(MIN_FIRST_CHUNK_SIZE, CHUNK_SIZE / snapshot.getPartitionCount());
+        List<CompletableFuture<Chunk<T>>> reads = new ArrayList<>();
+        for (int partition = 0; partition < snapshot.getPartitionCount(); partition++) {
+            reads.add(reader.readChunk(partition, chunkSize, null));
+        }
+        snapshot.getCounters().roundTripCount++;
+        return Futures.collectAll(reads).thenApply(firstChunks -> {
+            firstChunks.forEach(this::countChunk);
+            chunks.addAll(firstChunks);
+            return createPage(0);
+        });
+    }
+
+    /** Returns the buffered items from {@code firstPartition} through the first partition that is unfinished. */
+    private Page<T> createPage(int firstPartition) {
+        List<T> items = new ArrayList<>();
+        for (int partition = firstPartition; partition < chunks.size(); partition++) {
+            items.addAll(chunks.get(partition).items());
+            if (chunks.get(partition).cursor() != null) {
+                int unfinishedPartition = partition;
+                return new Page<>(items, () -> continuePartition(unfinishedPartition));
+            }
+        }
+        return Page.ofLast(items);
+    }
+
+    private CompletableFuture<Page<T>> continuePartition(int partition) {
+        if (advice != null && examinedCount >= TransactionLimits.MAX_SCANNED_COUNT) {
+            return CompletableFuture.failedFuture(StratagraphException.invalidRequest(
+                    "No index covers the search, and its scan reached maxScannedCount=%d: %s"
+                            .formatted(TransactionLimits.MAX_SCANNED_COUNT, advice.get())));
+        }
+        snapshot.getCounters().roundTripCount++;
+        return reader.readChunk(partition, CHUNK_SIZE, chunks.get(partition).cursor())
+                .thenApply(chunk -> {
+                    countChunk(chunk);
+                    chunks.set(partition, chunk);
+                    return createPage(partition);
+                });
+    }
+
+    private void countChunk(Chunk<T> chunk) {
+        examinedCount += chunk.examinedCount();
+        snapshot.getCounters().keyReadCount += chunk.examinedCount();
+    }
+}

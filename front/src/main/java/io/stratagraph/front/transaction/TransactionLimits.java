@@ -1,0 +1,54 @@
+package io.stratagraph.front.transaction;
+
+import io.stratagraph.model.StratagraphException;
+import io.stratagraph.model.codec.ValueCodec;
+import java.time.Duration;
+
+/** The limits of one transaction. A request past one of them fails whole as {@code INVALID_REQUEST}. */
+public final class TransactionLimits {
+    /** Counts each added, changed or removed vertex, vertex property and edge, the edges of dropped vertices too. */
+    public static final int MAX_WRITE_COUNT = 100_000;
+
+    /** Bounds the names and values that a transaction writes. */
+    public static final int MAX_WRITE_BYTES = 16 << 20;
+
+    public static final int MAX_VALUE_BYTES = 1 << 20;
+
+    /** Applies to labels, property keys and idempotency keys, in characters. */
+    public static final int MAX_NAME_LENGTH = 1024;
+
+    /** Bounds the keys and adjacency ranges that a write transaction reads. */
+    public static final int MAX_READ_CONDITION_COUNT = 500_000;
+
+    /** Bounds the elements that a search by property examines when no index covers it. */
+    public static final int MAX_SCANNED_COUNT = 1_000_000;
+
+    /** How long an idempotency key and its result are kept, at least. */
+    public static final Duration IDEMPOTENCY_RETENTION = Duration.ofHours(24);
+
+    private TransactionLimits() {}
+
+    /** Checks {@code name} and returns its length. */
+    static int measureName(String kind, String name) {
+        if (name.isEmpty() || name.length() > MAX_NAME_LENGTH) {
+            throw StratagraphException.invalidRequest(
+                    "A %s has length=%d, outside 1..%d".formatted(kind, name.length(), MAX_NAME_LENGTH));
+        }
+        return name.length();
+    }
+
+    /** Checks that {@code value} can be stored, and returns its approximate encoded size. */
+    static int measureValue(String key, Object value) {
+        if (value instanceof Long || value instanceof Integer || value instanceof Double || value instanceof Boolean) {
+            return Long.BYTES;
+        }
+        int byteCount = value instanceof String text && text.length() <= MAX_NAME_LENGTH
+                ? text.length()
+                : ValueCodec.INSTANCE.toBytes(value).length;
+        if (byteCount > MAX_VALUE_BYTES) {
+            throw StratagraphException.invalidRequest("The value of key=%s has byteCount=%d, above maxValueBytes=%d"
+                    .formatted(key, byteCount, MAX_VALUE_BYTES));
+        }
+        return byteCount;
+    }
+}

@@ -1,0 +1,244 @@
+package io.stratagraph.front.transaction;
+
+import io.micrometer.core.instrument.Counter;
+import io.micrometer.core.instrument.MeterRegistry;
+import io.stratagraph.front.search.IndexClient;
+import io.stratagraph.front.transaction.GraphTransaction.Mode;
+import io.stratagraph.model.ErrorCode;
+import io.stratagraph.model.StratagraphException;
+import io.stratagraph.model.codec.Codec;
+import io.stratagraph.model.graph.Mutation;
+import io.stratagraph.model.graph.ReadCondition;
+import io.stratagraph.protocol.cluster.ClusterView;
+import io.stratagraph.protocol.transaction.AbortReason;
+import io.stratagraph.protocol.transaction.CommitCoordinator;
+import io.stratagraph.protocol.transaction.CommitRequest;
+import io.stratagraph.protocol.transaction.CommitResult;
+import io.stratagraph.runtime.EventLoop;
+import io.stratagraph.runtime.Futures;
+import io.stratagraph.runtime.NodeRuntime;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
+
+/**
+ * Starts, commits and retries the transactions of one lane. Deadlines are values of {@link EventLoop#getNanos}.
+ *
+ * <p>A failure is a {@link StratagraphException} or whatever the body threw. A body runs again only when the previous
+ * attempt certainly applied nothing, or when an idempotency key makes that irrelevant, so it must keep no state between
+ * attempts. Overload is not retried: the refusal has to reach the client to reduce the load.
+ */
+public final class TransactionManager {
+    private static final long MIN_BACKOFF_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
+    private static final long MAX_BACKOFF_NANOS = TimeUnit.MILLISECONDS.toNanos(64);
+
+    /** An attempt that starts later than this before the deadline would likely end with an unknown outcome. */
+    private static final long MIN_ATTEMPT_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
+
+    /** A new leader refuses snapshots from before its history, which a new snapshot resolves. */
+    private static final int MAX_REFUSED_READ_RETRY_COUNT = 1;
+
+    private final EventLoop loop;
+    private final ClusterView view;
+    private final CommitCoordinator coordinator;
+    private final IndexClient indexClient;
+    private final boolean forwardsIntents;
+    private final Counter keyReadCounter;
+    private final Counter roundTripCounter;
+    private final Counter commitCounter;
+    private final Counter retryCounter;
+
+    public TransactionManager(NodeRuntime runtime, ClusterView view) {
+        this(runtime, view, false);
+    }
+
+    /** With {@code forwardsIntents}, each commit also sends its intent records to the index replicas. */
+    public TransactionManager(NodeRuntime runtime, ClusterView view, boolean forwardsIntents) {
+        this.indexClient = new IndexClient(runtime, view);
+        this.forwardsIntents = forwardsIntents;
+        this.loop = runtime.getLoop();
+        this.view = view;
+        this.coordinator = new CommitCoordinator(runtime, view);
+        MeterRegistry registry = runtime.getMeterRegistry();
+        this.keyReadCounter = registry.counter("stratagraph.front.key.reads");
+        this.roundTripCounter = registry.counter("stratagraph.front.read.round.trips");
+        this.commitCounter = registry.counter("stratagraph.front.commits");
+        this.retryCounter = registry.counter("stratagraph.front.transaction.retries");
+    }
+
+    public EventLoop getLoop() {
+        return loop;
+    }
+
+    /** Runs {@code body} on a new read-only snapshot. */
+    public <T> CompletableFuture<T> runRead(long deadlineNanos, Function<GraphTransaction, CompletableFuture<T>> body) {
+        return new Execution<>(Mode.READ_ONLY, false, deadlineNanos, body).start();
+    }
+
+    /** Runs {@code body} and commits its writes; after a conflict, runs it again until the deadline. */
+    public <T> CompletableFuture<T> runWrite(
+            long deadlineNanos, Function<GraphTransaction, CompletableFuture<T>> body) {
+        return new Execution<>(Mode.WRITE, false, deadlineNanos, body).start();
+    }
+
+    /** Like {@link #runWrite}, but if a write with {@code idempotencyKey} has committed, returns that one's result. */
+    public <T> CompletableFuture<T> runWriteOnce(
+            long deadlineNanos,
+            String idempotencyKey,
+            Codec<T> resultCodec,
+            Function<GraphTransaction, CompletableFuture<T>> body) {
+        return Futures.callSafely(() -> new Execution<>(
+                        Mode.WRITE, true, deadlineNanos, new IdempotentWrite<>(idempotencyKey, resultCodec, body))
+                .start());
+    }
+
+    /**
+     * Starts a transaction that is never retried, at a snapshot with every write acknowledged so far. The caller ends
+     * it with {@link #commit} or {@link #rollBack}.
+     */
+    public CompletableFuture<GraphTransaction> begin(Mode mode, long deadlineNanos) {
+        return view.getTimestamp()
+                .thenApply(timestamp -> new GraphTransaction(
+                        indexClient, new Snapshot(view, timestamp, deadlineNanos, new ReadCounters()), mode));
+    }
+
+    /** Commits {@code transaction}. One without writes sends nothing: it is serialized at its snapshot. */
+    public CompletableFuture<Void> commit(GraphTransaction transaction) {
+        if (transaction.isReadOnly() || transaction.getWriteState().writes().isEmpty()) {
+            recordReads(transaction);
+            return CompletableFuture.completedFuture(null);
+        }
+        CompletableFuture<List<Mutation>> planned =
+                Futures.callSafely(new CommitPlanner(transaction.snapshot, transaction.getWriteState())::planMutations);
+        if (transaction.mode == Mode.INTERACTIVE) {
+            // The coordinator needs a recent timestamp to keep the outcome known.
+            planned = planned.thenCombine(view.getTimestamp(), (mutations, timestamp) -> mutations);
+        }
+        return planned.whenComplete((mutations, error) -> recordReads(transaction))
+                .thenCompose(mutations -> sendCommit(transaction, mutations));
+    }
+
+    /** Ends {@code transaction} without applying its writes. */
+    public void rollBack(GraphTransaction transaction) {
+        recordReads(transaction);
+    }
+
+    private CompletableFuture<Void> sendCommit(GraphTransaction transaction, List<Mutation> mutations) {
+        if (mutations.isEmpty()) {
+            return CompletableFuture.completedFuture(null);
+        }
+        CommitRequest request = new CommitRequest(
+                transaction.getTimestamp(),
+                transaction.getSchema().version(),
+                mutations,
+                transaction.getWriteState().reads().getConditions(),
+                transaction.snapshot.getDeadlineNanos(),
+                forwardsIntents);
+        return coordinator.commit(request).thenAccept(result -> {
+            switch (result) {
+                case CommitResult.Committed committed -> {
+                    commitCounter.increment();
+                    if (forwardsIntents) {
+                        committed.intents().thenAccept(batches -> batches.forEach(indexClient::forwardIntents));
+                    }
+                }
+                case CommitResult.Aborted abort -> throw convertAbort(transaction, abort);
+                case CommitResult.Unknown unknown -> throw StratagraphException.unknownOutcome(unknown.message());
+            }
+        });
+    }
+
+    private static StratagraphException convertAbort(GraphTransaction transaction, CommitResult.Aborted abort) {
+        if (abort.reason() != AbortReason.ID_TAKEN) {
+            return new AbortedException(abort);
+        }
+        VertexChange created = abort.failedCondition() instanceof ReadCondition.VertexExistence existence
+                ? transaction.getWriteState().writes().findVertexChange(existence.vertex())
+                : null;
+        return created != null && created.isIdGenerated
+                ? new AbortedException(abort)
+                : StratagraphException.constraintViolation(abort.message());
+    }
+
+    private void recordReads(GraphTransaction transaction) {
+        keyReadCounter.increment((double) transaction.getCounters().getKeyReadCount());
+        roundTripCounter.increment((double) transaction.getCounters().getRoundTripCount());
+    }
+
+    /** The attempts of one request. */
+    private final class Execution<T> {
+        private final CompletableFuture<T> result = new CompletableFuture<>();
+        private final Mode mode;
+        private final boolean isIdempotent;
+        private final long deadlineNanos;
+        private final Function<GraphTransaction, CompletableFuture<T>> body;
+        private int retryCount;
+        private int refusedReadCount;
+
+        /** Once set, no later failure proves that nothing was applied. */
+        private boolean hadUnknownOutcome;
+
+        Execution(
+                Mode mode,
+                boolean isIdempotent,
+                long deadlineNanos,
+                Function<GraphTransaction, CompletableFuture<T>> body) {
+            this.mode = mode;
+            this.isIdempotent = isIdempotent;
+            this.deadlineNanos = deadlineNanos;
+            this.body = body;
+        }
+
+        CompletableFuture<T> start() {
+            begin(mode, deadlineNanos).thenCompose(this::runAttempt).whenComplete((value, error) -> {
+                if (error == null) {
+                    result.complete(value);
+                } else {
+                    handleFailure(Futures.unwrap(error));
+                }
+            });
+            return result;
+        }
+
+        private CompletableFuture<T> runAttempt(GraphTransaction transaction) {
+            return Futures.callSafely(() -> body.apply(transaction))
+                    .handle((value, error) -> {
+                        if (error != null) {
+                            rollBack(transaction);
+                            return CompletableFuture.<T>failedFuture(error);
+                        }
+                        return commit(transaction).thenApply(committed -> value);
+                    })
+                    .thenCompose(Function.identity());
+        }
+
+        private void handleFailure(Throwable error) {
+            boolean isUnknown =
+                    error instanceof StratagraphException failure && failure.getCode() == ErrorCode.UNKNOWN_OUTCOME;
+            hadUnknownOutcome |= isUnknown;
+            boolean canRetry = switch (error) {
+                case AbortedException aborted -> aborted.abort.reason() != AbortReason.OVERLOADED;
+                case StorageRefusedException _ -> refusedReadCount++ < MAX_REFUSED_READ_RETRY_COUNT;
+                default -> isUnknown && isIdempotent;
+            };
+            long backoffNanos = getBackoffNanos();
+            if (canRetry && !result.isDone() && deadlineNanos - loop.getNanos() > backoffNanos + MIN_ATTEMPT_NANOS) {
+                retryCount++;
+                retryCounter.increment();
+                loop.schedule(backoffNanos, this::start);
+            } else if (hadUnknownOutcome && !isUnknown) {
+                result.completeExceptionally(StratagraphException.unknownOutcome(
+                        "An attempt may have committed, and a later one failed: " + error.getMessage()));
+            } else {
+                result.completeExceptionally(error);
+            }
+        }
+
+        /** The first retry is immediate, because a leader reports a conflict only after the other write resolved. */
+        private long getBackoffNanos() {
+            long limitNanos = Math.min(MAX_BACKOFF_NANOS, MIN_BACKOFF_NANOS << Math.min(retryCount, 16));
+            return retryCount == 0 ? 0 : loop.getRandom().nextLong(limitNanos);
+        }
+    }
+}

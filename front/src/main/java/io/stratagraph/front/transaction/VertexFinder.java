@@ -1,0 +1,242 @@
+package io.stratagraph.front.transaction;
+
+import io.stratagraph.front.search.IndexClient;
+import io.stratagraph.front.search.SearchCursor;
+import io.stratagraph.front.search.SearchPlan;
+import io.stratagraph.front.search.SearchPlanner;
+import io.stratagraph.front.search.TermSearchPlanner;
+import io.stratagraph.model.ElementId;
+import io.stratagraph.model.StratagraphException;
+import io.stratagraph.model.graph.ClaimKey;
+import io.stratagraph.model.graph.VertexRecord;
+import io.stratagraph.model.query.Operator;
+import io.stratagraph.model.query.PropertyFilter;
+import io.stratagraph.model.query.PropertyOrder;
+import io.stratagraph.model.query.ValuePredicate;
+import io.stratagraph.model.query.VertexQuery;
+import io.stratagraph.model.schema.IndexDefinition;
+import io.stratagraph.model.value.GremlinValues;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.Deque;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Plans and runs the vertex searches of one transaction: by unique claim if possible, else by index, else by scan.
+ *
+ * <p>Vertices that the transaction changed before a search starts are evaluated from the write set, and their stored
+ * hits are skipped. An interactive transaction outlives its request, so it repeats each search at a new timestamp and
+ * fails as retryable if the two results differ: a search never silently returns stale data.
+ */
+final class VertexFinder {
+    private static final int MAX_PAGE_SIZE = 4096;
+
+    private final IndexClient indexClient;
+    private final Snapshot snapshot;
+    private final @Nullable WriteState state;
+    private final boolean isInteractive;
+
+    VertexFinder(IndexClient indexClient, Snapshot snapshot, @Nullable WriteState state, boolean isInteractive) {
+        this.indexClient = indexClient;
+        this.snapshot = snapshot;
+        this.state = state;
+        this.isInteractive = isInteractive;
+    }
+
+    @Nullable
+    VertexSearch planSearch(VertexQuery query, @Nullable PropertyOrder order, boolean isLimited) {
+        String label = query.labels().size() == 1 ? query.labels().getFirst() : null;
+        if (label != null) {
+            for (PropertyFilter filter : query.filters()) {
+                IndexDefinition index = snapshot.getSchema().findIndex(label, filter.key());
+                List<ClaimKey> claims = index == null ? null : findClaimKeys(index, filter);
+                if (claims != null) {
+                    return order == null ? new VertexSearch(query, null, claims, null) : null;
+                }
+            }
+        }
+        SearchPlan plan = SearchPlanner.plan(
+                snapshot.getSchema(), snapshot.getTimestamp(), label, query.filters(), order, isLimited);
+        return order == null || (plan != null && plan.isOrdered()) ? new VertexSearch(query, order, null, plan) : null;
+    }
+
+    VertexSearch planTermSearch(Map<?, ?> parameters) {
+        SearchPlan plan = TermSearchPlanner.plan(snapshot.getSchema(), snapshot.getTimestamp(), parameters);
+        PropertyFilter hasProperty =
+                PropertyFilter.of(String.valueOf(parameters.get("property")), Operator.EXISTS, true);
+        List<String> labels = List.of(String.valueOf(parameters.get("label")));
+        return new VertexSearch(new VertexQuery(labels, List.of(hasProperty), true, null), null, null, plan);
+    }
+
+    CompletableFuture<Page<VertexRecord>> findVertices(VertexSearch search, int expectedCount) {
+        if (state == null) {
+            return findStored(snapshot, search, search.query, expectedCount);
+        }
+        WriteState writeState = state;
+        if (search.claims != null) {
+            return findClaimOwners(writeState, search, search.claims);
+        }
+        VertexQuery query = search.query;
+        Set<ElementId> changedIds = new LinkedHashSet<>();
+        writeState.writes().getVertexChanges().forEach(change -> changedIds.add(change.id));
+        return writeState
+                .readVertices(List.copyOf(changedIds), query)
+                .thenCombine(
+                        findStoredWhole(search, expectedCount),
+                        (changed, stored) -> stored.mapPages(hits -> applyWrites(writeState, hits, changedIds, search))
+                                .mergeItems(
+                                        removeNulls(changed).stream()
+                                                .filter(search::accepts)
+                                                .toList(),
+                                        createComparator(search.order)));
+    }
+
+    private @Nullable List<ClaimKey> findClaimKeys(IndexDefinition index, PropertyFilter filter) {
+        if (!index.unique() || !index.isReadyAt(snapshot.getTimestamp())) {
+            return null;
+        }
+        for (ValuePredicate predicate : filter.predicates()) {
+            if (predicate.operator() == Operator.EQ || predicate.operator() == Operator.WITHIN) {
+                Collection<?> operands = predicate.operator() == Operator.EQ
+                        ? List.of(predicate.operand())
+                        : (Collection<?>) predicate.operand();
+                if (operands.stream()
+                        .allMatch(value -> value != null && index.type().fits(value))) {
+                    return operands.stream()
+                            .map(value -> ClaimKey.forUniqueValue(
+                                    index.id(), index.type().encodeKey(value)))
+                            .toList();
+                }
+            }
+        }
+        return null;
+    }
+
+    private CompletableFuture<Page<VertexRecord>> findClaimOwners(
+            WriteState writeState, VertexSearch search, List<ClaimKey> claims) {
+        CompletableFuture<?> checked =
+                isInteractive ? findStoredWhole(search, claims.size()) : CompletableFuture.completedFuture(null);
+        return checked.thenCompose(unchanged -> writeState.readClaims(claims))
+                .thenCompose(owners -> {
+                    Set<ElementId> candidates = decodeOwners(owners);
+                    claims.forEach(
+                            claim -> candidates.addAll(writeState.writes().getClaimCandidates(claim)));
+                    return writeState.readVertices(List.copyOf(candidates), search.query);
+                })
+                .thenApply(records -> Page.ofLast(removeNulls(records)));
+    }
+
+    private CompletableFuture<Page<VertexRecord>> findStoredWhole(VertexSearch search, int expectedCount) {
+        VertexQuery query = search.query;
+        VertexQuery wholeQuery = new VertexQuery(query.labels(), query.filters(), true, null);
+        CompletableFuture<Page<VertexRecord>> stored = findStored(snapshot, search, wholeQuery, expectedCount);
+        if (!isInteractive || (search.isScan() && query.filters().isEmpty())) {
+            return stored;
+        }
+        return snapshot.openLatest()
+                .thenCompose(latest -> findStored(latest, search, wholeQuery, expectedCount))
+                .thenCompose(latestPage -> stored.thenCompose(
+                        page -> compareResults(page, latestPage, new ArrayDeque<>(latestPage.items()))));
+    }
+
+    private CompletableFuture<Page<VertexRecord>> findStored(
+            Snapshot source, VertexSearch search, VertexQuery query, int expectedCount) {
+        if (search.claims != null) {
+            return source.readClaims(search.claims)
+                    .thenCompose(owners -> source.readVertices(List.copyOf(decodeOwners(owners)), query))
+                    .thenApply(records -> Page.ofLast(removeNulls(records)));
+        }
+        if (search.indexPlan == null) {
+            return Scan.scanVertices(source, query);
+        }
+        source.getCounters().roundTripCount++;
+        SearchCursor cursor = indexClient.openCursor(
+                search.indexPlan,
+                source.getTimestamp(),
+                query.propertyKeys(),
+                (ids, verification) -> source.readVertices(ids, verification).thenApply(VertexFinder::removeNulls));
+        return readIndexPage(cursor, Math.clamp(expectedCount, 1, MAX_PAGE_SIZE));
+    }
+
+    private static CompletableFuture<Page<VertexRecord>> readIndexPage(SearchCursor cursor, int pageSize) {
+        return cursor.next(pageSize)
+                .thenApply(vertices -> vertices.isEmpty() || cursor.isExhausted()
+                        ? Page.ofLast(vertices)
+                        : new Page<>(vertices, () -> readIndexPage(cursor, Math.min(2 * pageSize, MAX_PAGE_SIZE))));
+    }
+
+    /** Returns {@code page} once {@code latest}, whose unread items are {@code buffered}, has the same vertices. */
+    private static CompletableFuture<Page<VertexRecord>> compareResults(
+            Page<VertexRecord> page, Page<VertexRecord> latest, Deque<VertexRecord> buffered) {
+        int requiredCount = page.items().size() + (page.hasNext() ? 0 : 1);
+        if (buffered.size() < requiredCount && latest.hasNext()) {
+            return latest.readNext().thenCompose(next -> {
+                buffered.addAll(next.items());
+                return compareResults(page, next, buffered);
+            });
+        }
+        boolean isEqual = true;
+        for (VertexRecord vertex : page.items()) {
+            isEqual &= !buffered.isEmpty() && buffered.removeFirst().id().equals(vertex.id());
+        }
+        if (!isEqual || (!page.hasNext() && !buffered.isEmpty())) {
+            return CompletableFuture.failedFuture(StratagraphException.retryable(
+                    "The result of a search has changed since the transaction began; run the transaction again"));
+        }
+        return CompletableFuture.completedFuture(new Page<>(
+                page.items(),
+                page.hasNext()
+                        ? () -> page.readNext().thenCompose(next -> compareResults(next, latest, buffered))
+                        : null));
+    }
+
+    private static List<VertexRecord> applyWrites(
+            WriteState state, List<VertexRecord> hits, Set<ElementId> skippedIds, VertexSearch search) {
+        state.cache().addVertices(hits);
+        List<VertexRecord> visible = new ArrayList<>(hits.size());
+        for (VertexRecord hit : hits) {
+            VertexRecord current =
+                    skippedIds.contains(hit.id()) ? null : state.applyWrites(hit.id(), hit, search.query);
+            if (current != null && search.accepts(current)) {
+                visible.add(current);
+            }
+        }
+        return visible;
+    }
+
+    private static @Nullable Comparator<VertexRecord> createComparator(@Nullable PropertyOrder order) {
+        if (order == null) {
+            return null;
+        }
+        Comparator<VertexRecord> ascending = Comparator.comparing(
+                vertex -> vertex.getValues(order.key()).getFirst().value(), GremlinValues::compareForOrder);
+        return order.descending() ? ascending.reversed() : ascending;
+    }
+
+    private static Set<ElementId> decodeOwners(List<byte[]> owners) {
+        Set<ElementId> ids = new LinkedHashSet<>();
+        for (byte[] owner : owners) {
+            if (owner.length > 0) {
+                ids.add(ElementId.CODEC.fromBytes(owner));
+            }
+        }
+        return ids;
+    }
+
+    private static List<VertexRecord> removeNulls(List<@Nullable VertexRecord> records) {
+        List<VertexRecord> present = new ArrayList<>(records.size());
+        for (VertexRecord record : records) {
+            if (record != null) {
+                present.add(record);
+            }
+        }
+        return present;
+    }
+}

@@ -1,0 +1,50 @@
+package io.stratagraph.front.transaction;
+
+import io.stratagraph.front.search.SearchPlan;
+import io.stratagraph.model.graph.ClaimKey;
+import io.stratagraph.model.graph.VertexRecord;
+import io.stratagraph.model.query.PropertyOrder;
+import io.stratagraph.model.query.VertexQuery;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** A planned search for vertices. It is valid only in the transaction that planned it. */
+public final class VertexSearch {
+    final VertexQuery query;
+    final @Nullable PropertyOrder order;
+
+    /** The claims whose owners are all possible matches, or null if claims do not answer the search. */
+    final @Nullable List<ClaimKey> claims;
+
+    /** Null for a search by claims and for a scan. */
+    final @Nullable SearchPlan indexPlan;
+
+    VertexSearch(
+            VertexQuery query,
+            @Nullable PropertyOrder order,
+            @Nullable List<ClaimKey> claims,
+            @Nullable SearchPlan indexPlan) {
+        this.query = query;
+        this.order = order;
+        this.claims = claims;
+        this.indexPlan = indexPlan;
+    }
+
+    public boolean isScan() {
+        return claims == null && indexPlan == null;
+    }
+
+    /** Names the access path for {@code explain()} and {@code profile()}; holds no property value. */
+    public String getDescription() {
+        if (indexPlan != null) {
+            return "index " + String.join(" or ", indexPlan.getIndexNames());
+        }
+        return claims == null ? "scan" : "unique claim";
+    }
+
+    /** Tests a whole vertex that already matches {@link #query}. */
+    boolean accepts(VertexRecord vertex) {
+        return (indexPlan == null || indexPlan.matches(vertex))
+                && (order == null || !vertex.getValues(order.key()).isEmpty());
+    }
+}

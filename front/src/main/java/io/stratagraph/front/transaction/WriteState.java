@@ -1,0 +1,59 @@
+package io.stratagraph.front.transaction;
+
+import io.stratagraph.model.ElementId;
+import io.stratagraph.model.graph.ClaimKey;
+import io.stratagraph.model.graph.ReadCondition;
+import io.stratagraph.model.graph.VertexRecord;
+import io.stratagraph.model.query.VertexQuery;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/** What a write transaction has beyond its snapshot. */
+record WriteState(SnapshotCache cache, WriteSet writes, ReadSet reads) {
+    static WriteState create(Snapshot snapshot) {
+        WriteSet writes = new WriteSet(snapshot.getSchema());
+        return new WriteState(new SnapshotCache(snapshot), writes, new ReadSet(writes));
+    }
+
+    /** Returns each vertex with the buffered writes applied, or null if it is absent or does not match. */
+    CompletableFuture<List<@Nullable VertexRecord>> readVertices(List<ElementId> ids, VertexQuery query) {
+        boolean[] isStored = new boolean[ids.size()];
+        List<ElementId> storedIds = new ArrayList<>(ids.size());
+        for (int index = 0; index < isStored.length; index++) {
+            VertexChange change = writes.findVertexChange(ids.get(index));
+            isStored[index] = change == null || !change.hidesStored();
+            if (isStored[index]) {
+                storedIds.add(ids.get(index));
+            }
+        }
+        boolean needsProperties = !query.filters().isEmpty()
+                || (query.returnsRecord() && !List.of().equals(query.propertyKeys()));
+        return cache.readVertices(storedIds, needsProperties).thenApply(storedRecords -> {
+            List<@Nullable VertexRecord> records = new ArrayList<>(isStored.length);
+            int storedIndex = 0;
+            for (int index = 0; index < isStored.length; index++) {
+                records.add(
+                        applyWrites(ids.get(index), isStored[index] ? storedRecords.get(storedIndex++) : null, query));
+            }
+            return records;
+        });
+    }
+
+    /** Returns the transaction's view of the vertex whose snapshot record is {@code stored}, if that view matches. */
+    @Nullable
+    VertexRecord applyWrites(ElementId id, @Nullable VertexRecord stored, VertexQuery query) {
+        VertexChange change = writes.findVertexChange(id);
+        VertexRecord current = change == null ? stored : change.applyTo(stored);
+        return current != null && query.matches(current) ? current : null;
+    }
+
+    /** Returns the snapshot's value of each claim, or an empty array, and registers the read. */
+    CompletableFuture<List<byte[]>> readClaims(List<ClaimKey> keys) {
+        for (ClaimKey key : keys) {
+            reads.addCondition(new ReadCondition.Claim(key));
+        }
+        return cache.readClaims(keys);
+    }
+}
