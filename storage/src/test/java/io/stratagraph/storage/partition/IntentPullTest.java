@@ -1,0 +1,193 @@
+package io.stratagraph.storage.partition;
+
+import static io.stratagraph.storage.partition.StorageClient.createVertex;
+import static io.stratagraph.storage.partition.StorageClient.setValue;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.stratagraph.model.ElementId;
+import io.stratagraph.model.graph.IntentRecord;
+import io.stratagraph.model.graph.Mutation;
+import io.stratagraph.model.schema.IndexDefinition;
+import io.stratagraph.model.schema.IndexType;
+import io.stratagraph.model.schema.Schema;
+import io.stratagraph.protocol.index.IndexMethods;
+import io.stratagraph.protocol.index.IntentBatch;
+import io.stratagraph.protocol.index.PostingScanRequest;
+import io.stratagraph.protocol.index.PostingScanResponse;
+import io.stratagraph.protocol.index.PullRequest;
+import io.stratagraph.protocol.index.PullResponse;
+import io.stratagraph.protocol.transaction.AbortReason;
+import io.stratagraph.protocol.transaction.CommitRequest;
+import io.stratagraph.protocol.transaction.CommitResult;
+import io.stratagraph.protocol.transaction.TransactionKey;
+import io.stratagraph.protocol.transaction.TransactionStatus;
+import io.stratagraph.simulation.SimulatedNode;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+
+/** The storage side of the index protocol. */
+class IntentPullTest {
+    private static final Schema SCHEMA = new Schema(
+            1,
+            1,
+            List.of(new IndexDefinition(0, StorageClient.LABEL, StorageClient.KEY, IndexType.LONG, false, 0)),
+            List.of());
+
+    private final StorageCluster cluster = new StorageCluster(1);
+    private final StorageClient client = cluster.addClient();
+    private final ElementId vertex;
+
+    IntentPullTest() {
+        client.setSchema(SCHEMA);
+        vertex = client.addVertex(0, 10);
+    }
+
+    @Test
+    void rejectsPrepareOfAnOlderSchema() {
+        long startTimestamp = client.getTimestamp();
+        CommitResult result = cluster.await(client.submit(() -> client.coordinator.commit(new CommitRequest(
+                startTimestamp, 0, List.of(setValue(vertex, 11)), List.of(), client.getDeadlineNanos()))));
+
+        assertThat(((CommitResult.Aborted) result).reason()).isEqualTo(AbortReason.SCHEMA_CHANGED);
+    }
+
+    @Test
+    void returnsIntentsOfEachParticipantWithTheirPositions() {
+        ElementId other = client.addVertex(1, 20);
+        long startTimestamp = client.getTimestamp();
+        CommitResult result = cluster.await(client.submit(() -> client.coordinator.commit(new CommitRequest(
+                startTimestamp,
+                1,
+                List.of(setValue(vertex, 11), setValue(other, 21)),
+                List.of(),
+                client.getDeadlineNanos(),
+                true))));
+
+        assertThat(cluster.await(((CommitResult.Committed) result).intents()))
+                .hasSize(2)
+                .usingRecursiveFieldByFieldElementComparator()
+                .contains(new IntentBatch(0, 2, pullIntents(1, 0).records()));
+    }
+
+    @Test
+    void capturesPendingWritesWithTheLogEndOfEachPull() {
+        TransactionKey key = client.createKey();
+        TransactionStatus.Prepared prepared =
+                (TransactionStatus.Prepared) client.prepare(key, new int[] {0, 1}, setValue(vertex, 11));
+        PullResponse.Intents before = pullFresh();
+        client.resolve(0, key, prepared.minCommitTimestamp());
+        client.read(vertex);
+        PullResponse.Intents after = pullFresh();
+
+        assertThat(before.logEnd()).isEqualTo(1);
+        assertThat(before.pending())
+                .singleElement()
+                .extracting(IntentRecord::key)
+                .isEqualTo(IndexType.LONG.encodeKey(11L));
+        assertThat(after.logEnd()).isEqualTo(3);
+        assertThat(after.pending()).isEmpty();
+    }
+
+    @Test
+    void deposedLeaderAnswersNoPullAboveItsLease() {
+        SimulatedNode deposed = cluster.getLeader(0);
+        pullFresh();
+        deposed.pause();
+        cluster.simulation.runUntil(() -> !cluster.getLeader(0).equals(deposed));
+        client.commit(setValue(vertex, 11));
+        PullRequest request = createRequest(client.getTimestamp(), 0, 0);
+        cluster.simulation.getNetwork().partition(List.of(deposed), cluster.getOtherNodes(deposed));
+        CompletableFuture<PullResponse> response = client.call(deposed, IndexMethods.PULL, request);
+        cluster.runForMillis(10);
+        deposed.resume();
+
+        assertThat(cluster.await(response).partitions()).hasOnlyElementsOfType(PullResponse.Unavailable.class);
+    }
+
+    @Test
+    void servesTheSameRecordsAfterSnapshotInstallAndRestart() {
+        SimulatedNode wiped = cluster.getOtherNodes(cluster.getLeader(0)).getFirst();
+        wiped.kill();
+        for (int i = 0; i < 900; i++) {
+            client.commit(setValue(vertex, 100 + i));
+        }
+        List<IntentRecord> expected = pullIntents(0, 0).records();
+        wiped.wipeDisk();
+        cluster.start(wiped);
+        cluster.waitUntilReady();
+        cluster.nodes.forEach(SimulatedNode::crash);
+        cluster.nodes.forEach(cluster::start);
+        cluster.waitUntilReady();
+        cluster.moveLeader(0, wiped);
+
+        assertThat(expected).hasSize(1_801);
+        assertThat(pullIntents(0, 0).records()).usingRecursiveComparison().isEqualTo(expected);
+        assertThat(pullIntents(700, 0).records()).hasSize(1_101);
+    }
+
+    @Test
+    void trimsBehindTheDurablePositionAndAtTheCap() {
+        addVertices(1_000);
+        pullIntents(900, 600);
+        cluster.runForMillis(2_000);
+        assertThat(pull(createRequest(0, 599, 599))).isEqualTo(new PullResponse.Trimmed(1_001));
+        assertThat(pullIntents(600, 600).records()).hasSize(401);
+
+        addVertices(2_000);
+        assertThat(pull(createRequest(0, 1_000, 600))).isEqualTo(new PullResponse.Trimmed(3_001));
+        assertThat(pullIntents(1_001, 600).records()).hasSize(2_000);
+    }
+
+    @Test
+    void scansPostingsOfOneSnapshotWhileWritesGoOn() {
+        addVertices(99);
+        List<IntentRecord> postings = new ArrayList<>();
+        byte[] cursor = {};
+        while (cursor != null) {
+            PostingScanResponse.Page page = (PostingScanResponse.Page) cluster.await(client.call(
+                    cluster.getLeader(0),
+                    IndexMethods.SCAN_POSTINGS,
+                    new PostingScanRequest(0, 7, 1, List.of(0), cursor, 30)));
+            assertThat(page.logEnd()).isEqualTo(100);
+            postings.addAll(page.postings());
+            cursor = page.nextCursor();
+            addVertices(10);
+        }
+
+        assertThat(postings).hasSize(100);
+    }
+
+    private void addVertices(int count) {
+        client.commit(LongStream.range(0, count)
+                .mapToObj(value -> createVertex(cluster.allocateVertexId(0), value))
+                .toArray(Mutation[]::new));
+    }
+
+    private static PullRequest createRequest(long readTimestamp, long appliedPosition, long durablePosition) {
+        return new PullRequest(
+                StorageCluster.INDEX_NODE_NAME,
+                readTimestamp,
+                10_000,
+                List.of(new PullRequest.Partition(0, appliedPosition, durablePosition)));
+    }
+
+    private PullResponse.Partition pull(PullRequest request) {
+        return cluster.await(client.call(cluster.getLeader(0), IndexMethods.PULL, request))
+                .partitions()
+                .getFirst();
+    }
+
+    private PullResponse.Intents pullIntents(long appliedPosition, long durablePosition) {
+        return (PullResponse.Intents) pull(createRequest(PullRequest.NO_TIMESTAMP, appliedPosition, durablePosition));
+    }
+
+    /** Pulls at a new timestamp, after a read of an absent vertex has renewed the lease. */
+    private PullResponse.Intents pullFresh() {
+        long readTimestamp = client.getTimestamp();
+        client.read(cluster.allocateVertexId(0), readTimestamp);
+        return (PullResponse.Intents) pull(createRequest(readTimestamp, 0, 0));
+    }
+}

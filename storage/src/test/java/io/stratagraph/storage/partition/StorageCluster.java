@@ -1,0 +1,168 @@
+package io.stratagraph.storage.partition;
+
+import io.stratagraph.model.ElementId;
+import io.stratagraph.model.Slots;
+import io.stratagraph.protocol.cluster.ClusterShape;
+import io.stratagraph.protocol.cluster.NodeConfig;
+import io.stratagraph.protocol.cluster.NodeInfo;
+import io.stratagraph.protocol.cluster.NodeRole;
+import io.stratagraph.protocol.cluster.NodeStatus;
+import io.stratagraph.raft.RaftGroup;
+import io.stratagraph.raft.RaftOptions;
+import io.stratagraph.runtime.Cancellable;
+import io.stratagraph.runtime.Futures;
+import io.stratagraph.runtime.NodeAddress;
+import io.stratagraph.runtime.NodeRuntime;
+import io.stratagraph.runtime.RpcMethod;
+import io.stratagraph.simulation.SimulatedMessage;
+import io.stratagraph.simulation.SimulatedNode;
+import io.stratagraph.simulation.Simulation;
+import io.stratagraph.storage.StorageNode;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
+
+/** Three simulated storage nodes with three partitions, and clients that speak the storage protocol. */
+final class StorageCluster {
+    static final int PARTITION_COUNT = 3;
+    static final String INDEX_NODE_NAME = "index1";
+    static final PartitionOptions OPTIONS = new PartitionOptions(Duration.ofSeconds(3), Duration.ofSeconds(6), 2_000);
+
+    private record Process(NodeRuntime runtime, StorageNode node) {}
+
+    final Simulation simulation;
+    final List<SimulatedNode> nodes = new ArrayList<>();
+    private final Map<String, NodeAddress> metadataVoters = new LinkedHashMap<>();
+    private final Map<String, Process> processes = new LinkedHashMap<>();
+    private int clientCount;
+    private long nextVertexId = 1;
+
+    StorageCluster(long seed) {
+        simulation = new Simulation(seed);
+        for (int i = 1; i <= 3; i++) {
+            SimulatedNode node = simulation.addNode("storage" + i);
+            nodes.add(node);
+            metadataVoters.put(node.getName(), node.getAddress());
+        }
+        nodes.forEach(this::start);
+        StorageClient indexNode = new StorageClient(this, simulation.addNode(INDEX_NODE_NAME), NodeRole.INDEX);
+        indexNode.runtime.getLoop().execute(() -> indexNode.view.start(() -> NodeStatus.of(true)));
+        waitUntilReady();
+    }
+
+    NodeConfig createConfig(SimulatedNode node, NodeRole role) {
+        return new NodeConfig(
+                new NodeInfo(node.getName(), role, node.getAddress(), node.getAddress(), ""),
+                metadataVoters,
+                new ClusterShape(3, 1, PARTITION_COUNT, 3, 1),
+                16 << 20);
+    }
+
+    void start(SimulatedNode node) {
+        NodeRuntime runtime = node.start();
+        StorageNode storageNode =
+                new StorageNode(runtime, createConfig(node, NodeRole.STORAGE), RaftOptions.MINIMAL, OPTIONS);
+        runtime.getLoop().execute(storageNode::start);
+        processes.put(node.getName(), new Process(runtime, storageNode));
+    }
+
+    void waitUntilReady() {
+        simulation.runUntil(() -> processes.values().stream().allMatch(process -> process.node.isReady()));
+    }
+
+    StorageClient addClient() {
+        StorageClient client = new StorageClient(this, simulation.addNode("front" + ++clientCount), NodeRole.FRONT);
+        client.getTimestamp();
+        return client;
+    }
+
+    /** Returns an unused vertex id that belongs to {@code partition}. */
+    ElementId allocateVertexId(int partition) {
+        while (true) {
+            ElementId id = ElementId.of(nextVertexId++);
+            if (getPartition(id) == partition) {
+                return id;
+            }
+        }
+    }
+
+    static int getPartition(ElementId id) {
+        return Slots.getPartition(id.getSlot(), PARTITION_COUNT);
+    }
+
+    /** Waits until a running node leads {@code partition}, and returns the one with the highest term. */
+    SimulatedNode getLeader(int partition) {
+        simulation.runUntil(() -> findLeader(partition).isPresent());
+        return findLeader(partition).orElseThrow();
+    }
+
+    private Optional<SimulatedNode> findLeader(int partition) {
+        return nodes.stream()
+                .filter(node -> node.isRunning() && getGroup(node, partition) != null)
+                .filter(node -> getGroup(node, partition).isLeaderReady())
+                .max(Comparator.comparingLong(node -> getGroup(node, partition).getTerm()));
+    }
+
+    RaftGroup getGroup(SimulatedNode node, int partition) {
+        return processes.get(node.getName()).node.getRaftHost().getGroup(partition);
+    }
+
+    List<SimulatedNode> getOtherNodes(SimulatedNode node) {
+        return nodes.stream().filter(other -> !other.equals(node)).toList();
+    }
+
+    /** Moves the leadership of {@code partition} to another node. */
+    void changeLeader(int partition) {
+        moveLeader(partition, getOtherNodes(getLeader(partition)).getFirst());
+    }
+
+    void moveLeader(int partition, SimulatedNode target) {
+        SimulatedNode leader = getLeader(partition);
+        if (leader.equals(target)) {
+            return;
+        }
+        simulation.await(Futures.callOnLoop(
+                processes.get(leader.getName()).runtime.getLoop(),
+                () -> getGroup(leader, partition).transferLeadership(target.getName())));
+        getLeader(partition);
+    }
+
+    /** Sums a gauge or counter over the storage nodes. */
+    double sumMetric(String name) {
+        return processes.values().stream()
+                .flatMap(process -> process.runtime.getMeterRegistry().find(name).meters().stream())
+                .mapToDouble(meter -> meter.measure().iterator().next().getValue())
+                .sum();
+    }
+
+    /** Messages that were taken off the network. */
+    record HeldMessages(List<SimulatedMessage> messages, Cancellable interception) {
+        void release() {
+            interception.cancel();
+            messages.forEach(SimulatedMessage::deliver);
+        }
+    }
+
+    HeldMessages hold(RpcMethod<?, ?> method, Predicate<SimulatedMessage> filter) {
+        List<SimulatedMessage> messages = new ArrayList<>();
+        Cancellable interception = simulation
+                .getNetwork()
+                .addInterceptor(message ->
+                        message.getMethod().id() == method.id() && filter.test(message) && messages.add(message));
+        return new HeldMessages(messages, interception);
+    }
+
+    <T> T await(CompletableFuture<T> future) {
+        return simulation.await(future);
+    }
+
+    void runForMillis(long millis) {
+        simulation.runFor(Duration.ofMillis(millis));
+    }
+}
