@@ -25,8 +25,10 @@ import io.stratagraph.protocol.transaction.TransactionKey;
 import io.stratagraph.protocol.transaction.TransactionMethods;
 import io.stratagraph.protocol.transaction.TransactionStatus;
 import io.stratagraph.runtime.Futures;
+import io.stratagraph.simulation.NetworkConditions;
 import io.stratagraph.simulation.SimulatedNode;
 import io.stratagraph.storage.partition.StorageCluster.HeldMessages;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -205,6 +207,10 @@ class IsolationTest {
 
     @Test
     void fetchesATimestampBeforeCommitBitsOverflow() {
+        // All commits share one start timestamp, so they must fit into the outcome window.
+        Duration latency = Duration.ofNanos(20_000);
+        cluster.simulation.getNetwork().setConditions(NetworkConditions.RELIABLE.withLatency(latency, latency));
+        cluster.nodes.forEach(node -> node.setSyncLatency(latency, latency));
         long startTimestamp = client.getTimestamp();
         long commitTimestamp = 0;
         for (int i = 0; i <= Timestamps.ISSUE_STEP; i++) {

@@ -34,12 +34,12 @@ final class StorageCluster {
     static final String INDEX_NODE_NAME = "index1";
     static final PartitionOptions OPTIONS = new PartitionOptions(Duration.ofSeconds(3), Duration.ofSeconds(6), 2_000);
 
-    private record Process(NodeRuntime runtime, StorageNode node) {}
+    private record RunningNode(NodeRuntime runtime, StorageNode node) {}
 
     final Simulation simulation;
     final List<SimulatedNode> nodes = new ArrayList<>();
     private final Map<String, NodeAddress> metadataVoters = new LinkedHashMap<>();
-    private final Map<String, Process> processes = new LinkedHashMap<>();
+    private final Map<String, RunningNode> processes = new LinkedHashMap<>();
     private int clientCount;
     private long nextVertexId = 1;
 
@@ -69,7 +69,7 @@ final class StorageCluster {
         StorageNode storageNode =
                 new StorageNode(runtime, createConfig(node, NodeRole.STORAGE), RaftOptions.MINIMAL, OPTIONS);
         runtime.getLoop().execute(storageNode::start);
-        processes.put(node.getName(), new Process(runtime, storageNode));
+        processes.put(node.getName(), new RunningNode(runtime, storageNode));
     }
 
     void waitUntilReady() {
