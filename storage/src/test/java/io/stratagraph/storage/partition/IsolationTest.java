@@ -25,10 +25,8 @@ import io.stratagraph.protocol.transaction.TransactionKey;
 import io.stratagraph.protocol.transaction.TransactionMethods;
 import io.stratagraph.protocol.transaction.TransactionStatus;
 import io.stratagraph.runtime.Futures;
-import io.stratagraph.simulation.NetworkConditions;
 import io.stratagraph.simulation.SimulatedNode;
 import io.stratagraph.storage.partition.StorageCluster.HeldMessages;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -207,19 +205,13 @@ class IsolationTest {
 
     @Test
     void fetchesATimestampBeforeCommitBitsOverflow() {
-        // All commits share one start timestamp, so they must fit into the outcome window.
-        Duration latency = Duration.ofNanos(20_000);
-        cluster.simulation.getNetwork().setConditions(NetworkConditions.RELIABLE.withLatency(latency, latency));
-        cluster.nodes.forEach(node -> node.setSyncLatency(latency, latency));
         long startTimestamp = client.getTimestamp();
-        long commitTimestamp = 0;
-        for (int i = 0; i <= Timestamps.ISSUE_STEP; i++) {
-            CommitResult result = cluster.await(client.startCommit(startTimestamp, List.of(), setValue(first, i)));
-            commitTimestamp = ((CommitResult.Committed) result).commitTimestamp();
-            assertThat(commitTimestamp % Timestamps.ISSUE_STEP).isNotZero();
-        }
+        long lastCommitTimestamp = startTimestamp + Timestamps.ISSUE_STEP - 1;
+        client.read(first, lastCommitTimestamp);
+        CommitResult result = cluster.await(client.startCommit(startTimestamp, List.of(), setValue(first, 11)));
 
-        assertThat(commitTimestamp).isLessThan(client.getTimestamp());
+        assertThat(((CommitResult.Committed) result).commitTimestamp())
+                .isStrictlyBetween(lastCommitTimestamp + 1, client.getTimestamp());
     }
 
     private void assertConflict(CompletableFuture<CommitResult> result) {
