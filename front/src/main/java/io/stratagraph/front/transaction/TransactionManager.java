@@ -42,6 +42,7 @@ public final class TransactionManager {
     private final EventLoop loop;
     private final ClusterView view;
     private final CommitCoordinator coordinator;
+    private final ContendedWrites contendedWrites;
     private final IndexClient indexClient;
     private final boolean forwardsIntents;
     private final Counter keyReadCounter;
@@ -60,6 +61,7 @@ public final class TransactionManager {
         this.loop = runtime.getLoop();
         this.view = view;
         this.coordinator = new CommitCoordinator(runtime, view);
+        this.contendedWrites = new ContendedWrites(runtime, view, this);
         MeterRegistry registry = runtime.getMeterRegistry();
         this.keyReadCounter = registry.counter("stratagraph.front.key.reads");
         this.roundTripCounter = registry.counter("stratagraph.front.read.round.trips");
@@ -167,7 +169,7 @@ public final class TransactionManager {
     }
 
     /** The attempts of one request. */
-    private final class Execution<T> {
+    private final class Execution<T> implements ContendedWrites.Request {
         private final CompletableFuture<T> result = new CompletableFuture<>();
         private final Mode mode;
         private final boolean isIdempotent;
@@ -191,9 +193,9 @@ public final class TransactionManager {
         }
 
         CompletableFuture<T> start() {
-            begin(mode, deadlineNanos).thenCompose(this::runAttempt).whenComplete((value, error) -> {
+            begin(mode, deadlineNanos).whenComplete((transaction, error) -> {
                 if (error == null) {
-                    result.complete(value);
+                    runAttempt(transaction);
                 } else {
                     handleFailure(Futures.unwrap(error));
                 }
@@ -201,19 +203,50 @@ public final class TransactionManager {
             return result;
         }
 
-        private CompletableFuture<T> runAttempt(GraphTransaction transaction) {
-            return Futures.callSafely(() -> body.apply(transaction))
-                    .handle((value, error) -> {
-                        if (error != null) {
-                            rollBack(transaction);
-                            return CompletableFuture.<T>failedFuture(error);
-                        }
-                        return commit(transaction).thenApply(committed -> value);
-                    })
-                    .thenCompose(Function.identity());
+        private void runAttempt(GraphTransaction transaction) {
+            Futures.callSafely(() -> body.apply(transaction)).whenComplete((value, error) -> {
+                if (error != null) {
+                    rollBack(transaction);
+                    handleFailure(Futures.unwrap(error));
+                } else if (contendedWrites.enqueueIfContended(this, transaction)) {
+                    rollBack(transaction);
+                } else {
+                    commitAttempt(transaction, value);
+                }
+            });
         }
 
-        private void handleFailure(Throwable error) {
+        private void commitAttempt(GraphTransaction transaction, T value) {
+            commit(transaction).whenComplete((_, error) -> {
+                if (error == null) {
+                    result.complete(value);
+                } else if (!contendedWrites.enqueueAfterConflict(this, transaction, Futures.unwrap(error))) {
+                    handleFailure(Futures.unwrap(error));
+                }
+            });
+        }
+
+        @Override
+        public long getDeadlineNanos() {
+            return deadlineNanos;
+        }
+
+        /** A transaction does not read its own idempotency claims, so two copies of a request must not share one. */
+        @Override
+        public boolean isCombinable() {
+            return !isIdempotent;
+        }
+
+        @Override
+        public CompletableFuture<Runnable> runBody(GraphTransaction transaction) {
+            if (result.isDone()) {
+                return CompletableFuture.completedFuture(() -> {});
+            }
+            return body.apply(transaction).thenApply(value -> () -> result.complete(value));
+        }
+
+        @Override
+        public void handleFailure(Throwable error) {
             boolean isUnknown =
                     error instanceof StratagraphException failure && failure.getCode() == ErrorCode.UNKNOWN_OUTCOME;
             hadUnknownOutcome |= isUnknown;

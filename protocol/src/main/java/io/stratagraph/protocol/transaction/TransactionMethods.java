@@ -1,7 +1,9 @@
 package io.stratagraph.protocol.transaction;
 
+import io.stratagraph.model.ElementId;
 import io.stratagraph.model.codec.Codec;
 import io.stratagraph.runtime.RpcMethod;
+import java.util.concurrent.TimeUnit;
 
 /** The calls of the commit protocol that storage nodes serve. All are idempotent. */
 public final class TransactionMethods {
@@ -28,7 +30,21 @@ public final class TransactionMethods {
     public static final RpcMethod<Integer, Long> GET_RESOLVED_TIMESTAMP =
             RpcMethod.of(45, "transaction.getResolvedTimestamp", Integer.class, Long.class);
 
+    /** Answers when the lock is granted, in arrival order. The caller goes on without it after any failure. */
+    public static final RpcMethod<AdvisoryLock, Void> ACQUIRE_ADVISORY_LOCK =
+            RpcMethod.of(46, "transaction.acquireAdvisoryLock", AdvisoryLock.class, Void.class);
+
+    /** One-way. Releases the lock, or withdraws the request for it. */
+    public static final RpcMethod<AdvisoryLock, Void> RELEASE_ADVISORY_LOCK =
+            RpcMethod.of(47, "transaction.releaseAdvisoryLock", AdvisoryLock.class, Void.class);
+
     private TransactionMethods() {}
+
+    /** One request, with a random {@code holderId}, for the lock that orders the writers of a contended vertex. */
+    public record AdvisoryLock(ElementId vertex, long holderId) {
+        public static final long MAX_HOLD_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+        public static final long MAX_WAIT_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
+    }
 
     /** {@code returnsIntents} applies to a transaction with a single participant, which this request commits. */
     public record PrepareRequest(int partition, PrepareRecord record, boolean returnsIntents) {

@@ -75,7 +75,7 @@ public final class PartitionHost implements AutoCloseable {
                         state -> state.getIntentLog().getEnd()
                                 - state.getIntentLog().getTrimmedPosition()));
         this.maintenanceTimer = runtime.getLoop().scheduleRepeating(MAINTENANCE_PERIOD_NANOS, this::runMaintenance);
-        new PartitionServer(this, scans).registerHandlers(runtime.getRpc());
+        new PartitionServer(this, scans).registerHandlers(runtime);
         runtime.getRpc().addInboundCloseListener(_ -> forEachLeader(PartitionLeader::recoverAbandonedTransactions));
         view.addListener(this::applyMap);
     }

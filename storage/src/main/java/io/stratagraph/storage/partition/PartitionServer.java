@@ -16,6 +16,7 @@ import io.stratagraph.protocol.storage.StorageMethods;
 import io.stratagraph.protocol.transaction.TransactionMethods;
 import io.stratagraph.protocol.transaction.TransactionMethods.ResolveRequest;
 import io.stratagraph.protocol.transaction.TransactionStatus;
+import io.stratagraph.runtime.NodeRuntime;
 import io.stratagraph.runtime.Rpc;
 import java.util.ArrayList;
 import java.util.List;
@@ -35,7 +36,11 @@ final class PartitionServer {
         this.scans = scans;
     }
 
-    void registerHandlers(Rpc rpc) {
+    void registerHandlers(NodeRuntime runtime) {
+        Rpc rpc = runtime.getRpc();
+        AdvisoryLocks advisoryLocks = new AdvisoryLocks(runtime.getLoop());
+        rpc.register(TransactionMethods.ACQUIRE_ADVISORY_LOCK, (_, lock) -> advisoryLocks.acquire(lock));
+        rpc.registerOneWay(TransactionMethods.RELEASE_ADVISORY_LOCK, (_, lock) -> advisoryLocks.release(lock));
         rpc.register(StorageMethods.READ, (_, request) -> read(request));
         rpc.register(
                 TransactionMethods.PREPARE,
