@@ -47,7 +47,7 @@ final class AuditTable {
         List<Integer> builtIndexIds = store.getBuiltIndexIds();
         CompletableFuture<AuditMethods.Opened> opened = store.writeBack().thenApply(ignored -> {
             audit.setSnapshot(store.getKeyValueStore().createSnapshot());
-            return new AuditMethods.Opened(builtIndexIds);
+            return new AuditMethods.Opened(builtIndexIds, positionsSupplier.get());
         });
         entries.put(key, new Entry(audit, opened, loop.schedule(AUDIT_TIMEOUT_NANOS, () -> close(key))));
         return opened;

@@ -6,6 +6,9 @@ import io.stratagraph.protocol.index.IndexMethods;
 import io.stratagraph.protocol.index.IntentBatch;
 import io.stratagraph.runtime.NodeRuntime;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import io.stratagraph.model.schema.IndexDefinition;
+import io.stratagraph.protocol.index.KeyRanges;
 import org.jspecify.annotations.Nullable;
 
 /** One event loop's access to the index tier. All its methods, and those of its cursors, run on that loop. */
@@ -34,6 +37,16 @@ public final class IndexClient {
                 propertyKeys,
                 reader,
                 (scan, order) -> new CandidateSource(scan, router, predictor, timestamp, order));
+    }
+
+    /**
+     * Returns the first {@code count} postings in {@code ranges} in ascending order, unverified: a superset of those
+     * that are live at {@code timestamp}. The index need not be ready, but some replica of each shard must have built it.
+     */
+    public CompletableFuture<List<byte[]>> readCandidates(
+            IndexDefinition index, KeyRanges ranges, long timestamp, int count) {
+        IndexScan scan = new IndexScan(index, ranges, IndexScan.Shape.ALL_VALUES);
+        return new CandidateSource(scan, router, predictor, timestamp, CandidateSource.Order.ASCENDING).take(count);
     }
 
     /** Sends the intent records that a commit returned to the replicas of their shard. A lost batch is pulled. */

@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
 /** Chooses the indexes and key ranges that can answer a search by property values. */
 public final class SearchPlanner {
     private static final KeyRanges MULTI_VALUED =
-            KeyRanges.of(KeyRange.ofPrefix(IndexKeys.encodeTag(IndexKeys.MULTI_VALUED)));
+            KeyRanges.ofTag(IndexKeys.MULTI_VALUED);
 
     private SearchPlanner() {}
 
@@ -66,7 +66,7 @@ public final class SearchPlanner {
 
     private static @Nullable IndexScan planScan(
             IndexDefinition index, List<PropertyFilter> filters, boolean ordersResults) {
-        KeyRanges ranges = ValueRanges.ALL;
+        KeyRanges ranges = KeyRanges.ALL_VALUES;
         List<ValuePredicate> predicates = new ArrayList<>();
         int filterCount = 0;
         for (PropertyFilter filter : filters) {

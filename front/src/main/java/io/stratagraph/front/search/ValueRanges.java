@@ -21,10 +21,6 @@ import org.jspecify.annotations.Nullable;
  * and verification applies the predicate itself.
  */
 final class ValueRanges {
-    /** The keys of all values, without markers and derived terms. */
-    static final KeyRanges ALL =
-            KeyRanges.of(new KeyRange(IndexKeys.encodeTag(IndexKeys.BOOLEAN), IndexKeys.encodeTag(IndexKeys.IPV4)));
-
     /** At least twice the relative error of rounding to a float. */
     private static final double FLOAT_ROUNDING_MARGIN = 0x1p-22;
 
@@ -46,7 +42,7 @@ final class ValueRanges {
     private ValueRanges() {}
 
     static KeyRanges forFilter(IndexType type, PropertyFilter filter) {
-        KeyRanges ranges = ALL;
+        KeyRanges ranges = KeyRanges.ALL_VALUES;
         for (ValuePredicate predicate : filter.predicates()) {
             ranges = ranges.intersect(forPredicate(type, predicate.operator(), predicate.operand()));
         }
@@ -55,7 +51,7 @@ final class ValueRanges {
 
     private static KeyRanges forPredicate(IndexType type, Operator operator, Object operand) {
         return switch (operator) {
-            case EXISTS, NEQ, WITHOUT -> ALL;
+            case EXISTS, NEQ, WITHOUT -> KeyRanges.ALL_VALUES;
             case EQ -> forValues(type, List.of(operand));
             case WITHIN -> forValues(type, (Collection<?>) operand);
             case LT, LTE, GT, GTE -> forComparison(type, operator, operand);

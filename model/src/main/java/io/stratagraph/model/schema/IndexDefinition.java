@@ -29,6 +29,10 @@ public record IndexDefinition(
         return timestamp > readyTimestamp;
     }
 
+    public IndexDefinition withReadyTimestamp(long timestamp) {
+        return new IndexDefinition(id, label, property, type, unique, timestamp);
+    }
+
     /** Returns {@code label.property}. */
     public String getName() {
         return label + "." + property;

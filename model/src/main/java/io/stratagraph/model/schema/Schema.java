@@ -30,4 +30,9 @@ public record Schema(long version, int nextIndexId, List<IndexDefinition> indexe
         }
         return null;
     }
+
+    /** Returns the successor of this schema that has {@code newIndexes}. */
+    public Schema withIndexes(List<IndexDefinition> newIndexes) {
+        return new Schema(version + 1, nextIndexId, newIndexes, edgeOrders);
+    }
 }

@@ -14,7 +14,6 @@ import org.jspecify.annotations.Nullable;
  * snapshot, and aligns the audit with them. Both sides now describe the same prefix of each log.
  */
 public final class AuditMethods {
-    /** Returns the ids of the indexes that are complete in the snapshot. */
     public static final RpcMethod<AuditKey, Opened> OPEN =
             RpcMethod.of(77, "index.openAudit", AuditKey.class, Opened.class);
 
@@ -34,8 +33,8 @@ public final class AuditMethods {
     /** Names an audit; the caller chooses {@code auditId} at random. */
     public record AuditKey(int shardId, long auditId) {}
 
-    /** The indexes that an audit covers. */
-    public record Opened(List<Integer> builtIndexIds) {}
+    /** The indexes that an audit covers, and by partition id a position that its snapshot does not exceed. */
+    public record Opened(List<Integer> builtIndexIds, Map<Integer, Long> positions) {}
 
     /** The log end, by partition id, of the storage snapshots. */
     public record Alignment(AuditKey audit, Map<Integer, Long> logEnds) {}

@@ -1,6 +1,7 @@
 package io.stratagraph.protocol.index;
 
 import io.stratagraph.model.Slots;
+import io.stratagraph.model.schema.IndexKeys;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -8,6 +9,15 @@ import java.util.List;
 /** A set of byte strings. Invariant: {@code ranges} ascend, and none is empty or overlaps another. */
 public record KeyRanges(List<KeyRange> ranges) {
     public static final KeyRanges EMPTY = new KeyRanges(List.of());
+
+    /** The keys of all values, without markers and derived terms. */
+    public static final KeyRanges ALL_VALUES =
+            of(new KeyRange(IndexKeys.encodeTag(IndexKeys.BOOLEAN), IndexKeys.encodeTag(IndexKeys.IPV4)));
+
+    /** Returns the keys with {@code tag}. */
+    public static KeyRanges ofTag(int tag) {
+        return of(KeyRange.ofPrefix(IndexKeys.encodeTag(tag)));
+    }
 
     public static KeyRanges of(KeyRange range) {
         return range.isEmpty() ? EMPTY : new KeyRanges(List.of(range));

@@ -50,6 +50,10 @@ public final class PostingDigest {
         return postingCount;
     }
 
+    public BitSet getSelectedBuckets() {
+        return selectedBuckets;
+    }
+
     public List<byte[]> getSelectedPostings() {
         return selectedPostings;
     }

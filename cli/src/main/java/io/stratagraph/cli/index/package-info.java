@@ -1,0 +1,2 @@
+/** The {@code index} commands. */
+package io.stratagraph.cli.index;

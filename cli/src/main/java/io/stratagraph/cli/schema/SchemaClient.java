@@ -1,0 +1,111 @@
+package io.stratagraph.cli.schema;
+
+import io.stratagraph.cli.AdminClient;
+import io.stratagraph.cli.CommandException;
+import io.stratagraph.cli.Json;
+import io.stratagraph.front.admin.schema.BuildProgress;
+import io.stratagraph.front.admin.schema.SchemaChange;
+import io.stratagraph.front.admin.schema.SchemaOperations;
+import io.stratagraph.front.admin.schema.SchemaReport;
+import io.stratagraph.model.ErrorCode;
+import io.stratagraph.model.StratagraphException;
+import io.stratagraph.model.schema.SchemaSpec;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+
+/** Drives a schema change through a front server. */
+public final class SchemaClient {
+    private static final Duration RETRY_DELAY = Duration.ofMillis(250);
+    private static final Duration RETRY_TIMEOUT = Duration.ofSeconds(30);
+    private static final Duration PROGRESS_INTERVAL = Duration.ofSeconds(1);
+
+    private final AdminClient client;
+
+    public SchemaClient(AdminClient client) {
+        this.client = client;
+    }
+
+    public SchemaReport show() {
+        return call(SchemaOperations.SHOW, Map.of(), SchemaReport.class);
+    }
+
+    /**
+     * Makes {@code spec} the schema and returns when its indexes are ready. An index that existing data violates is not
+     * added; the others are finished before that failure is thrown.
+     *
+     * @param keepExisting whether to keep the entries that {@code spec} lacks
+     */
+    public SchemaChange apply(SchemaSpec spec, boolean keepExisting, Consumer<String> progressListener) {
+        // Fails at once, without retries, if the endpoint is wrong.
+        show();
+        SchemaChange change = callWithRetries(
+                SchemaOperations.APPLY, new SchemaOperations.ApplyRequest(spec, keepExisting), SchemaChange.class);
+        buildIndexes(progressListener);
+        checkReady(spec);
+        return change;
+    }
+
+    private void buildIndexes(Consumer<String> progressListener) {
+        List<String> failures = new ArrayList<>();
+        long reportedNanos = System.nanoTime();
+        byte[] continuation = new byte[0];
+        BuildProgress progress;
+        do {
+            progress = callWithRetries(
+                    SchemaOperations.BUILD, new SchemaOperations.BuildRequest(continuation), BuildProgress.class);
+            continuation = progress.continuation();
+            failures.addAll(progress.failures());
+            if (System.nanoTime() - reportedNanos >= PROGRESS_INTERVAL.toNanos()) {
+                reportedNanos = System.nanoTime();
+                progressListener.accept(progress.message());
+            }
+        } while (!progress.done());
+        if (!failures.isEmpty()) {
+            throw new CommandException(String.join("\n", failures));
+        }
+    }
+
+    private void checkReady(SchemaSpec spec) {
+        SchemaReport schema = callWithRetries(SchemaOperations.SHOW, Map.of(), SchemaReport.class);
+        for (SchemaSpec.Index index : spec.indexes()) {
+            SchemaReport.Index expected = new SchemaReport.Index(
+                    index.label(), index.property(), index.type().getName(), index.unique(), SchemaReport.Index.READY);
+            if (!schema.indexes().contains(expected)) {
+                throw new CommandException(
+                        "index=%s.%s was dropped while it was being built; apply the schema again to see why"
+                                .formatted(index.label(), index.property()));
+            }
+        }
+    }
+
+    /** Every schema operation is idempotent, so an unknown outcome is retried too. */
+    private <R> R callWithRetries(String operation, Object request, Class<R> responseType) {
+        long deadlineNanos = System.nanoTime() + RETRY_TIMEOUT.toNanos();
+        while (true) {
+            try {
+                return call(operation, request, responseType);
+            } catch (StratagraphException e) {
+                if (!isTransient(e) || System.nanoTime() - deadlineNanos >= 0) {
+                    throw e;
+                }
+            }
+            try {
+                Thread.sleep(RETRY_DELAY);
+            } catch (InterruptedException e) {
+                Thread.currentThread().interrupt();
+                throw new CommandException("Interrupted during operation=" + operation, e);
+            }
+        }
+    }
+
+    private <R> R call(String operation, Object request, Class<R> responseType) {
+        return Json.MAPPER.convertValue(client.callJson(operation, request), responseType);
+    }
+
+    private static boolean isTransient(StratagraphException error) {
+        return error.getCode() == ErrorCode.RETRYABLE || error.getCode() == ErrorCode.UNKNOWN_OUTCOME;
+    }
+}

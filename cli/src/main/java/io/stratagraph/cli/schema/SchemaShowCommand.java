@@ -1,0 +1,23 @@
+package io.stratagraph.cli.schema;
+
+import io.stratagraph.cli.EndpointOptions;
+import io.stratagraph.cli.OutputOptions;
+import io.stratagraph.front.admin.schema.SchemaReport;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+
+@Command(name = "show", description = "Print the schema as a file for `schema apply`.")
+@SuppressWarnings("NullAway.Init")
+final class SchemaShowCommand implements Runnable {
+    @Mixin
+    private EndpointOptions endpoint;
+
+    @Mixin
+    private OutputOptions output;
+
+    @Override
+    public void run() {
+        SchemaReport schema = new SchemaClient(endpoint.createClient()).show();
+        output.printResult(schema, SchemaFile.format(schema));
+    }
+}

@@ -1,0 +1,2 @@
+/** The schema file and the {@code schema} commands. */
+package io.stratagraph.cli.schema;

@@ -1,0 +1,84 @@
+package io.stratagraph.front.admin;
+
+import com.fasterxml.jackson.core.JsonProcessingException;
+import com.fasterxml.jackson.databind.DeserializationFeature;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import com.fasterxml.jackson.databind.PropertyNamingStrategies;
+import io.stratagraph.front.server.AdminOperation;
+import io.stratagraph.front.server.access.Role;
+import io.stratagraph.model.StratagraphException;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.function.Supplier;
+
+/** An operator command whose request and response are records in JSON with snake-case names. */
+public final class JsonOperation implements AdminOperation {
+    private final String name;
+    private final Role requiredRole;
+    private final Function<byte[], CompletableFuture<?>> handler;
+
+    /** Created on first use, since most front servers never need it. */
+    private static final class Json {
+        static final ObjectMapper MAPPER = new ObjectMapper()
+                .setPropertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE)
+                .enable(DeserializationFeature.FAIL_ON_NULL_CREATOR_PROPERTIES);
+    }
+
+    private JsonOperation(String name, Role requiredRole, Function<byte[], CompletableFuture<?>> handler) {
+        this.name = name;
+        this.requiredRole = requiredRole;
+        this.handler = handler;
+    }
+
+    /** Creates a command that ignores the request body. */
+    public static JsonOperation of(String name, Role requiredRole, Supplier<CompletableFuture<?>> handler) {
+        return new JsonOperation(name, requiredRole, request -> handler.get());
+    }
+
+    /** Creates a command whose request must have every component of {@code requestType}. */
+    public static <Q> JsonOperation of(
+            String name, Role requiredRole, Class<Q> requestType, Function<Q, CompletableFuture<?>> handler) {
+        return new JsonOperation(name, requiredRole, request -> handler.apply(parse(name, request, requestType)));
+    }
+
+    @Override
+    public String getName() {
+        return name;
+    }
+
+    @Override
+    public Role getRequiredRole() {
+        return requiredRole;
+    }
+
+    @Override
+    public CompletableFuture<byte[]> execute(byte[] request) {
+        return handler.apply(request).thenApply(JsonOperation::toJson);
+    }
+
+    private static <Q> Q parse(String name, byte[] request, Class<Q> requestType) {
+        Q value;
+        try {
+            value = Json.MAPPER.readValue(request, requestType);
+        } catch (IOException e) {
+            throw e.getCause() instanceof StratagraphException refusal
+                    ? refusal
+                    : StratagraphException.invalidRequest(
+                            "Malformed request for operation=%s: %s".formatted(name, e.getMessage()));
+        }
+        if (value == null) {
+            throw StratagraphException.invalidRequest("The request for operation=%s is null".formatted(name));
+        }
+        return value;
+    }
+
+    private static byte[] toJson(Object response) {
+        try {
+            return Json.MAPPER.writeValueAsBytes(response);
+        } catch (JsonProcessingException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+}

@@ -1,0 +1,122 @@
+package io.stratagraph.front.admin.index;
+
+import io.stratagraph.front.admin.index.VerificationReport.Replica;
+import io.stratagraph.front.admin.index.VerificationReport.State;
+import io.stratagraph.protocol.cluster.ClusterView;
+import io.stratagraph.protocol.cluster.PartitionRouter;
+import io.stratagraph.protocol.cluster.ShardPlacement;
+import io.stratagraph.protocol.index.IndexMethods;
+import io.stratagraph.protocol.index.IntentBatch;
+import io.stratagraph.protocol.index.PullRequest;
+import io.stratagraph.protocol.index.PullResponse;
+import io.stratagraph.runtime.EventLoop;
+import io.stratagraph.runtime.Futures;
+import io.stratagraph.runtime.NodeRuntime;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * Makes every reachable replica match storage. It first replays the intent records that replicas lack, which also
+ * reaches a replica that is cut off from storage. Replicas that still differ are rebuilt, one at a time, so that the
+ * others keep serving.
+ */
+public final class IndexRepairer {
+    private static final int REPLAY_BATCH_SIZE = 2048;
+    private static final long PULL_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(5);
+    private static final long POLL_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+
+    private final EventLoop loop;
+    private final ClusterView view;
+    private final ReplicaClient client;
+    private final IndexVerifier verifier;
+
+    public IndexRepairer(NodeRuntime runtime, ClusterView view) {
+        this.loop = runtime.getLoop();
+        this.view = view;
+        this.client = new ReplicaClient(runtime, view);
+        this.verifier = new IndexVerifier(runtime, view);
+    }
+
+    public CompletableFuture<RepairReport> repair() {
+        return view.getTimestamp()
+                .thenCompose(timestamp -> replayAll())
+                .thenCompose(replayedCount -> verifier.verify().thenCompose(before -> {
+                    List<Replica> different = before.replicas().stream()
+                            .filter(replica -> replica.state() == State.DIFFERENT)
+                            .toList();
+                    CompletableFuture<VerificationReport> after = different.isEmpty()
+                            ? CompletableFuture.completedFuture(before)
+                            : rebuildInTurn(different).thenCompose(ignored -> verifier.verify());
+                    return after.thenApply(report -> new RepairReport(replayedCount, different, report));
+                }));
+    }
+
+    private CompletableFuture<Long> replayAll() {
+        List<CompletableFuture<Long>> counts = new ArrayList<>();
+        for (ShardPlacement shard : view.getMap().shards()) {
+            for (String nodeName : shard.replicas()) {
+                for (int partitionId : shard.partitions()) {
+                    // The verification that follows reports a replica that this cannot reach.
+                    counts.add(replay(nodeName, shard.id(), partitionId).exceptionally(error -> 0L));
+                }
+            }
+        }
+        return Futures.collectAll(counts)
+                .thenApply(all -> all.stream().mapToLong(Long::longValue).sum());
+    }
+
+    /** Forwards records through the log end, unless the log no longer has them, and returns their count. */
+    private CompletableFuture<Long> replay(String nodeName, int shardId, int partitionId) {
+        return client.getStatus(nodeName, shardId).thenCompose(status -> {
+            long position = status.appliedPositions().getOrDefault(partitionId, 0L);
+            return pull(partitionId, position).thenCompose(response -> {
+                if (!(response.partitions().getFirst() instanceof PullResponse.Intents intents)) {
+                    return CompletableFuture.completedFuture(0L);
+                }
+                long count = intents.records().size();
+                return client.call(
+                                nodeName,
+                                IndexMethods.PUSH,
+                                new IntentBatch(partitionId, position + 1, intents.records()))
+                        .thenCompose(ignored -> position + count >= intents.logEnd() || count == 0
+                                ? CompletableFuture.completedFuture(count)
+                                : replay(nodeName, shardId, partitionId).thenApply(rest -> count + rest));
+            });
+        });
+    }
+
+    private CompletableFuture<PullResponse> pull(int partitionId, long position) {
+        PullRequest request = new PullRequest(
+                PullRequest.NO_REPLICA,
+                PullRequest.NO_TIMESTAMP,
+                REPLAY_BATCH_SIZE,
+                List.of(new PullRequest.Partition(partitionId, position, 0)));
+        return view.getRouter()
+                .callLeader(
+                        partitionId,
+                        IndexMethods.PULL,
+                        request,
+                        loop.getNanos() + PULL_TIMEOUT_NANOS,
+                        response -> response.partitions().getFirst() instanceof PullResponse.Unavailable unavailable
+                                ? new PartitionRouter.Redirect(unavailable.leaderName())
+                                : null);
+    }
+
+    private CompletableFuture<Void> rebuildInTurn(List<Replica> replicas) {
+        CompletableFuture<Void> result = CompletableFuture.completedFuture(null);
+        for (Replica replica : replicas) {
+            result = result.thenCompose(ignored -> client.call(replica.node(), IndexMethods.REBUILD, replica.shard()))
+                    .thenCompose(ignored -> waitUntilRebuilt(replica));
+        }
+        return result;
+    }
+
+    private CompletableFuture<Void> waitUntilRebuilt(Replica replica) {
+        return client.getStatus(replica.node(), replica.shard())
+                .thenCompose(status -> status.rebuilding()
+                        ? loop.delay(POLL_DELAY_NANOS).thenCompose(ignored -> waitUntilRebuilt(replica))
+                        : CompletableFuture.completedFuture(null));
+    }
+}

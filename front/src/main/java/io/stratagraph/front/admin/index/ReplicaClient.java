@@ -1,0 +1,61 @@
+package io.stratagraph.front.admin.index;
+
+import io.stratagraph.model.StratagraphException;
+import io.stratagraph.protocol.cluster.ClusterView;
+import io.stratagraph.protocol.cluster.ShardPlacement;
+import io.stratagraph.protocol.index.IndexMethods;
+import io.stratagraph.protocol.index.ReplicaStatus;
+import io.stratagraph.runtime.Futures;
+import io.stratagraph.runtime.NodeRuntime;
+import io.stratagraph.runtime.RpcException;
+import io.stratagraph.runtime.RpcMethod;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+
+/** Calls named index nodes for operator commands. */
+public final class ReplicaClient {
+    private static final long CALL_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(10);
+    private static final long STATUS_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(2);
+
+    private final NodeRuntime runtime;
+    private final ClusterView view;
+
+    public ReplicaClient(NodeRuntime runtime, ClusterView view) {
+        this.runtime = runtime;
+        this.view = view;
+    }
+
+    /** Returns the statuses of those replicas of {@code shard} that answer. */
+    public CompletableFuture<List<ReplicaStatus>> getStatuses(ShardPlacement shard) {
+        return Futures.collectAll(shard.replicas().stream()
+                        .map(nodeName -> getStatus(nodeName, shard.id())
+                                .thenApply(status -> List.of(status))
+                                .exceptionally(error -> List.of()))
+                        .toList())
+                .thenApply(statuses -> statuses.stream().flatMap(List::stream).toList());
+    }
+
+    CompletableFuture<ReplicaStatus> getStatus(String nodeName, int shardId) {
+        return call(nodeName, IndexMethods.GET_STATUS, shardId, STATUS_TIMEOUT_NANOS);
+    }
+
+    /** Calls the node once; a node that does not answer gives a retryable failure. */
+    <Q, R> CompletableFuture<R> call(String nodeName, RpcMethod<Q, R> method, Q request) {
+        return call(nodeName, method, request, CALL_TIMEOUT_NANOS);
+    }
+
+    <Q> void send(String nodeName, RpcMethod<Q, ?> method, Q request) {
+        runtime.getRpc().send(view.getRouter().getAddress(nodeName), method, request);
+    }
+
+    private <Q, R> CompletableFuture<R> call(String nodeName, RpcMethod<Q, R> method, Q request, long timeoutNanos) {
+        return runtime.getRpc()
+                .call(view.getRouter().getAddress(nodeName), method, request, timeoutNanos)
+                .exceptionallyCompose(error -> CompletableFuture.failedFuture(
+                        Futures.unwrap(error) instanceof RpcException failure
+                                ? StratagraphException.retryable(
+                                        "Index node=%s did not answer: %s".formatted(nodeName, failure.getMessage()))
+                                : error));
+    }
+}

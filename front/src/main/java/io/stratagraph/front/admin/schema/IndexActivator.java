@@ -1,0 +1,219 @@
+package io.stratagraph.front.admin.schema;
+
+import io.stratagraph.front.admin.index.ReplicaClient;
+import io.stratagraph.front.search.IndexClient;
+import io.stratagraph.front.transaction.ClaimBackfill;
+import io.stratagraph.front.transaction.TransactionManager;
+import io.stratagraph.model.ElementId;
+import io.stratagraph.model.StratagraphException;
+import io.stratagraph.model.codec.Codec;
+import io.stratagraph.model.codec.Codecs;
+import io.stratagraph.model.codec.MalformedDataException;
+import io.stratagraph.model.schema.IndexDefinition;
+import io.stratagraph.model.schema.IndexKeys;
+import io.stratagraph.protocol.cluster.ClusterView;
+import io.stratagraph.protocol.index.KeyRanges;
+import io.stratagraph.protocol.index.Postings;
+import io.stratagraph.protocol.index.ReplicaStatus;
+import io.stratagraph.runtime.EventLoop;
+import io.stratagraph.runtime.Futures;
+import io.stratagraph.runtime.NodeRuntime;
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Takes building indexes to ready, one bounded step per call.
+ *
+ * <ol>
+ *   <li>Index replicas build the postings by themselves. A partition serves their scan only once every write that was
+ *       prepared without the index is resolved, so from then on all writes check types and maintain claims.
+ *   <li>An existing value that does not fit the type fails the index.
+ *   <li>For a unique index, transactions walk the postings in key order and claim each existing value. A value that
+ *       another vertex has claimed is a duplicate, and duplicates fail the index.
+ *   <li>The index becomes ready for snapshots after all of that. A failed index is dropped.
+ * </ol>
+ */
+public final class IndexActivator {
+    private static final int CLAIM_BATCH_SIZE = 1024;
+    private static final int MAX_NAMED_COUNT = 100;
+    private static final long POLL_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
+    private static final long TRANSACTION_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(10);
+
+    private final EventLoop loop;
+    private final ClusterView view;
+    private final TransactionManager transactions;
+    private final SchemaStore schemas;
+    private final IndexClient indexClient;
+    private final ReplicaClient replicas;
+
+    /** How far the claims of one index have come: through the posting {@code cursor}, or nowhere if it is empty. */
+    private record Backfill(int indexId, byte[] cursor, long postingCount, List<String> duplicates) {
+        static final Codec<Backfill> CODEC = Codecs.forType(Backfill.class);
+    }
+
+    public IndexActivator(NodeRuntime runtime, ClusterView view, TransactionManager transactions) {
+        this.loop = runtime.getLoop();
+        this.view = view;
+        this.transactions = transactions;
+        this.schemas = new SchemaStore(view);
+        this.indexClient = new IndexClient(runtime, view);
+        this.replicas = new ReplicaClient(runtime, view);
+    }
+
+    /** Performs one step. A step that fails may be repeated with the same {@code continuation}. */
+    public CompletableFuture<BuildProgress> advance(byte[] continuation) {
+        Backfill backfill = decodeContinuation(continuation);
+        return schemas.read().thenCompose(schema -> {
+            List<IndexDefinition> building = schema.indexes().stream()
+                    .filter(IndexDefinition::isBuilding)
+                    .toList();
+            if (building.isEmpty()) {
+                return CompletableFuture.completedFuture(
+                        BuildProgress.of(true, "No index is building"));
+            }
+            for (IndexDefinition index : building) {
+                if (backfill != null && backfill.indexId() == index.id()) {
+                    return claimNextBatch(index, backfill);
+                }
+            }
+            return Futures.collectAll(view.getMap().shards().stream()
+                            .map(replicas::getStatuses)
+                            .toList())
+                    .thenCompose(statuses -> advanceIfBuilt(building, statuses));
+        });
+    }
+
+    private CompletableFuture<BuildProgress> advanceIfBuilt(
+            List<IndexDefinition> building, List<List<ReplicaStatus>> statusesByShard) {
+        List<Integer> indexIds = building.stream().map(IndexDefinition::id).toList();
+        long builtShardCount = statusesByShard.stream()
+                .filter(statuses -> !statuses.isEmpty()
+                        && statuses.stream()
+                                .allMatch(status -> status.builtIndexIds().containsAll(indexIds)))
+                .count();
+        if (builtShardCount < statusesByShard.size()) {
+            String message = describeBuild(builtShardCount, statusesByShard);
+            return loop.delay(POLL_DELAY_NANOS)
+                    .thenApply(ignored -> BuildProgress.of(false, message));
+        }
+        KeyRanges mismatches = KeyRanges.ofTag(IndexKeys.TYPE_MISMATCH);
+        return Futures.collectAll(building.stream()
+                        .map(index -> readCandidates(index, mismatches, MAX_NAMED_COUNT))
+                        .toList())
+                .thenCompose(postingsByIndex -> advanceIfTypesFit(building, postingsByIndex));
+    }
+
+    private CompletableFuture<BuildProgress> advanceIfTypesFit(
+            List<IndexDefinition> building, List<List<byte[]>> mismatchesByIndex) {
+        for (int i = 0; i < building.size(); i++) {
+            IndexDefinition index = building.get(i);
+            List<ElementId> vertexIds = getVertexIds(mismatchesByIndex.get(i));
+            if (!vertexIds.isEmpty()) {
+                String detail = "index=%s was not added: %s vertices have a value that does not fit type=%s: %s"
+                        .formatted(index.getName(), formatCount(vertexIds.size()), index.type().getName(), vertexIds);
+                return dropFailedIndex(index, StratagraphException.invalidRequest(detail));
+            }
+        }
+        List<IndexDefinition> plainIndexes =
+                building.stream().filter(index -> !index.unique()).toList();
+        IndexDefinition first = building.getFirst();
+        return plainIndexes.isEmpty()
+                ? claimNextBatch(first, new Backfill(first.id(), new byte[0], 0, List.of()))
+                : markReady(plainIndexes);
+    }
+
+    private static String describeBuild(long builtShardCount, List<List<ReplicaStatus>> statusesByShard) {
+        long postingCount = statusesByShard.stream()
+                .flatMap(List::stream)
+                .mapToLong(ReplicaStatus::scannedPostingCount)
+                .sum();
+        return "Building postings: %d of %d shards are done, and the other replicas have read %d%s"
+                .formatted(
+                        builtShardCount,
+                        statusesByShard.size(),
+                        postingCount,
+                        statusesByShard.contains(List.of()) ? "; a shard has no running replica" : "");
+    }
+
+    private CompletableFuture<BuildProgress> claimNextBatch(IndexDefinition index, Backfill backfill) {
+        KeyRanges ranges = KeyRanges.ALL_VALUES.getRemainder(backfill.cursor(), false);
+        return readCandidates(index, ranges, CLAIM_BATCH_SIZE).thenCompose(postings -> transactions
+                .runWrite(
+                        loop.getNanos() + TRANSACTION_TIMEOUT_NANOS,
+                        transaction -> ClaimBackfill.claimValues(transaction, index, getVertexIds(postings)))
+                .thenCompose(found -> finishBatch(index, backfill, postings, found)));
+    }
+
+    private CompletableFuture<BuildProgress> finishBatch(
+            IndexDefinition index, Backfill backfill, List<byte[]> postings, List<ClaimBackfill.Duplicate> found) {
+        Set<String> duplicates = new LinkedHashSet<>(backfill.duplicates());
+        found.forEach(duplicate -> duplicates.add(
+                "value '%s' on vertices %s and %s".formatted(duplicate.value(), duplicate.owner(), duplicate.vertex())));
+        if (postings.size() == CLAIM_BATCH_SIZE && duplicates.size() < MAX_NAMED_COUNT) {
+            Backfill next = new Backfill(
+                    index.id(), postings.getLast(), backfill.postingCount() + postings.size(), List.copyOf(duplicates));
+            return CompletableFuture.completedFuture(new BuildProgress(
+                    false,
+                    "Claiming the unique values of %s: %d are done".formatted(index.getName(), next.postingCount()),
+ List.of(),
+                    Backfill.CODEC.toBytes(next)));
+        }
+        if (duplicates.isEmpty()) {
+            return markReady(List.of(index));
+        }
+        List<String> named = duplicates.stream().limit(MAX_NAMED_COUNT).toList();
+        return dropFailedIndex(
+                index,
+                StratagraphException.constraintViolation("unique index=%s was not added: it has %s duplicates:\n  %s"
+                        .formatted(index.getName(), formatCount(named.size()), String.join("\n  ", named))));
+    }
+
+    private CompletableFuture<BuildProgress> markReady(List<IndexDefinition> finished) {
+        List<String> names = finished.stream().map(IndexDefinition::getName).toList();
+        return view.getTimestamp()
+                .thenCompose(timestamp ->
+                        updateIndexes(indexes -> indexes.map(index -> finished.contains(index) ? index.withReadyTimestamp(timestamp) : index)))
+                .thenApply(change -> BuildProgress.of(false, "Ready: " + String.join(", ", names)));
+    }
+
+    private CompletableFuture<BuildProgress> dropFailedIndex(IndexDefinition failed, StratagraphException error) {
+        return updateIndexes(indexes -> indexes.filter(index -> !index.equals(failed)))
+                .thenApply(change -> new BuildProgress(false, "Failed: " + failed.getName(), List.of(error.getMessage()), new byte[0]));
+    }
+
+    private CompletableFuture<SchemaChange> updateIndexes(UnaryOperator<Stream<IndexDefinition>> change) {
+        return schemas.update(schema -> {
+            List<IndexDefinition> indexes = change.apply(schema.indexes().stream()).toList();
+            return indexes.equals(schema.indexes()) ? schema : schema.withIndexes(indexes);
+        });
+    }
+
+    private CompletableFuture<List<byte[]>> readCandidates(IndexDefinition index, KeyRanges ranges, int count) {
+        return view.getTimestamp()
+                .thenCompose(timestamp -> indexClient.readCandidates(index, ranges, timestamp, count));
+    }
+
+    private static List<ElementId> getVertexIds(List<byte[]> postings) {
+        return postings.stream().map(Postings::getVertexId).distinct().toList();
+    }
+
+    private static String formatCount(int count) {
+        return count == MAX_NAMED_COUNT ? "at least " + count : String.valueOf(count);
+    }
+
+    private static @Nullable Backfill decodeContinuation(byte[] continuation) {
+        try {
+            return continuation.length == 0 ? null : Backfill.CODEC.fromBytes(continuation);
+        } catch (MalformedDataException e) {
+            throw StratagraphException.invalidRequest("Malformed continuation: " + e.getMessage());
+        }
+    }
+}

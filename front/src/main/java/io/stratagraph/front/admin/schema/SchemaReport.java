@@ -1,0 +1,29 @@
+package io.stratagraph.front.admin.schema;
+
+import io.stratagraph.model.schema.EdgeOrder;
+import io.stratagraph.model.schema.IndexDefinition;
+import io.stratagraph.model.schema.Schema;
+import java.util.List;
+
+/** The schema as an operator sees it, with the names of a schema file. */
+public record SchemaReport(long version, List<Index> indexes, List<EdgeOrder> edgeOrder) {
+
+    /** An index; {@code state} is {@code ready} or {@code building}. */
+    public record Index(String label, String property, String type, boolean unique, String state) {
+        public static final String READY = "ready";
+
+        static Index of(IndexDefinition index) {
+            return new Index(
+                    index.label(),
+                    index.property(),
+                    index.type().getName(),
+                    index.unique(),
+                    index.isBuilding() ? "building" : READY);
+        }
+    }
+
+    static SchemaReport of(Schema schema) {
+        return new SchemaReport(
+                schema.version(), schema.indexes().stream().map(Index::of).toList(), schema.edgeOrders());
+    }
+}

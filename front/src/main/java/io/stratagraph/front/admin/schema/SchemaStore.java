@@ -1,0 +1,54 @@
+package io.stratagraph.front.admin.schema;
+
+import io.stratagraph.model.StratagraphException;
+import io.stratagraph.model.schema.Schema;
+import io.stratagraph.model.schema.SchemaSpec;
+import io.stratagraph.protocol.cluster.ClusterView;
+import io.stratagraph.protocol.cluster.MetadataProtocol;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.UnaryOperator;
+
+/** Reads the schema from the metadata partition, and changes it by compare-and-set on its version. */
+public final class SchemaStore {
+    private static final int MAX_ATTEMPT_COUNT = 8;
+
+    private final ClusterView view;
+
+    public SchemaStore(ClusterView view) {
+        this.view = view;
+    }
+
+    /** Returns a schema with every change that was committed before this call. */
+    public CompletableFuture<Schema> read() {
+        return view.getTimestamp().thenApply(timestamp -> view.getMap().schema());
+    }
+
+    /** Drops what {@code spec} lacks and adds its new indexes as building; {@link IndexActivator} finishes those. */
+    public CompletableFuture<SchemaChange> apply(SchemaSpec spec, boolean keepExisting) {
+        return update(schema -> (keepExisting ? spec.addExisting(schema) : spec).applyTo(schema));
+    }
+
+    /** Stores the successor that {@code change} returns for the current schema, unless it returns that schema. */
+    CompletableFuture<SchemaChange> update(UnaryOperator<Schema> change) {
+        return update(change, 1);
+    }
+
+    private CompletableFuture<SchemaChange> update(UnaryOperator<Schema> change, int attempt) {
+        return read().thenCompose(before -> {
+            Schema after = change.apply(before);
+            CompletableFuture<Boolean> stored = after.equals(before)
+                    ? CompletableFuture.completedFuture(true)
+                    : view.callMetadataLeader(MetadataProtocol.SET_SCHEMA, after);
+            return stored.thenCompose(succeeded -> {
+                if (succeeded) {
+                    return CompletableFuture.completedFuture(SchemaChange.between(before, after));
+                }
+                if (attempt == MAX_ATTEMPT_COUNT) {
+                    throw StratagraphException.retryable(
+                            "Other schema changes intervened in each of attemptCount=" + attempt);
+                }
+                return update(change, attempt + 1);
+            });
+        });
+    }
+}

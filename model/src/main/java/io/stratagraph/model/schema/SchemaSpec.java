@@ -1,0 +1,82 @@
+package io.stratagraph.model.schema;
+
+import io.stratagraph.model.StratagraphException;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+
+/** The schema that an operator asks for: the content of a schema file. */
+public record SchemaSpec(List<Index> indexes, List<EdgeOrder> edgeOrders) {
+    public static final int MAX_INDEX_COUNT = 256;
+
+    /** An index without the id and state that the cluster gives it. */
+    public record Index(String label, String property, IndexType type, boolean unique) {
+        public static Index of(IndexDefinition definition) {
+            return new Index(definition.label(), definition.property(), definition.type(), definition.unique());
+        }
+    }
+
+    public SchemaSpec {
+        if (indexes.size() > MAX_INDEX_COUNT) {
+            throw StratagraphException.invalidRequest(
+                    "indexCount=%d exceeds maxIndexCount=%d".formatted(indexes.size(), MAX_INDEX_COUNT));
+        }
+        Set<List<String>> indexedProperties = new HashSet<>();
+        for (Index index : indexes) {
+            if (!indexedProperties.add(List.of(index.label(), index.property()))) {
+                throw StratagraphException.invalidRequest("label=%s, property=%s has two indexes; it can have one"
+                        .formatted(index.label(), index.property()));
+            }
+        }
+        Set<String> orderedLabels = new HashSet<>();
+        for (EdgeOrder order : edgeOrders) {
+            if (!orderedLabels.add(order.label())) {
+                throw StratagraphException.invalidRequest(
+                        "label=%s has two edge orders; it can have one".formatted(order.label()));
+            }
+        }
+    }
+
+    /** Returns this specification plus the entries of {@code schema} that it does not replace. */
+    public SchemaSpec addExisting(Schema schema) {
+        List<Index> allIndexes = new ArrayList<>(indexes);
+        for (IndexDefinition existing : schema.indexes()) {
+            if (indexes.stream()
+                    .noneMatch(index -> existing.equals(schema.findIndex(index.label(), index.property())))) {
+                allIndexes.add(Index.of(existing));
+            }
+        }
+        List<EdgeOrder> allOrders = new ArrayList<>(edgeOrders);
+        for (EdgeOrder existing : schema.edgeOrders()) {
+            if (edgeOrders.stream().noneMatch(order -> order.label().equals(existing.label()))) {
+                allOrders.add(existing);
+            }
+        }
+        return new SchemaSpec(allIndexes, allOrders);
+    }
+
+    /**
+     * Returns the successor of {@code schema} that has exactly these entries, with each new or changed index building
+     * under a new id; or {@code schema} itself if it has them already.
+     */
+    public Schema applyTo(Schema schema) {
+        List<IndexDefinition> definitions = new ArrayList<>(schema.indexes());
+        definitions.removeIf(existing -> !indexes.contains(Index.of(existing)));
+        int nextIndexId = schema.nextIndexId();
+        for (Index index : indexes) {
+            if (definitions.stream().map(Index::of).noneMatch(index::equals)) {
+                definitions.add(new IndexDefinition(
+                        nextIndexId++,
+                        index.label(),
+                        index.property(),
+                        index.type(),
+                        index.unique(),
+                        IndexDefinition.BUILDING));
+            }
+        }
+        boolean unchanged = definitions.equals(schema.indexes())
+                && new HashSet<>(edgeOrders).equals(new HashSet<>(schema.edgeOrders()));
+        return unchanged ? schema : new Schema(schema.version() + 1, nextIndexId, definitions, edgeOrders);
+    }
+}
