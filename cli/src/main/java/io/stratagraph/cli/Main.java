@@ -1,6 +1,8 @@
 package io.stratagraph.cli;
 
 import io.stratagraph.cli.cluster.ClusterCommand;
+import io.stratagraph.cli.index.IndexCommand;
+import io.stratagraph.cli.schema.SchemaCommand;
 import io.stratagraph.model.StratagraphException;
 import io.stratagraph.runtime.Futures;
 import io.stratagraph.runtime.NodeAddress;
@@ -20,6 +22,8 @@ import picocli.CommandLine.Command;
         subcommands = {
             ClusterCommand.class,
             QueryCommand.class,
+            SchemaCommand.class,
+            IndexCommand.class,
         })
 public final class Main {
     private Main() {}

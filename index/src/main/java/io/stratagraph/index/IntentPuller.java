@@ -38,6 +38,7 @@ final class IntentPuller {
     private static final long MAX_ROUND_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(3);
     private static final long FIRST_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
     private static final long TIMEOUT_INCREMENT_NANOS = TimeUnit.MILLISECONDS.toNanos(25);
+    private static final long LEASE_RETRY_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
     private static final int MAX_COUNTED_FAILURES = 100;
 
     /** Reports to the replica. */
@@ -246,7 +247,10 @@ final class IntentPuller {
         view.getRouter().reportFailure(source.follower.getPartitionId(), nodeName, leaderHint);
         source.failureCount = Math.min(source.failureCount + 1, MAX_COUNTED_FAILURES);
         source.pollDue = true;
-        long delayNanos = PartitionRouter.getRetryDelayNanos(source.failureCount + 1);
+        // A node that names itself leads, and is renewing its timestamp lease.
+        long delayNanos = nodeName.equals(leaderHint)
+                ? source.failureCount * LEASE_RETRY_DELAY_NANOS
+                : PartitionRouter.getRetryDelayNanos(source.failureCount + 1);
         source.retryNanos = loop.getNanos() + delayNanos;
         loop.schedule(delayNanos, this::scheduleRound);
     }

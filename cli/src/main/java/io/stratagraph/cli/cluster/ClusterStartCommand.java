@@ -1,8 +1,12 @@
 package io.stratagraph.cli.cluster;
 
 import io.stratagraph.cli.CommandException;
+import io.stratagraph.cli.CredentialOptions;
 import io.stratagraph.cli.OutputOptions;
 import io.stratagraph.cli.node.ShapeOptions;
+import io.stratagraph.cli.schema.SchemaClient;
+import io.stratagraph.cli.schema.SchemaFile;
+import io.stratagraph.model.schema.SchemaSpec;
 import io.stratagraph.runtime.NodeAddress;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -62,6 +66,12 @@ final class ClusterStartCommand implements Callable<Integer> {
     @Option(names = "--node", paramLabel = "NAME", description = "Restart only this node.")
     private @Nullable String nodeName;
 
+    @Option(names = "--schema", paramLabel = "FILE", description = "Add the indexes and edge orders of this file.")
+    private @Nullable Path schemaFile;
+
+    @Mixin
+    private CredentialOptions credentials;
+
     @Mixin
     private OutputOptions output;
 
@@ -70,6 +80,7 @@ final class ClusterStartCommand implements Callable<Integer> {
 
     @Override
     public Integer call() throws IOException, InterruptedException {
+        SchemaSpec schema = schemaFile == null ? null : SchemaFile.read(schemaFile);
         LocalCluster cluster;
         if (nodeName != null) {
             cluster = LocalCluster.open(directory);
@@ -79,6 +90,10 @@ final class ClusterStartCommand implements Callable<Integer> {
             cluster = LocalCluster.open(directory).start();
         } else {
             cluster = startNewCluster();
+        }
+        if (schema != null) {
+            new SchemaClient(credentials.createClient(cluster.getEndpoints().getFirst()))
+                    .apply(schema, true, output::printProgress);
         }
         List<String> endpoints =
                 cluster.getEndpoints().stream().map(NodeAddress::toString).toList();

@@ -11,7 +11,9 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
 import picocli.CommandLine.Mixin;
 
-@Command(name = "repair", description = "Replay intent records to lagging replicas, and rebuild those that still differ from storage.")
+@Command(
+        name = "repair",
+        description = "Replay intent records to lagging replicas, and rebuild those that still differ from storage.")
 @SuppressWarnings("NullAway.Init")
 final class IndexRepairCommand implements Callable<Integer> {
     @Mixin
@@ -22,7 +24,8 @@ final class IndexRepairCommand implements Callable<Integer> {
 
     @Override
     public Integer call() {
-        RepairReport report = Json.MAPPER.convertValue(endpoint.createClient().callJson(IndexOperations.REPAIR, Map.of()), RepairReport.class);
+        RepairReport report = Json.MAPPER.convertValue(
+                endpoint.createClient().callJson(IndexOperations.REPAIR, Map.of()), RepairReport.class);
         output.printResult(report, ReportFormatter.format(report));
         return report.verification().clean() ? ExitCode.OK : ExitCode.SOFTWARE;
     }

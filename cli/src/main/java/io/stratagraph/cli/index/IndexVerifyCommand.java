@@ -11,7 +11,10 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
 import picocli.CommandLine.Mixin;
 
-@Command(name = "verify", description = "Compare every replica's live postings with storage in both directions. Exits with 1 if one differs or does not answer.")
+@Command(
+        name = "verify",
+        description =
+                "Compare every replica's live postings with storage in both directions. Exits with 1 if one differs or does not answer.")
 @SuppressWarnings("NullAway.Init")
 final class IndexVerifyCommand implements Callable<Integer> {
     @Mixin
@@ -22,7 +25,8 @@ final class IndexVerifyCommand implements Callable<Integer> {
 
     @Override
     public Integer call() {
-        VerificationReport report = Json.MAPPER.convertValue(endpoint.createClient().callJson(IndexOperations.VERIFY, Map.of()), VerificationReport.class);
+        VerificationReport report = Json.MAPPER.convertValue(
+                endpoint.createClient().callJson(IndexOperations.VERIFY, Map.of()), VerificationReport.class);
         output.printResult(report, ReportFormatter.format(report));
         return report.clean() ? ExitCode.OK : ExitCode.SOFTWARE;
     }

@@ -59,7 +59,8 @@ public final class SchemaFile {
         try {
             JsonNode root = mapper.readTree(yaml);
             if (root.isMissingNode() || root.isNull()) {
-                throw StratagraphException.invalidRequest("the file is empty; to drop all indexes, write 'indexes: []'");
+                throw StratagraphException.invalidRequest(
+                        "the file is empty; to drop all indexes, write 'indexes: []'");
             }
             checkKeys(root, "the top level", List.of(INDEXES, EDGE_ORDER));
             return new SchemaSpec(
@@ -93,13 +94,16 @@ public final class SchemaFile {
     }
 
     private static String quote(String name) {
-        return PLAIN_NAME.matcher(name).matches() ? name : TextNode.valueOf(name).toString();
+        return PLAIN_NAME.matcher(name).matches()
+                ? name
+                : TextNode.valueOf(name).toString();
     }
 
     private static <T> List<T> parseList(JsonNode root, String key, BiFunction<JsonNode, String, T> entryParser) {
         JsonNode entries = root.path(key);
         if (!entries.isArray() && !entries.isMissingNode() && !entries.isNull()) {
-            throw StratagraphException.invalidRequest("'%s' must be a list, with '- ' before each entry".formatted(key));
+            throw StratagraphException.invalidRequest(
+                    "'%s' must be a list, with '- ' before each entry".formatted(key));
         }
         List<T> values = new ArrayList<>();
         for (JsonNode entry : entries) {

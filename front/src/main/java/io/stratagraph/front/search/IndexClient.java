@@ -1,14 +1,14 @@
 package io.stratagraph.front.search;
 
+import io.stratagraph.model.schema.IndexDefinition;
 import io.stratagraph.protocol.cluster.ClusterView;
 import io.stratagraph.protocol.cluster.ShardPlacement;
 import io.stratagraph.protocol.index.IndexMethods;
 import io.stratagraph.protocol.index.IntentBatch;
+import io.stratagraph.protocol.index.KeyRanges;
 import io.stratagraph.runtime.NodeRuntime;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import io.stratagraph.model.schema.IndexDefinition;
-import io.stratagraph.protocol.index.KeyRanges;
 import org.jspecify.annotations.Nullable;
 
 /** One event loop's access to the index tier. All its methods, and those of its cursors, run on that loop. */

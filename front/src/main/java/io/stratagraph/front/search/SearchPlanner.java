@@ -7,7 +7,6 @@ import io.stratagraph.model.query.ValuePredicate;
 import io.stratagraph.model.schema.IndexDefinition;
 import io.stratagraph.model.schema.IndexKeys;
 import io.stratagraph.model.schema.Schema;
-import io.stratagraph.protocol.index.KeyRange;
 import io.stratagraph.protocol.index.KeyRanges;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -16,8 +15,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Chooses the indexes and key ranges that can answer a search by property values. */
 public final class SearchPlanner {
-    private static final KeyRanges MULTI_VALUED =
-            KeyRanges.ofTag(IndexKeys.MULTI_VALUED);
+    private static final KeyRanges MULTI_VALUED = KeyRanges.ofTag(IndexKeys.MULTI_VALUED);
 
     private SearchPlanner() {}
 

@@ -225,7 +225,7 @@ final class CommitPlanner {
         keys.forEach(key -> reads.addCondition(new ReadCondition.Claim(key)));
         return cache.readClaims(keys).thenApply(storedOwners -> {
             claims.appendMutations(storedOwners, mutations);
-            mutations.addAll(writes.getResultClaims());
+            mutations.addAll(writes.getExplicitClaims());
             return mutations;
         });
     }

@@ -31,7 +31,7 @@ final class WriteSet {
     private final Schema schema;
     private final Map<ElementId, VertexChange> vertices = new LinkedHashMap<>();
     private final List<EdgeChange> edges = new ArrayList<>();
-    private final List<Mutation> resultClaims = new ArrayList<>();
+    private final List<Mutation> explicitClaims = new ArrayList<>();
 
     /** Every vertex to which the transaction gave the value of a claim, whatever its label; never pruned. */
     private final Map<ClaimKey, List<ElementId>> claimCandidates = new HashMap<>();
@@ -163,17 +163,17 @@ final class WriteSet {
         change.stored = edge;
     }
 
-    /** Adds the claim of an idempotency key. */
-    void addResultClaim(Mutation.PutClaim claim) {
-        resultClaims.add(claim);
+    /** Adds a claim that no write implies: of an idempotency key, or of a value that predates its unique index. */
+    void addExplicitClaim(Mutation.PutClaim claim) {
+        explicitClaims.add(claim);
     }
 
-    List<Mutation> getResultClaims() {
-        return resultClaims;
+    List<Mutation> getExplicitClaims() {
+        return explicitClaims;
     }
 
     boolean isEmpty() {
-        return vertices.isEmpty() && edges.isEmpty() && resultClaims.isEmpty();
+        return vertices.isEmpty() && edges.isEmpty() && explicitClaims.isEmpty();
     }
 
     Collection<VertexChange> getVertexChanges() {

@@ -18,10 +18,8 @@ import io.stratagraph.protocol.index.ReplicaStatus;
 import io.stratagraph.runtime.EventLoop;
 import io.stratagraph.runtime.Futures;
 import io.stratagraph.runtime.NodeRuntime;
-import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -76,8 +74,7 @@ public final class IndexActivator {
                     .filter(IndexDefinition::isBuilding)
                     .toList();
             if (building.isEmpty()) {
-                return CompletableFuture.completedFuture(
-                        BuildProgress.of(true, "No index is building"));
+                return CompletableFuture.completedFuture(BuildProgress.of(true, "No index is building"));
             }
             for (IndexDefinition index : building) {
                 if (backfill != null && backfill.indexId() == index.id()) {
@@ -101,8 +98,7 @@ public final class IndexActivator {
                 .count();
         if (builtShardCount < statusesByShard.size()) {
             String message = describeBuild(builtShardCount, statusesByShard);
-            return loop.delay(POLL_DELAY_NANOS)
-                    .thenApply(ignored -> BuildProgress.of(false, message));
+            return loop.delay(POLL_DELAY_NANOS).thenApply(ignored -> BuildProgress.of(false, message));
         }
         KeyRanges mismatches = KeyRanges.ofTag(IndexKeys.TYPE_MISMATCH);
         return Futures.collectAll(building.stream()
@@ -118,7 +114,11 @@ public final class IndexActivator {
             List<ElementId> vertexIds = getVertexIds(mismatchesByIndex.get(i));
             if (!vertexIds.isEmpty()) {
                 String detail = "index=%s was not added: %s vertices have a value that does not fit type=%s: %s"
-                        .formatted(index.getName(), formatCount(vertexIds.size()), index.type().getName(), vertexIds);
+                        .formatted(
+                                index.getName(),
+                                formatCount(vertexIds.size()),
+                                index.type().getName(),
+                                vertexIds);
                 return dropFailedIndex(index, StratagraphException.invalidRequest(detail));
             }
         }
@@ -145,25 +145,26 @@ public final class IndexActivator {
 
     private CompletableFuture<BuildProgress> claimNextBatch(IndexDefinition index, Backfill backfill) {
         KeyRanges ranges = KeyRanges.ALL_VALUES.getRemainder(backfill.cursor(), false);
-        return readCandidates(index, ranges, CLAIM_BATCH_SIZE).thenCompose(postings -> transactions
-                .runWrite(
-                        loop.getNanos() + TRANSACTION_TIMEOUT_NANOS,
-                        transaction -> ClaimBackfill.claimValues(transaction, index, getVertexIds(postings)))
-                .thenCompose(found -> finishBatch(index, backfill, postings, found)));
+        return readCandidates(index, ranges, CLAIM_BATCH_SIZE)
+                .thenCompose(postings -> transactions
+                        .runWrite(
+                                loop.getNanos() + TRANSACTION_TIMEOUT_NANOS,
+                                transaction -> ClaimBackfill.claimValues(transaction, index, getVertexIds(postings)))
+                        .thenCompose(found -> finishBatch(index, backfill, postings, found)));
     }
 
     private CompletableFuture<BuildProgress> finishBatch(
             IndexDefinition index, Backfill backfill, List<byte[]> postings, List<ClaimBackfill.Duplicate> found) {
         Set<String> duplicates = new LinkedHashSet<>(backfill.duplicates());
-        found.forEach(duplicate -> duplicates.add(
-                "value '%s' on vertices %s and %s".formatted(duplicate.value(), duplicate.owner(), duplicate.vertex())));
+        found.forEach(duplicate -> duplicates.add("value '%s' on vertices %s and %s"
+                .formatted(duplicate.value(), duplicate.owner(), duplicate.vertex())));
         if (postings.size() == CLAIM_BATCH_SIZE && duplicates.size() < MAX_NAMED_COUNT) {
             Backfill next = new Backfill(
                     index.id(), postings.getLast(), backfill.postingCount() + postings.size(), List.copyOf(duplicates));
             return CompletableFuture.completedFuture(new BuildProgress(
                     false,
                     "Claiming the unique values of %s: %d are done".formatted(index.getName(), next.postingCount()),
- List.of(),
+                    List.of(),
                     Backfill.CODEC.toBytes(next)));
         }
         if (duplicates.isEmpty()) {
@@ -179,19 +180,21 @@ public final class IndexActivator {
     private CompletableFuture<BuildProgress> markReady(List<IndexDefinition> finished) {
         List<String> names = finished.stream().map(IndexDefinition::getName).toList();
         return view.getTimestamp()
-                .thenCompose(timestamp ->
-                        updateIndexes(indexes -> indexes.map(index -> finished.contains(index) ? index.withReadyTimestamp(timestamp) : index)))
+                .thenCompose(timestamp -> updateIndexes(indexes ->
+                        indexes.map(index -> finished.contains(index) ? index.withReadyTimestamp(timestamp) : index)))
                 .thenApply(change -> BuildProgress.of(false, "Ready: " + String.join(", ", names)));
     }
 
     private CompletableFuture<BuildProgress> dropFailedIndex(IndexDefinition failed, StratagraphException error) {
         return updateIndexes(indexes -> indexes.filter(index -> !index.equals(failed)))
-                .thenApply(change -> new BuildProgress(false, "Failed: " + failed.getName(), List.of(error.getMessage()), new byte[0]));
+                .thenApply(change -> new BuildProgress(
+                        false, "Failed: " + failed.getName(), List.of(error.getMessage()), new byte[0]));
     }
 
     private CompletableFuture<SchemaChange> updateIndexes(UnaryOperator<Stream<IndexDefinition>> change) {
         return schemas.update(schema -> {
-            List<IndexDefinition> indexes = change.apply(schema.indexes().stream()).toList();
+            List<IndexDefinition> indexes =
+                    change.apply(schema.indexes().stream()).toList();
             return indexes.equals(schema.indexes()) ? schema : schema.withIndexes(indexes);
         });
     }
