@@ -16,6 +16,7 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.SortedSet;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
@@ -154,8 +155,8 @@ final class ShardVerifier {
     private static Difference describeDifference(IndexDefinition index, Pass lists, int auditIndex) {
         PostingDigest expected = lists.getStorage(index.id());
         PostingDigest actual = lists.getReplica(auditIndex, index.id());
-        TreeSet<byte[]> missing = subtract(expected, actual);
-        TreeSet<byte[]> extra = subtract(actual, expected);
+        SortedSet<byte[]> missing = subtract(expected, actual);
+        SortedSet<byte[]> extra = subtract(actual, expected);
         BitSet unlistedBuckets = expected.findDifferentBuckets(actual);
         unlistedBuckets.andNot(expected.getSelectedBuckets());
         return new Difference(
@@ -169,14 +170,14 @@ final class ShardVerifier {
                 nameVertices(extra));
     }
 
-    private static TreeSet<byte[]> subtract(PostingDigest digest, PostingDigest excluded) {
-        TreeSet<byte[]> postings = new TreeSet<>(Postings.ASCENDING);
+    private static SortedSet<byte[]> subtract(PostingDigest digest, PostingDigest excluded) {
+        SortedSet<byte[]> postings = new TreeSet<>(Postings.ASCENDING);
         postings.addAll(digest.getSelectedPostings());
         excluded.getSelectedPostings().forEach(postings::remove);
         return postings;
     }
 
-    private static List<String> nameVertices(TreeSet<byte[]> postings) {
+    private static List<String> nameVertices(SortedSet<byte[]> postings) {
         return postings.stream()
                 .map(posting -> Postings.getVertexId(posting).toString())
                 .distinct()
