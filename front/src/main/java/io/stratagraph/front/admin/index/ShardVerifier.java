@@ -16,7 +16,7 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.SortedSet;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
@@ -155,8 +155,8 @@ final class ShardVerifier {
     private static Difference describeDifference(IndexDefinition index, Pass lists, int auditIndex) {
         PostingDigest expected = lists.getStorage(index.id());
         PostingDigest actual = lists.getReplica(auditIndex, index.id());
-        SortedSet<byte[]> missing = subtract(expected, actual);
-        SortedSet<byte[]> extra = subtract(actual, expected);
+        Set<byte[]> missing = subtract(expected, actual);
+        Set<byte[]> extra = subtract(actual, expected);
         BitSet unlistedBuckets = expected.findDifferentBuckets(actual);
         unlistedBuckets.andNot(expected.getSelectedBuckets());
         return new Difference(
@@ -170,14 +170,14 @@ final class ShardVerifier {
                 nameVertices(extra));
     }
 
-    private static SortedSet<byte[]> subtract(PostingDigest digest, PostingDigest excluded) {
-        SortedSet<byte[]> postings = new TreeSet<>(Postings.ASCENDING);
+    private static Set<byte[]> subtract(PostingDigest digest, PostingDigest excluded) {
+        Set<byte[]> postings = new TreeSet<>(Postings.ASCENDING);
         postings.addAll(digest.getSelectedPostings());
         excluded.getSelectedPostings().forEach(postings::remove);
         return postings;
     }
 
-    private static List<String> nameVertices(SortedSet<byte[]> postings) {
+    private static List<String> nameVertices(Set<byte[]> postings) {
         return postings.stream()
                 .map(posting -> Postings.getVertexId(posting).toString())
                 .distinct()
