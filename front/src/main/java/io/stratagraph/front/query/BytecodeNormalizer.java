@@ -1,7 +1,7 @@
 package io.stratagraph.front.query;
 
 import io.stratagraph.model.StratagraphException;
-import java.lang.reflect.Field;
+import java.lang.reflect.Method;
 import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -220,11 +220,10 @@ final class BytecodeNormalizer {
 
     private static Map<String, StepKind> classifySteps() {
         Map<String, StepKind> kinds = new HashMap<>();
-        for (Field symbol : GraphTraversal.Symbols.class.getFields()) {
-            try {
-                kinds.put((String) symbol.get(null), StepKind.READING);
-            } catch (IllegalAccessException e) {
-                throw new IllegalStateException("Cannot read step name " + symbol, e);
+        for (Method method : GraphTraversal.class.getDeclaredMethods()) {
+            if (method.getReturnType() == GraphTraversal.class
+                    && !method.getName().equals("iterate")) {
+                kinds.put(method.getName(), StepKind.READING);
             }
         }
         List.of("addV", "addE", "mergeV", "mergeE", "property", "drop")

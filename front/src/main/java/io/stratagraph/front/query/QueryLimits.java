@@ -13,7 +13,7 @@ public final class QueryLimits {
     /** Items of all range literals of one script. */
     public static final int MAX_RANGE_ITEMS = 100_000;
     /** Digits of one number, and the magnitude of a decimal's exponent. */
-    public static final int MAX_NUMBER_DIGITS = 1_000;
+    public static final int MAX_NUMBER_DIGITS = 10_000;
 
     private QueryLimits() {}
 

@@ -24,7 +24,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class ScriptParser {
     private static final Map<String, Terminal> TERMINALS = Map.of(
-            "iterate", Terminal.ITERATE,
+            "iterate", Terminal.TO_LIST,
             "next", Terminal.NEXT,
             "tryNext", Terminal.TRY_NEXT,
             "hasNext", Terminal.HAS_NEXT,
@@ -106,6 +106,9 @@ final class ScriptParser {
                 count = amount;
             } else if (arguments.isEmpty() && TERMINALS.containsKey(name)) {
                 terminal = TERMINALS.get(name);
+                if (name.equals("iterate") && !bytecode.getStepInstructions().isEmpty()) {
+                    bytecode.addStep("discard");
+                }
             } else if (name.startsWith("with") && bytecode.getStepInstructions().isEmpty()) {
                 bytecode.addSource(name, arguments.toArray());
             } else {
@@ -114,10 +117,6 @@ final class ScriptParser {
         }
         if (bytecode.getStepInstructions().isEmpty()) {
             throw scanner.newSyntaxError("expected a step such as V() after g");
-        }
-        if (terminal == Terminal.ITERATE) {
-            bytecode.addStep("discard");
-            terminal = Terminal.TO_LIST;
         }
         return new Statement(bytecode, terminal, count, asString);
     }

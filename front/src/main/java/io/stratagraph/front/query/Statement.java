@@ -13,7 +13,6 @@ public record Statement(Bytecode bytecode, Terminal terminal, int count, boolean
     public enum Terminal {
         /** No terminal method: the traversal runs only as the last statement, and its results stream. */
         NONE,
-        ITERATE,
         NEXT,
         NEXT_COUNT,
         TRY_NEXT,

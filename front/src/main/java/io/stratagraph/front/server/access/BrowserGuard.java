@@ -20,10 +20,10 @@ public record BrowserGuard(List<String> allowedOrigins, List<String> allowedHost
     /** Returns why a request with these headers is refused, or null if it is accepted. */
     public @Nullable String findViolation(@Nullable String host, @Nullable String origin) {
         if (host != null && !authenticates && !isAllowedHost(removePort(host))) {
-            return "Host " + host + " is not accepted; add it with --allowed-host";
+            return "Host " + host + " is not accepted; add it with --allow-host";
         }
         if (origin != null && !allowedOrigins.contains(origin) && !isSameAuthority(origin, host)) {
-            return "Origin " + origin + " is not accepted; add it with --allowed-origin";
+            return "Origin " + origin + " is not accepted; add it with --allow-origin";
         }
         return null;
     }

@@ -1,0 +1,22 @@
+package io.stratagraph.front;
+
+import io.stratagraph.front.admin.StatusOperation;
+import io.stratagraph.front.server.AdminOperation;
+import io.stratagraph.front.transaction.TransactionManager;
+import io.stratagraph.protocol.cluster.ClusterView;
+import io.stratagraph.runtime.NodeRuntime;
+import java.util.ArrayList;
+import java.util.List;
+
+/** The operator commands that a front server serves. */
+final class AdminOperations {
+    private AdminOperations() {}
+
+    /** Creates the operations of one lane, on its loop. */
+    @SuppressWarnings("UnusedVariable")
+    static List<AdminOperation> create(NodeRuntime runtime, ClusterView view, TransactionManager transactions) {
+        List<AdminOperation> operations = new ArrayList<>();
+        operations.add(new StatusOperation(view));
+        return operations;
+    }
+}

@@ -1,0 +1,75 @@
+package io.stratagraph.front;
+
+import io.stratagraph.front.server.AdminOperation;
+import io.stratagraph.front.server.GremlinServer;
+import io.stratagraph.front.server.RequestDispatcher;
+import io.stratagraph.front.server.ServerLane;
+import io.stratagraph.front.server.ServerOptions;
+import io.stratagraph.front.transaction.TransactionManager;
+import io.stratagraph.protocol.cluster.ClusterView;
+import io.stratagraph.protocol.cluster.NodeConfig;
+import io.stratagraph.protocol.cluster.NodeStatus;
+import io.stratagraph.runtime.process.NettyRuntime;
+import java.io.IOException;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+
+/**
+ * A front server: one independent lane per runtime, behind one Gremlin port. Lanes share no state, so a request runs
+ * on the thread that read it. Construct, start and close it off the lanes' loops.
+ */
+public final class FrontServer implements AutoCloseable {
+    private record Lane(NettyRuntime runtime, ClusterView view, ServerLane serverLane) {}
+
+    private final List<Lane> lanes;
+    private final GremlinServer server;
+    private volatile boolean listening;
+
+    /** Throws if {@code options} would expose the server, or name a file that cannot be read. */
+    public FrontServer(List<NettyRuntime> runtimes, NodeConfig config, ServerOptions options) throws IOException {
+        this.lanes = runtimes.stream()
+                .map(runtime -> runtime.callAndWait(() -> createLane(runtime, config, options)))
+                .toList();
+        this.server =
+                new GremlinServer(options, lanes.stream().map(Lane::serverLane).toList());
+        runtimes.getFirst()
+                .getMeterRegistry()
+                .gauge("stratagraph.front.connections", server, GremlinServer::getConnectionCount);
+    }
+
+    private static Lane createLane(NettyRuntime runtime, NodeConfig config, ServerOptions options) {
+        ClusterView view = new ClusterView(runtime, config);
+        TransactionManager transactions = new TransactionManager(runtime, view);
+        Map<String, AdminOperation> operations = AdminOperations.create(runtime, view, transactions).stream()
+                .collect(Collectors.toMap(AdminOperation::getName, operation -> operation));
+        RequestDispatcher dispatcher = new RequestDispatcher(runtime, transactions, options);
+        return new Lane(runtime, view, new ServerLane(runtime.getLoop(), dispatcher, operations));
+    }
+
+    /** Joins the cluster and opens the Gremlin port. */
+    public void start() throws IOException {
+        Lane reportingLane = lanes.getFirst();
+        reportingLane.runtime().getLoop().execute(() -> reportingLane.view().start(() -> NodeStatus.of(isReady())));
+        lanes.stream().skip(1).forEach(lane -> lane.runtime().getLoop().execute(lane.view()::start));
+        server.start();
+        listening = true;
+    }
+
+    /** Returns whether the port is open and every lane knows the partitions. Thread-safe. */
+    public boolean isReady() {
+        return listening && lanes.stream().allMatch(lane -> lane.view().isReady());
+    }
+
+    /** Returns the bound Gremlin port, after {@link #start}. */
+    public int getPort() {
+        return server.getPort();
+    }
+
+    @Override
+    public void close() {
+        listening = false;
+        server.close();
+        lanes.forEach(lane -> lane.runtime().getLoop().execute(lane.view()::close));
+    }
+}

@@ -1,0 +1,90 @@
+package io.stratagraph.front.server;
+
+import io.netty.buffer.ByteBufAllocator;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelPromise;
+import io.stratagraph.front.server.access.Authenticator;
+import io.stratagraph.front.server.access.Credentials;
+import io.stratagraph.front.server.access.Role;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One client socket and its sessions. Confined to its lane's loop. Messages written during one iteration of the loop
+ * share one flush.
+ */
+final class ClientConnection {
+    private final Channel channel;
+    private final ServerLane lane;
+    private final @Nullable Authenticator authenticator;
+    private final Map<String, Session> sessions = new HashMap<>();
+    private final CancellationScope cancellations = new CancellationScope();
+    private final Runnable flushTask = this::flush;
+    private boolean flushScheduled;
+
+    ClientConnection(Channel channel, ServerLane lane, @Nullable Authenticator authenticator) {
+        this.channel = channel;
+        this.lane = lane;
+        this.authenticator = authenticator;
+    }
+
+    ServerLane getLane() {
+        return lane;
+    }
+
+    ByteBufAllocator getAllocator() {
+        return channel.alloc();
+    }
+
+    Map<String, Session> getSessions() {
+        return sessions;
+    }
+
+    /** Returns the work that stops when the connection closes. */
+    CancellationScope getCancellations() {
+        return cancellations;
+    }
+
+    /** Completes on the loop with the role of {@code credentials}, or empty if they are refused. */
+    CompletableFuture<Optional<Role>> authenticate(@Nullable Credentials credentials) {
+        if (authenticator == null) {
+            return CompletableFuture.completedFuture(Optional.of(Role.ADMIN));
+        }
+        CompletableFuture<Optional<Role>> verdict = authenticator.authenticate(credentials);
+        return verdict.isDone() ? verdict : verdict.thenApplyAsync(role -> role, lane.loop());
+    }
+
+    void write(Object message) {
+        write(message, channel.voidPromise());
+    }
+
+    /** Writes {@code message}; the future completes on the loop when the socket has taken it or has closed. */
+    CompletableFuture<Void> writeAndTrack(Object message) {
+        CompletableFuture<Void> written = new CompletableFuture<>();
+        write(message, channel.newPromise().addListener(_ -> written.complete(null)));
+        return written;
+    }
+
+    private void write(Object message, ChannelPromise promise) {
+        channel.write(message, promise);
+        if (!flushScheduled) {
+            flushScheduled = true;
+            lane.loop().runBeforeFlush(flushTask);
+        }
+    }
+
+    private void flush() {
+        flushScheduled = false;
+        channel.flush();
+    }
+
+    /** Cancels the running requests and rolls back the open transactions. */
+    void handleClose() {
+        cancellations.cancelAll();
+        List.copyOf(sessions.values()).forEach(Session::close);
+    }
+}

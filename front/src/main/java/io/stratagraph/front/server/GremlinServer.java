@@ -1,0 +1,150 @@
+package io.stratagraph.front.server;
+
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.channel.ChannelOption;
+import io.netty.channel.ReflectiveChannelFactory;
+import io.netty.channel.ServerChannel;
+import io.netty.channel.WriteBufferWaterMark;
+import io.netty.channel.group.ChannelGroup;
+import io.netty.channel.group.DefaultChannelGroup;
+import io.netty.handler.codec.http.HttpObjectAggregator;
+import io.netty.handler.codec.http.HttpServerCodec;
+import io.netty.handler.ssl.SslContext;
+import io.netty.handler.ssl.SslContextBuilder;
+import io.netty.util.concurrent.ImmediateEventExecutor;
+import io.stratagraph.front.server.access.AccessOptions;
+import io.stratagraph.front.server.access.Authenticator;
+import io.stratagraph.front.server.access.BrowserGuard;
+import io.stratagraph.runtime.net.NettyTransport;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Listens on the Gremlin port and registers each connection with a lane, in rotation. Has no threads of its own. */
+public final class GremlinServer implements AutoCloseable {
+    private static final Logger LOG = LoggerFactory.getLogger(GremlinServer.class);
+    private static final WriteBufferWaterMark WATER_MARK = new WriteBufferWaterMark(1 << 20, 4 << 20);
+    private static final int ACCEPT_BACKLOG = 1_024;
+    /** Connections past the limit get an HTTP refusal; past this many of them, they are closed unanswered. */
+    private static final int MAX_REFUSED_CONNECTIONS = 256;
+
+    private final ServerOptions options;
+    private final List<ServerLane> lanes;
+    private final InetAddress listenAddress;
+    private final @Nullable SslContext tlsContext;
+    private final @Nullable Authenticator authenticator;
+    private final BrowserGuard browserGuard;
+    private final ServerChannel listener;
+    private final ChannelGroup connections = new DefaultChannelGroup(ImmediateEventExecutor.INSTANCE, true);
+
+    /**
+     * Checks the options and loads the files that they name.
+     */
+    public GremlinServer(ServerOptions options, List<ServerLane> lanes) throws IOException {
+        AccessOptions access = options.access();
+        this.options = options;
+        this.lanes = List.copyOf(lanes);
+        this.listenAddress = InetAddress.getByName(options.host());
+        access.checkListenAddress(listenAddress);
+        this.tlsContext = createTlsContext(access);
+        this.authenticator = access.userFile() == null ? null : new Authenticator(access.userFile());
+        this.browserGuard = new BrowserGuard(access.allowedOrigins(), access.allowedHosts(), authenticator != null);
+        this.listener = new ReflectiveChannelFactory<>(NettyTransport.getServerChannelClass()).newChannel();
+    }
+
+    private static @Nullable SslContext createTlsContext(AccessOptions access) throws IOException {
+        if (access.certificateFile() == null || access.privateKeyFile() == null) {
+            return null;
+        }
+        return SslContextBuilder.forServer(
+                        access.certificateFile().toFile(),
+                        access.privateKeyFile().toFile())
+                .protocols("TLSv1.3", "TLSv1.2")
+                .build();
+    }
+
+    /** Binds the port. Blocks, so it must not be called on a lane. */
+    public void start() throws IOException {
+        listener.config().setOption(ChannelOption.SO_REUSEADDR, true);
+        listener.config().setOption(ChannelOption.SO_BACKLOG, ACCEPT_BACKLOG);
+        listener.pipeline().addLast(new Acceptor());
+        lanes.getFirst().loop().getNettyLoop().register(listener).syncUninterruptibly();
+        ChannelFuture binding = listener.bind(new InetSocketAddress(listenAddress, options.port()));
+        if (!binding.awaitUninterruptibly().isSuccess()) {
+            throw new IOException(
+                    "Cannot listen on %s:%d: %s"
+                            .formatted(
+                                    options.host(),
+                                    options.port(),
+                                    binding.cause().getMessage()),
+                    binding.cause());
+        }
+    }
+
+    public int getPort() {
+        return ((InetSocketAddress) listener.localAddress()).getPort();
+    }
+
+    public int getConnectionCount() {
+        return connections.size();
+    }
+
+    @Override
+    public void close() {
+        if (listener.isRegistered()) {
+            listener.close();
+        }
+        connections.close();
+        if (authenticator != null) {
+            authenticator.close();
+        }
+    }
+
+    private final class Acceptor extends ChannelInboundHandlerAdapter {
+        private int nextLaneIndex;
+
+        @Override
+        public void channelRead(ChannelHandlerContext context, Object message) {
+            Channel channel = (Channel) message;
+            int excess = connections.size() - options.maxConnections();
+            if (excess >= MAX_REFUSED_CONNECTIONS) {
+                channel.unsafe().closeForcibly();
+                return;
+            }
+            ServerLane lane = lanes.get(nextLaneIndex);
+            nextLaneIndex = (nextLaneIndex + 1) % lanes.size();
+            channel.config().setOption(ChannelOption.TCP_NODELAY, true);
+            channel.config().setOption(ChannelOption.SO_KEEPALIVE, true);
+            channel.config().setWriteBufferWaterMark(WATER_MARK);
+            if (tlsContext != null) {
+                channel.pipeline().addLast(tlsContext.newHandler(channel.alloc()));
+            }
+            ClientConnection connection = new ClientConnection(channel, lane, authenticator);
+            channel.pipeline().addLast(new HttpServerCodec());
+            if (excess >= 0) {
+                channel.pipeline().addLast(new ConnectionRefusalHandler(options.maxConnections()));
+            } else {
+                channel.pipeline().addLast(new HttpObjectAggregator(AdminOperation.MAX_REQUEST_BYTES));
+                channel.pipeline().addLast(new HttpHandler(connection, browserGuard));
+            }
+            lane.loop().getNettyLoop().register(channel);
+            connections.add(channel);
+        }
+
+        @Override
+        public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+            // Typically the limit of open files. Accepting again at once would spin.
+            LOG.warn("Cannot accept a connection; pausing for 1 s: {}", cause.toString());
+            listener.config().setAutoRead(false);
+            context.executor().schedule(() -> listener.config().setAutoRead(true), 1, TimeUnit.SECONDS);
+        }
+    }
+}

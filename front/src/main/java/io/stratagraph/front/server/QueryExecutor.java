@@ -1,0 +1,125 @@
+package io.stratagraph.front.server;
+
+import io.stratagraph.front.query.Query;
+import io.stratagraph.front.query.TransactionControl;
+import io.stratagraph.front.server.wire.ResultListCodec;
+import io.stratagraph.front.tinkerpop.TraversalTask;
+import io.stratagraph.front.transaction.GraphTransaction;
+import io.stratagraph.front.transaction.TransactionManager;
+import io.stratagraph.model.StratagraphException;
+import io.stratagraph.runtime.Cancellable;
+import io.stratagraph.runtime.EventLoop;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * Runs admitted requests and sends their results. A returned future fails if the caller has yet to send an error.
+ *
+ * <p>A read streams its results. A write holds them, already encoded, until it has committed, so that a client never
+ * sees a result that was not applied, nor an encoding error for a write that was.
+ */
+final class QueryExecutor {
+    private final TransactionManager transactions;
+    private final EventLoop loop;
+    private final RequestMetrics metrics;
+
+    QueryExecutor(TransactionManager transactions, RequestMetrics metrics) {
+        this.transactions = transactions;
+        this.loop = transactions.getLoop();
+        this.metrics = metrics;
+    }
+
+    /** Runs {@code request} as one transaction. */
+    CompletableFuture<Void> runAlone(QueryRequest request) {
+        Query query = request.query();
+        if (query.getTransactionEnd() == TransactionControl.ROLLBACK
+                || (query.beginsTransaction() && query.getTransactionEnd() == null)) {
+            throw StratagraphException.invalidRequest(
+                    "no transaction is open: g.tx() needs a session, and a script starts one with g.tx().begin()");
+        }
+        if (!query.hasStatements()) {
+            // Drivers probe a server with the script '', whose value is the empty string.
+            sendResults(request, query.getTransactionEnd() == null ? List.of("") : List.of());
+            return CompletableFuture.completedFuture(null);
+        }
+        String idempotencyKey = request.options().idempotencyKey();
+        if (query.isMutating() && idempotencyKey != null) {
+            return runOnce(request, idempotencyKey);
+        }
+        return runGeneralPath(request);
+    }
+
+    private CompletableFuture<Void> runGeneralPath(QueryRequest request) {
+        if (request.query().isMutating()) {
+            return transactions
+                    .runWrite(request.deadlineNanos(), transaction -> runInTransaction(request, transaction, false))
+                    .thenAccept(ResultStream::sendHeldMessages);
+        }
+        return transactions
+                .runRead(request.deadlineNanos(), transaction -> {
+                    if (request.responder().hasSentPartial()) {
+                        throw StratagraphException.retryable(
+                                "the snapshot became unavailable while results were streaming");
+                    }
+                    return runInTransaction(request, transaction, true);
+                })
+                .thenAccept(ResultStream::sendHeldMessages);
+    }
+
+    private CompletableFuture<Void> runOnce(QueryRequest request, String idempotencyKey) {
+        return transactions
+                .runWriteOnce(request.deadlineNanos(), idempotencyKey, ResultListCodec.INSTANCE, transaction -> {
+                    ResultStream stream = new ResultStream(request, ResultStream.Mode.RETAINING);
+                    return runTask(request, transaction, stream).thenApply(ResultStream::getRetainedResults);
+                })
+                .thenAccept(results -> sendResults(request, results));
+    }
+
+    /** Runs the statements of {@code request} without committing. The caller sends the messages that are held. */
+    CompletableFuture<ResultStream> runInTransaction(
+            QueryRequest request, GraphTransaction transaction, boolean streams) {
+        return runTask(
+                request,
+                transaction,
+                new ResultStream(request, streams ? ResultStream.Mode.STREAMING : ResultStream.Mode.HOLDING));
+    }
+
+    private CompletableFuture<ResultStream> runTask(
+            QueryRequest request, GraphTransaction transaction, ResultStream stream) {
+        metrics.recordGeneralPath();
+        TraversalTask task = TraversalTask.start(loop, transaction, request.query(), stream);
+        Cancellable timeout = loop.schedule(
+                Math.max(0, request.deadlineNanos() - loop.getNanos()),
+                () -> task.cancel(
+                        StratagraphException.retryable("the request did not finish within evaluationTimeout=%d ms"
+                                .formatted(request.options().timeoutMillis()))));
+        request.connection()
+                .getCancellations()
+                .register(
+                        () -> task.cancel(StratagraphException.retryable("the connection was closed")),
+                        task.getCompletion());
+        return task.getCompletion()
+                .whenComplete((_, _) -> {
+                    timeout.cancel();
+                    stream.stopStreaming();
+                })
+                .thenApply(_ -> stream);
+    }
+
+    /** Sends {@code results}, which are all that the request has, after its transaction has ended. */
+    void sendResults(QueryRequest request, List<?> results) {
+        Responder responder = request.responder();
+        try {
+            responder.encodeMessages(
+                    results,
+                    request.options().batchSize(),
+                    true,
+                    request.connection().getAllocator(),
+                    responder::send);
+        } catch (StratagraphException e) {
+            throw request.query().isMutating()
+                    ? StratagraphException.unknownOutcome("the write was applied, but: " + e.getDetail())
+                    : e;
+        }
+    }
+}

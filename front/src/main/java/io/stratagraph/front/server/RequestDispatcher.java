@@ -1,0 +1,163 @@
+package io.stratagraph.front.server;
+
+import io.stratagraph.front.query.Query;
+import io.stratagraph.front.server.access.Role;
+import io.stratagraph.front.server.wire.WireRequest;
+import io.stratagraph.front.transaction.TransactionManager;
+import io.stratagraph.model.ErrorCode;
+import io.stratagraph.model.StratagraphException;
+import io.stratagraph.runtime.EventLoop;
+import io.stratagraph.runtime.Futures;
+import io.stratagraph.runtime.NodeRuntime;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import org.apache.tinkerpop.gremlin.process.traversal.Bytecode;
+import org.apache.tinkerpop.gremlin.util.Tokens;
+import org.jspecify.annotations.Nullable;
+
+/** Checks, admits and starts the requests of one lane, and reports their failures. Confined to the lane's loop. */
+public final class RequestDispatcher {
+    private static final int MAX_SESSIONS_PER_CONNECTION = 64;
+    private static final int MAX_SESSION_ID_LENGTH = 256;
+    private static final ClientError OVERLOADED =
+            ClientError.of(StratagraphException.retryable("the front server is overloaded: over "
+                    + AdmissionControl.SUSTAINED_LIMIT + " requests per lane are in progress"));
+
+    private final EventLoop loop;
+    private final TransactionManager transactions;
+    private final long defaultTimeoutMillis;
+    private final RequestMetrics metrics;
+    private final QueryExecutor executor;
+    private final AdmissionControl admission = new AdmissionControl();
+
+    public RequestDispatcher(NodeRuntime runtime, TransactionManager transactions, ServerOptions options) {
+        this.loop = runtime.getLoop();
+        this.transactions = transactions;
+        this.defaultTimeoutMillis = options.defaultTimeout().toMillis();
+        this.metrics = new RequestMetrics(runtime.getMeterRegistry(), options.slowQueryThreshold());
+        this.executor = new QueryExecutor(transactions, metrics);
+    }
+
+    /** Answers {@code message} through {@code responder}, exactly once. */
+    void dispatch(ClientConnection connection, Role role, WireRequest message, Responder responder) {
+        long startNanos = loop.getNanos();
+        if (!admission.tryAdmit(startNanos)) {
+            metrics.recordOverload();
+            sendError(responder, OVERLOADED);
+            return;
+        }
+        QueryRequest request = tryPrepareRequest(connection, role, message, responder, startNanos);
+        if (request == null) {
+            admission.release();
+            return;
+        }
+        Object sessionId = message.arguments().get(Tokens.ARGS_SESSION);
+        Futures.callSafely(() -> startRequest(request, sessionId)).whenComplete((_, failure) -> {
+            admission.release();
+            ClientError error = failure == null ? null : ClientError.of(failure);
+            if (error != null) {
+                sendError(responder, error);
+            }
+            metrics.recordCompletion(
+                    request.query(),
+                    startNanos,
+                    loop.getNanos(),
+                    error == null ? "OK" : error.code().name());
+        });
+    }
+
+    /** Returns null if it has answered the message itself. */
+    private @Nullable QueryRequest tryPrepareRequest(
+            ClientConnection connection, Role role, WireRequest message, Responder responder, long startNanos) {
+        try {
+            if (message.operation().equals(Tokens.OPS_CLOSE)) {
+                closeSession(connection, message, responder);
+                return null;
+            }
+            Query query = parseQuery(message);
+            if (query.isMutating() && !role.includes(Role.WRITE)) {
+                sendError(responder, ClientError.missingRole(role, Role.WRITE));
+                return null;
+            }
+            RequestOptions options =
+                    RequestOptions.parse(message.arguments(), query.getOptions(), defaultTimeoutMillis);
+            long deadlineNanos = startNanos + TimeUnit.MILLISECONDS.toNanos(options.timeoutMillis());
+            return new QueryRequest(query, options, deadlineNanos, connection, responder);
+        } catch (StratagraphException e) {
+            sendError(responder, ClientError.of(e));
+        } catch (RuntimeException e) {
+            sendError(
+                    responder,
+                    ClientError.of(new StratagraphException(ErrorCode.INVALID_REQUEST, "malformed query: " + e, e)));
+        }
+        return null;
+    }
+
+    private static void closeSession(ClientConnection connection, WireRequest message, Responder responder) {
+        Session session = connection
+                .getSessions()
+                .remove(String.valueOf(message.arguments().get(Tokens.ARGS_SESSION)));
+        if (session != null) {
+            session.close();
+        }
+        responder.send(responder.encodeResults(List.of(), true, connection.getAllocator()));
+    }
+
+    private static Query parseQuery(WireRequest message) {
+        if (!message.operation().equals(Tokens.OPS_BYTECODE)
+                && !message.operation().equals(Tokens.OPS_EVAL)) {
+            throw StratagraphException.invalidRequest("unknown operation " + message.operation());
+        }
+        Map<?, ?> arguments = message.arguments();
+        if (arguments.get(Tokens.ARGS_ALIASES) instanceof Map<?, ?> aliases) {
+            for (Object source : aliases.values()) {
+                if (!Tokens.VAL_TRAVERSAL_SOURCE_ALIAS.equals(source)) {
+                    throw StratagraphException.invalidRequest("the only traversal source is g, not " + source);
+                }
+            }
+        }
+        return switch (arguments.get(Tokens.ARGS_GREMLIN)) {
+            case Bytecode bytecode -> Query.fromBytecode(bytecode);
+            case String script -> Query.fromScript(script, copyBindings(arguments.get(Tokens.ARGS_BINDINGS)));
+            case null, default ->
+                throw StratagraphException.invalidRequest("the argument 'gremlin' must be a script or bytecode");
+        };
+    }
+
+    private static Map<String, ?> copyBindings(@Nullable Object argument) {
+        if (argument == null) {
+            return Map.of();
+        }
+        if (!(argument instanceof Map<?, ?> bindings)) {
+            throw StratagraphException.invalidRequest("the argument 'bindings' must be a map");
+        }
+        Map<String, @Nullable Object> copy = HashMap.newHashMap(bindings.size());
+        bindings.forEach((name, value) -> copy.put(String.valueOf(name), value));
+        return copy;
+    }
+
+    private CompletableFuture<Void> startRequest(QueryRequest request, @Nullable Object sessionId) {
+        if (sessionId == null) {
+            return executor.runAlone(request);
+        }
+        String id = Objects.toString(sessionId);
+        Map<String, Session> sessions = request.connection().getSessions();
+        if (id.length() > MAX_SESSION_ID_LENGTH
+                || (sessions.size() >= MAX_SESSIONS_PER_CONNECTION && !sessions.containsKey(id))) {
+            throw StratagraphException.invalidRequest(
+                    "a connection has at most %d sessions, with ids of at most %d characters"
+                            .formatted(MAX_SESSIONS_PER_CONNECTION, MAX_SESSION_ID_LENGTH));
+        }
+        return sessions.computeIfAbsent(id, _ -> new Session(id, transactions, executor))
+                .submit(request);
+    }
+
+    private void sendError(Responder responder, ClientError error) {
+        metrics.recordError(error.code());
+        responder.sendError(error);
+    }
+}

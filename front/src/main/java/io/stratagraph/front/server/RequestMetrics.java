@@ -1,0 +1,87 @@
+package io.stratagraph.front.server;
+
+import io.micrometer.core.instrument.Counter;
+import io.micrometer.core.instrument.MeterRegistry;
+import io.micrometer.core.instrument.Timer;
+import io.stratagraph.front.query.Query;
+import io.stratagraph.model.ErrorCode;
+import java.time.Duration;
+import java.util.EnumMap;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.LongStream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** The request metrics and the slow-query log of one lane. Neither holds any value of a query. */
+final class RequestMetrics {
+    private static final Logger SLOW_QUERY_LOG = LoggerFactory.getLogger("io.stratagraph.front.SlowQueries");
+    private static final long MIN_LOG_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+    private static final Duration[] LATENCY_BUCKETS = LongStream.of(
+                    1, 2, 5, 10, 20, 30, 50, 100, 250, 1_000, 5_000, 30_000)
+            .mapToObj(Duration::ofMillis)
+            .toArray(Duration[]::new);
+
+    private final Timer readTimer;
+    private final Timer writeTimer;
+    private final Map<ErrorCode, Counter> errorCounters = new EnumMap<>(ErrorCode.class);
+    private final Counter overloadCounter;
+    private final Counter generalPathCounter;
+    private final long slowQueryNanos;
+    private boolean hasLogged;
+    private long lastLogNanos;
+    private long unloggedCount;
+
+    RequestMetrics(MeterRegistry registry, Duration slowQueryThreshold) {
+        this.readTimer = createTimer(registry, "read");
+        this.writeTimer = createTimer(registry, "write");
+        for (ErrorCode code : ErrorCode.values()) {
+            errorCounters.put(code, registry.counter("stratagraph.front.request.errors", "code", code.name()));
+        }
+        this.overloadCounter = registry.counter("stratagraph.front.overload.refusals");
+        this.generalPathCounter = registry.counter("stratagraph.front.general.path.requests");
+        this.slowQueryNanos = slowQueryThreshold.toNanos();
+    }
+
+    private static Timer createTimer(MeterRegistry registry, String kind) {
+        return Timer.builder("stratagraph.front.requests")
+                .tag("kind", kind)
+                .serviceLevelObjectives(LATENCY_BUCKETS)
+                .register(registry);
+    }
+
+    void recordError(ErrorCode code) {
+        Objects.requireNonNull(errorCounters.get(code)).increment();
+    }
+
+    void recordOverload() {
+        overloadCounter.increment();
+    }
+
+    void recordGeneralPath() {
+        generalPathCounter.increment();
+    }
+
+    void recordCompletion(Query query, long startNanos, long endNanos, String outcome) {
+        long durationNanos = endNanos - startNanos;
+        (query.isMutating() ? writeTimer : readTimer).record(durationNanos, TimeUnit.NANOSECONDS);
+        if (durationNanos < slowQueryNanos) {
+            return;
+        }
+        // During an outage every request is slow, and logging each would add to it.
+        if (hasLogged && endNanos - lastLogNanos < MIN_LOG_INTERVAL_NANOS) {
+            unloggedCount++;
+            return;
+        }
+        SLOW_QUERY_LOG.warn(
+                "Slow query: durationMillis={} outcome={} unloggedBefore={} query={}",
+                TimeUnit.NANOSECONDS.toMillis(durationNanos),
+                outcome,
+                unloggedCount,
+                query.describeShape());
+        hasLogged = true;
+        lastLogNanos = endNanos;
+        unloggedCount = 0;
+    }
+}

@@ -1,0 +1,98 @@
+package io.stratagraph.front.server;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufAllocator;
+import io.stratagraph.front.server.wire.WireFormat;
+import io.stratagraph.front.server.wire.WireResponse;
+import io.stratagraph.model.StratagraphException;
+import java.io.IOException;
+import java.util.List;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import org.apache.tinkerpop.gremlin.util.message.ResponseStatusCode;
+
+/** The reply channel of one request: any number of partial messages, then one final message or one error. */
+abstract class Responder {
+    private static final int INITIAL_MESSAGE_BYTES = 512;
+    private static final int MAX_MESSAGE_BYTES = 256 << 20;
+
+    private final WireFormat format;
+    private final UUID requestId;
+    private final boolean asTraversers;
+    private boolean sentPartial;
+
+    Responder(WireFormat format, UUID requestId, boolean asTraversers) {
+        this.format = format;
+        this.requestId = requestId;
+        this.asTraversers = asTraversers;
+    }
+
+    /** Returns whether the protocol has partial messages. */
+    abstract boolean isStreaming();
+
+    /** Sends {@code message}; the future completes when the socket has taken it. */
+    abstract CompletableFuture<Void> sendAndTrack(ByteBuf message);
+
+    /** Sends the final message, or a partial one without waiting for the socket. */
+    abstract void send(ByteBuf message);
+
+    abstract void sendError(ClientError error);
+
+    final CompletableFuture<Void> sendPartial(ByteBuf message) {
+        sentPartial = true;
+        return sendAndTrack(message);
+    }
+
+    final boolean hasSentPartial() {
+        return sentPartial;
+    }
+
+    /** Returns whether results may carry a bulk. Thread-safe. */
+    final boolean acceptsBulk() {
+        return asTraversers;
+    }
+
+    /** Encodes {@code results} as messages of at most {@code batchSize}, if the protocol streams. Thread-safe. */
+    final void encodeMessages(
+            List<?> results, int batchSize, boolean last, ByteBufAllocator allocator, Consumer<ByteBuf> output) {
+        int start = 0;
+        for (; isStreaming() && results.size() - start > batchSize; start += batchSize) {
+            output.accept(encodeResults(results.subList(start, start + batchSize), false, allocator));
+        }
+        output.accept(encodeResults(start == 0 ? results : results.subList(start, results.size()), last, allocator));
+    }
+
+    /** Encodes one message of results. Thread-safe. */
+    final ByteBuf encodeResults(List<?> results, boolean last, ByteBufAllocator allocator) {
+        if (last && results.isEmpty() && isStreaming()) {
+            return encode(WireResponse.ofStatus(requestId, ResponseStatusCode.NO_CONTENT, ""), allocator);
+        }
+        ResponseStatusCode status = last ? ResponseStatusCode.SUCCESS : ResponseStatusCode.PARTIAL_CONTENT;
+        return encode(WireResponse.ofResults(requestId, status, results, asTraversers), allocator);
+    }
+
+    final ByteBuf encodeError(ClientError error, ByteBufAllocator allocator) {
+        return encode(error.toResponse(requestId), allocator);
+    }
+
+    final ByteBuf encodeStatus(ResponseStatusCode status, ByteBufAllocator allocator) {
+        return encode(WireResponse.ofStatus(requestId, status, ""), allocator);
+    }
+
+    final String getMimeType() {
+        return format.getMimeType();
+    }
+
+    private ByteBuf encode(WireResponse response, ByteBufAllocator allocator) {
+        ByteBuf message = allocator.buffer(INITIAL_MESSAGE_BYTES, MAX_MESSAGE_BYTES);
+        try {
+            format.encodeResponse(response, message);
+            return message;
+        } catch (IOException | RuntimeException e) {
+            message.release();
+            throw StratagraphException.invalidRequest("cannot encode the results as %s in at most %d bytes: %s"
+                    .formatted(format.getMimeType(), MAX_MESSAGE_BYTES, e.getMessage()));
+        }
+    }
+}

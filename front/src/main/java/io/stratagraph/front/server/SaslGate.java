@@ -1,0 +1,71 @@
+package io.stratagraph.front.server;
+
+import io.stratagraph.front.server.access.Credentials;
+import io.stratagraph.front.server.access.Role;
+import io.stratagraph.front.server.wire.WireRequest;
+import io.stratagraph.model.StratagraphException;
+import java.util.ArrayList;
+import java.util.List;
+import org.apache.tinkerpop.gremlin.util.Tokens;
+import org.apache.tinkerpop.gremlin.util.message.ResponseStatusCode;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Holds back the requests of a WebSocket until it has authenticated by SASL PLAIN.
+ *
+ * <p>The first request is answered with a challenge (status 407). The driver sends an {@code authentication} request,
+ * which gets no response of its own: the held requests then run, or each fails with status 401.
+ */
+final class SaslGate {
+    private static final int MAX_HELD_REQUESTS = 256;
+
+    private record HeldRequest(WireRequest request, Responder responder) {}
+
+    private final ClientConnection connection;
+    private final List<HeldRequest> heldRequests = new ArrayList<>();
+    private @Nullable Role role;
+
+    /** Creates a gate that is already open if {@code role} is not null. */
+    SaslGate(ClientConnection connection, @Nullable Role role) {
+        this.connection = connection;
+        this.role = role;
+    }
+
+    void admit(WireRequest request, Responder responder) {
+        if (role != null) {
+            connection.getLane().dispatcher().dispatch(connection, role, request, responder);
+        } else if (request.operation().equals(Tokens.OPS_AUTHENTICATION)) {
+            if (heldRequests.isEmpty()) {
+                responder.sendError(ClientError.UNAUTHENTICATED);
+            } else {
+                verifyResponse(request);
+            }
+        } else if (heldRequests.size() >= MAX_HELD_REQUESTS) {
+            responder.sendError(ClientError.of(StratagraphException.retryable(
+                    MAX_HELD_REQUESTS + " requests are already waiting for this connection to authenticate")));
+        } else {
+            heldRequests.add(new HeldRequest(request, responder));
+            if (heldRequests.size() == 1) {
+                responder.send(responder.encodeStatus(ResponseStatusCode.AUTHENTICATE, connection.getAllocator()));
+            }
+        }
+    }
+
+    private void verifyResponse(WireRequest request) {
+        Credentials credentials = Credentials.fromSaslPlain(request.arguments().get(Tokens.ARGS_SASL));
+        connection.authenticate(credentials).whenComplete((verdict, failure) -> {
+            if (role == null && failure == null) {
+                role = verdict.orElse(null);
+            }
+            List<HeldRequest> released = List.copyOf(heldRequests);
+            heldRequests.clear();
+            for (HeldRequest held : released) {
+                if (role != null) {
+                    admit(held.request(), held.responder());
+                } else {
+                    held.responder().sendError(failure == null ? ClientError.UNAUTHENTICATED : ClientError.of(failure));
+                }
+            }
+        });
+    }
+}

@@ -1,0 +1,163 @@
+package io.stratagraph.front.server;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.channel.ChannelFutureListener;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.SimpleChannelInboundHandler;
+import io.netty.handler.codec.TooLongFrameException;
+import io.netty.handler.codec.http.FullHttpRequest;
+import io.netty.handler.codec.http.websocketx.BinaryWebSocketFrame;
+import io.netty.handler.codec.http.websocketx.CloseWebSocketFrame;
+import io.netty.handler.codec.http.websocketx.PingWebSocketFrame;
+import io.netty.handler.codec.http.websocketx.PongWebSocketFrame;
+import io.netty.handler.codec.http.websocketx.TextWebSocketFrame;
+import io.netty.handler.codec.http.websocketx.WebSocketCloseStatus;
+import io.netty.handler.codec.http.websocketx.WebSocketFrame;
+import io.netty.handler.codec.http.websocketx.WebSocketFrameAggregator;
+import io.netty.handler.codec.http.websocketx.WebSocketHandshakeException;
+import io.netty.handler.codec.http.websocketx.WebSocketServerHandshaker13;
+import io.stratagraph.front.query.QueryLimits;
+import io.stratagraph.front.server.access.Role;
+import io.stratagraph.front.server.wire.GraphSonFormat;
+import io.stratagraph.front.server.wire.MalformedRequestException;
+import io.stratagraph.front.server.wire.WireFormat;
+import io.stratagraph.front.server.wire.WireRequest;
+import io.stratagraph.model.StratagraphException;
+import java.util.Objects;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import org.apache.tinkerpop.gremlin.util.Tokens;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Serves the Gremlin Server protocol on one WebSocket. Requests run concurrently, and reading pauses while the client
+ * does not take its responses. Compression is declined: it costs more CPU than a typical request.
+ */
+final class WebSocketHandler extends SimpleChannelInboundHandler<WebSocketFrame> {
+    /**
+     * A message past the request limit but within this one is refused by its id. A larger one closes the connection.
+     */
+    private static final int MAX_FRAME_BYTES = 2 * QueryLimits.MAX_REQUEST_BYTES;
+
+    private static final UUID UNKNOWN_REQUEST_ID = new UUID(0, 0);
+
+    private final ClientConnection connection;
+    private final SaslGate gate;
+
+    private WebSocketHandler(ClientConnection connection, @Nullable Role role) {
+        this.connection = connection;
+        this.gate = new SaslGate(connection, role);
+    }
+
+    /**
+     * Answers the handshake and replaces the HTTP handler of {@code context}.
+     *
+     * @param role null if the client has yet to authenticate
+     */
+    static void upgrade(
+            ChannelHandlerContext context, FullHttpRequest request, ClientConnection connection, @Nullable Role role) {
+        try {
+            new WebSocketServerHandshaker13(request.uri(), null, false, MAX_FRAME_BYTES)
+                    .handshake(context.channel(), request);
+        } catch (WebSocketHandshakeException e) {
+            throw StratagraphException.invalidRequest("invalid WebSocket handshake: " + e.getMessage());
+        }
+        context.pipeline()
+                .addLast(new WebSocketFrameAggregator(MAX_FRAME_BYTES), new WebSocketHandler(connection, role))
+                .remove(context.handler());
+    }
+
+    @Override
+    protected void channelRead0(ChannelHandlerContext context, WebSocketFrame frame) {
+        switch (frame) {
+            case BinaryWebSocketFrame _ -> handleMessage(context, frame.content(), false);
+            case TextWebSocketFrame _ -> handleMessage(context, frame.content(), true);
+            case PingWebSocketFrame _ ->
+                connection.write(new PongWebSocketFrame(frame.content().retain()));
+            case CloseWebSocketFrame _ ->
+                context.writeAndFlush(frame.retain()).addListener(ChannelFutureListener.CLOSE);
+            default -> {}
+        }
+    }
+
+    private void handleMessage(ChannelHandlerContext context, ByteBuf message, boolean text) {
+        boolean oversized = message.readableBytes() > QueryLimits.MAX_REQUEST_BYTES;
+        WireFormat format = MessageHeader.isPresent(message) ? MessageHeader.readFormat(message) : GraphSonFormat.TYPED;
+        if (format == null) {
+            closeWithStatus(context, WebSocketCloseStatus.INVALID_MESSAGE_TYPE, "use GraphBinary 1 or GraphSON 3");
+            return;
+        }
+        WireRequest request;
+        try {
+            // Decoding a prefix of an oversized message fails, but finds the request id.
+            request = format.decodeRequest(oversized ? message.readSlice(1_024) : message);
+        } catch (MalformedRequestException e) {
+            new FrameResponder(format, Objects.requireNonNullElse(e.getRequestId(), UNKNOWN_REQUEST_ID), false, text)
+                    .sendError(ClientError.of(
+                            oversized ? QueryLimits.newLimitError("bytes", QueryLimits.MAX_REQUEST_BYTES) : e));
+            return;
+        }
+        boolean bytecode = request.operation().equals(Tokens.OPS_BYTECODE);
+        gate.admit(request, new FrameResponder(format, request.id(), bytecode, text));
+    }
+
+    private static void closeWithStatus(ChannelHandlerContext context, WebSocketCloseStatus status, String detail) {
+        String reason = StratagraphException.invalidRequest(detail).getMessage();
+        context.writeAndFlush(new CloseWebSocketFrame(status, reason)).addListener(ChannelFutureListener.CLOSE);
+    }
+
+    @Override
+    public void channelWritabilityChanged(ChannelHandlerContext context) {
+        context.channel().config().setAutoRead(context.channel().isWritable());
+    }
+
+    @Override
+    public void channelInactive(ChannelHandlerContext context) {
+        connection.handleClose();
+    }
+
+    @Override
+    public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+        if (cause instanceof TooLongFrameException) {
+            closeWithStatus(
+                    context,
+                    WebSocketCloseStatus.MESSAGE_TOO_BIG,
+                    "the limit is " + QueryLimits.MAX_REQUEST_BYTES + " bytes");
+        } else {
+            context.close();
+        }
+    }
+
+    private final class FrameResponder extends Responder {
+        private final boolean text;
+
+        FrameResponder(WireFormat format, UUID requestId, boolean asTraversers, boolean text) {
+            super(format, requestId, asTraversers);
+            this.text = text && format instanceof GraphSonFormat;
+        }
+
+        @Override
+        boolean isStreaming() {
+            return true;
+        }
+
+        @Override
+        CompletableFuture<Void> sendAndTrack(ByteBuf message) {
+            return connection.writeAndTrack(createFrame(message));
+        }
+
+        @Override
+        void send(ByteBuf message) {
+            connection.write(createFrame(message));
+        }
+
+        @Override
+        void sendError(ClientError error) {
+            send(encodeError(error, connection.getAllocator()));
+        }
+
+        private WebSocketFrame createFrame(ByteBuf message) {
+            return text ? new TextWebSocketFrame(message) : new BinaryWebSocketFrame(message);
+        }
+    }
+}

@@ -1,0 +1,110 @@
+package io.stratagraph.front.tinkerpop.process;
+
+import io.stratagraph.front.tinkerpop.structure.ElementSearch;
+import io.stratagraph.front.tinkerpop.structure.TransactionGraph;
+import io.stratagraph.model.query.PropertyOrder;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Objects;
+import org.apache.tinkerpop.gremlin.process.traversal.Step;
+import org.apache.tinkerpop.gremlin.process.traversal.step.map.GraphStep;
+import org.apache.tinkerpop.gremlin.process.traversal.step.util.HasContainer;
+import org.apache.tinkerpop.gremlin.structure.Element;
+import org.apache.tinkerpop.gremlin.structure.util.StringFactory;
+import org.apache.tinkerpop.gremlin.util.iterator.IteratorUtils;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * {@code V()} or {@code E()} that knows the {@code has()}, {@code order()} and {@code limit()} steps after it.
+ *
+ * <p>Those steps stay in the traversal and decide the result. This step only avoids reading elements that they would
+ * discard, so it may emit more than they pass, and never less.
+ */
+final class SearchStep<S, E extends Element> extends GraphStep<S, E> {
+    private final TransactionGraph graph;
+    private final List<HasContainer> containers = new ArrayList<>();
+    private final Conditions conditions;
+    private final @Nullable PropertyOrder order;
+    private final int limit;
+
+    SearchStep(GraphStep<S, E> original, TransactionGraph graph) {
+        super(original.getTraversal(), original.getReturnClass(), original.isStartStep());
+        this.ids = original.getIds();
+        this.graph = graph;
+        Step<?, ?> following = StepPatterns.collectConditions(original.getNextStep(), containers);
+        this.conditions = Conditions.translate(containers);
+        PropertyOrder sortOrder = returnsVertex() ? StepPatterns.getOrder(following) : null;
+        this.limit = StepPatterns.getLimit(sortOrder == null ? following : following.getNextStep());
+        // The sort step stays, so an index's order pays only if it ends the search early.
+        this.order = limit == StepPatterns.NO_LIMIT ? null : sortOrder;
+        setIteratorSupplier(this::findElements);
+    }
+
+    @SuppressWarnings("unchecked")
+    private Iterator<E> findElements() {
+        ElementSearch search = graph.getSearch();
+        if (ids == null) {
+            return Collections.emptyIterator();
+        }
+        if (hasIds()) {
+            List<Object> clientIds = ids.length > 0 ? Arrays.asList(ids) : conditions.getDistinctIds();
+            return (Iterator<E>) (returnsVertex() ? search.getVertices(clientIds) : search.getEdges(clientIds));
+        }
+        if (returnsEdge()) {
+            return (Iterator<E>) search.scanEdges(conditions.toQuery());
+        }
+        ElementSearch.Hits hits = search.findVertices(conditions.toQuery(), order, limit);
+        Iterator<E> vertices = (Iterator<E>) hits.vertices();
+        boolean stopsAtLimit = limit != StepPatterns.NO_LIMIT && (order == null || hits.ordered());
+        // Stopping here keeps the range step from reading a page past its end.
+        return stopsAtLimit
+                ? limitIterator(IteratorUtils.filter(vertices, vertex -> HasContainer.testAll(vertex, containers)))
+                : vertices;
+    }
+
+    private Iterator<E> limitIterator(Iterator<E> source) {
+        return new Iterator<>() {
+            private int remainingCount = limit;
+
+            @Override
+            public boolean hasNext() {
+                return remainingCount > 0 && source.hasNext();
+            }
+
+            @Override
+            public E next() {
+                remainingCount--;
+                return source.next();
+            }
+        };
+    }
+
+    private boolean hasIds() {
+        return ids == null || ids.length > 0 || conditions.ids() != null;
+    }
+
+    @Override
+    public String toString() {
+        String access = hasIds()
+                ? "by id"
+                : returnsEdge() ? "scan" : graph.getSearch().describeSearch(conditions.toQuery(), order);
+        return StringFactory.stepString(
+                this,
+                returnsVertex() ? "vertex" : "edge",
+                access,
+                hasIds() ? null : PushdownText.describe(conditions.labels(), conditions.filters(), order, limit));
+    }
+
+    @Override
+    public boolean equals(@Nullable Object other) {
+        return other instanceof SearchStep<?, ?> step && super.equals(step) && conditions.equals(step.conditions);
+    }
+
+    @Override
+    public int hashCode() {
+        return Objects.hash(super.hashCode(), conditions, order, limit);
+    }
+}

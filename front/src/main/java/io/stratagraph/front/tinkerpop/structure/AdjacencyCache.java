@@ -1,0 +1,178 @@
+package io.stratagraph.front.tinkerpop.structure;
+
+import io.stratagraph.front.transaction.Page;
+import io.stratagraph.model.ElementId;
+import io.stratagraph.model.graph.Direction;
+import io.stratagraph.model.graph.EdgeKey;
+import io.stratagraph.model.graph.EdgeRecord;
+import io.stratagraph.model.graph.ReadCondition;
+import io.stratagraph.model.query.AdjacencyQuery;
+import io.stratagraph.model.query.VertexQuery;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.Function;
+import org.apache.tinkerpop.gremlin.util.iterator.IteratorUtils;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The adjacency lists and degrees that a request has read, by query and vertex, and their batch loading.
+ *
+ * <p>Invariant: a cached answer reflects every write of the transaction. A change of an edge evicts the answers at
+ * both of its ends. The neighbors of a dropped vertex are unknown, so its edges are filtered out when a list is
+ * iterated, and the answers that cannot be corrected that way (counts and limited lists) are evicted.
+ */
+final class AdjacencyCache {
+    private static final int MAX_CACHED_ITEMS = 500_000;
+
+    /** The answers to one query: a {@code Long}, or the first {@link CachedPage}. */
+    private static final class Answers {
+        final Map<ElementId, Object> byVertex = new HashMap<>();
+        final BatchSize batchSize = new BatchSize();
+        /** Set once drops evict these answers, which would waste each read-ahead. */
+        boolean volatileAnswers;
+    }
+
+    private final TransactionGraph graph;
+    private final TransactionBridge bridge;
+    private final ElementCache elements;
+    private final Map<AdjacencyQuery, Answers> answersByQuery = new HashMap<>();
+    /** The queries whose answers include a vertex, so that an eviction does not visit every query. */
+    private final Map<ElementId, List<Answers>> answersByVertex = new HashMap<>();
+
+    private long cachedItemCount;
+
+    AdjacencyCache(TransactionGraph graph, TransactionBridge bridge, ElementCache elements) {
+        this.graph = graph;
+        this.bridge = bridge;
+        this.elements = elements;
+    }
+
+    long countEdges(StoredVertex vertex, AdjacencyRequest request) {
+        return (Long) getAnswer(vertex, request);
+    }
+
+    @SuppressWarnings("unchecked")
+    Iterator<StoredVertex> getNeighbors(StoredVertex vertex, AdjacencyRequest request) {
+        Iterator<StoredVertex> neighbors = ((CachedPage<ElementId>) getAnswer(vertex, request))
+                .iterate((id, cohort, index) -> elements.getVertex(id).joinCohort(cohort, index));
+        return bridge.isReadOnly() ? neighbors : IteratorUtils.filter(neighbors, neighbor -> !neighbor.isRemoved());
+    }
+
+    @SuppressWarnings("unchecked")
+    Iterator<StoredEdge> getEdges(StoredVertex vertex, AdjacencyRequest request) {
+        Direction otherEnd = request.query().direction().getOpposite();
+        Iterator<StoredEdge> edges = ((CachedPage<EdgeRecord>) getAnswer(vertex, request))
+                .iterate((record, cohort, index) -> {
+                    StoredEdge edge = elements.getEdge(record);
+                    edge.markReadRegistered();
+                    edge.setEndpoints(
+                            otherEnd,
+                            elements.getVertex(record.key().getVertex(otherEnd)).joinCohort(cohort, index),
+                            vertex);
+                    return edge;
+                });
+        return bridge.isReadOnly() ? edges : IteratorUtils.filter(edges, edge -> !edge.isRemoved());
+    }
+
+    void evictEndpoints(EdgeKey edge) {
+        evictVertex(edge.outVertex());
+        evictVertex(edge.inVertex());
+    }
+
+    void handleVertexDrop(ElementId vertex) {
+        evictVertex(vertex);
+        answersByQuery.forEach((query, answers) -> {
+            if (query.output() == AdjacencyQuery.Output.COUNT || query.limit() != AdjacencyQuery.NO_LIMIT) {
+                answers.volatileAnswers = true;
+                answers.byVertex.clear();
+            }
+        });
+    }
+
+    void clear() {
+        answersByQuery.clear();
+        answersByVertex.clear();
+        cachedItemCount = 0;
+    }
+
+    private void evictVertex(ElementId vertex) {
+        List<Answers> holders = answersByVertex.remove(vertex);
+        if (holders != null) {
+            holders.forEach(answers -> answers.byVertex.remove(vertex));
+        }
+    }
+
+    private Object getAnswer(StoredVertex vertex, AdjacencyRequest request) {
+        AdjacencyQuery query = request.query();
+        ElementId id = vertex.getId();
+        if (!bridge.isReadOnly()) {
+            registerRead(id, query);
+        }
+        Answers answers = answersByQuery.get(query);
+        Object answer = answers == null ? null : answers.byVertex.get(id);
+        return answer != null ? answer : loadWithCohort(vertex, request);
+    }
+
+    private void registerRead(ElementId vertex, AdjacencyQuery query) {
+        if (query.labels().isEmpty()) {
+            bridge.registerRead(new ReadCondition.Adjacency(vertex, query.direction(), null, query.neighbor()));
+        }
+        for (String label : query.labels()) {
+            bridge.registerRead(new ReadCondition.Adjacency(vertex, query.direction(), label, query.neighbor()));
+        }
+    }
+
+    private Object loadWithCohort(StoredVertex missed, AdjacencyRequest request) {
+        if (cachedItemCount > MAX_CACHED_ITEMS) {
+            clear();
+        }
+        AdjacencyQuery query = request.query();
+        Answers answers = answersByQuery.computeIfAbsent(query, _ -> new Answers());
+        List<ElementId> ids = missed.selectBatch(
+                answers.volatileAnswers ? 1 : answers.batchSize.get(),
+                id -> !answers.byVertex.containsKey(id) && mayPassGuard(id, request.guard()));
+        answers.batchSize.recordBatch(ids.size());
+        List<?> loaded = readAnswers(ids, query);
+        for (int index = 0; index < ids.size(); index++) {
+            answers.byVertex.put(ids.get(index), loaded.get(index));
+            if (!bridge.isReadOnly()) {
+                answersByVertex
+                        .computeIfAbsent(ids.get(index), _ -> new ArrayList<>(1))
+                        .add(answers);
+            }
+        }
+        cachedItemCount += ids.size();
+        graph.getBudget().charge(ids.size());
+        return Objects.requireNonNull(loaded.getFirst());
+    }
+
+    private boolean mayPassGuard(ElementId id, @Nullable VertexQuery guard) {
+        StoredVertex vertex = guard == null ? null : elements.findVertex(id);
+        return guard == null || vertex == null || vertex.mayMatch(guard);
+    }
+
+    private List<?> readAnswers(List<ElementId> ids, AdjacencyQuery query) {
+        Direction otherEnd = query.direction().getOpposite();
+        return switch (query.output()) {
+            case COUNT ->
+                Arrays.stream(bridge.<long[]>read(reader -> reader.countEdges(ids, query)))
+                        .boxed()
+                        .toList();
+            case NEIGHBORS -> cachePages(bridge.read(reader -> reader.readNeighbors(ids, query)), id -> id);
+            case EDGES ->
+                cachePages(
+                        bridge.read(reader -> reader.readEdges(ids, query)),
+                        edge -> edge.key().getVertex(otherEnd));
+        };
+    }
+
+    private <T> List<CachedPage<T>> cachePages(List<Page<T>> pages, Function<T, ElementId> getNeighbor) {
+        pages.forEach(page -> cachedItemCount += page.items().size());
+        return CachedPage.createAll(graph, pages, (cohort, item) -> cohort.add(getNeighbor.apply(item)));
+    }
+}

@@ -1,0 +1,93 @@
+package io.stratagraph.front.tinkerpop.structure;
+
+import io.stratagraph.front.transaction.Page;
+import java.util.ArrayList;
+import java.util.Iterator;
+import java.util.List;
+import java.util.NoSuchElementException;
+import java.util.function.BiConsumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One page of a list, linked to its successor once an iterator has asked for that. Any number of iterators share the
+ * pages, and a page that no iterator or cache refers to is garbage, so a scan streams.
+ */
+final class CachedPage<T> {
+    /** Converts an item, whose vertex is at {@code index} in {@code cohort}. */
+    interface ItemMapper<T, R> {
+        R map(T item, Cohort cohort, int index);
+    }
+
+    private final TransactionGraph graph;
+    private final Page<T> page;
+    private final BiConsumer<Cohort, T> addMembers;
+    private final Cohort cohort;
+    private final int firstIndex;
+    private final int membersPerItem;
+    private @Nullable CachedPage<T> successor;
+
+    private CachedPage(TransactionGraph graph, Page<T> page, BiConsumer<Cohort, T> addMembers, Cohort cohort) {
+        this.graph = graph;
+        this.page = page;
+        this.addMembers = addMembers;
+        this.cohort = cohort;
+        this.firstIndex = cohort.size();
+        graph.getBudget().charge(page.items().size());
+        page.items().forEach(item -> addMembers.accept(cohort, item));
+        this.membersPerItem =
+                (cohort.size() - firstIndex) / Math.max(1, page.items().size());
+    }
+
+    static <T> CachedPage<T> create(TransactionGraph graph, Page<T> page, BiConsumer<Cohort, T> addMembers) {
+        return new CachedPage<>(graph, page, addMembers, new Cohort());
+    }
+
+    /** Wraps the pages of one batch, whose vertices form one cohort. */
+    static <T> List<CachedPage<T>> createAll(
+            TransactionGraph graph, List<Page<T>> pages, BiConsumer<Cohort, T> addMembers) {
+        Cohort cohort = new Cohort();
+        List<CachedPage<T>> cached = new ArrayList<>(pages.size());
+        pages.forEach(page -> cached.add(new CachedPage<>(graph, page, addMembers, cohort)));
+        return cached;
+    }
+
+    <R> Iterator<R> iterate(ItemMapper<T, R> mapper) {
+        return new PageIterator<>(this, mapper);
+    }
+
+    private CachedPage<T> getSuccessor() {
+        if (successor == null) {
+            successor = create(graph, graph.getBridge().read(_ -> page.readNext()), addMembers);
+        }
+        return successor;
+    }
+
+    private static final class PageIterator<T, R> implements Iterator<R> {
+        private final ItemMapper<T, R> mapper;
+        private CachedPage<T> current;
+        private int index;
+
+        PageIterator(CachedPage<T> first, ItemMapper<T, R> mapper) {
+            this.current = first;
+            this.mapper = mapper;
+        }
+
+        @Override
+        public boolean hasNext() {
+            while (index == current.page.items().size() && current.page.hasNext()) {
+                current = current.getSuccessor();
+                index = 0;
+            }
+            return index < current.page.items().size();
+        }
+
+        @Override
+        public R next() {
+            if (!hasNext()) {
+                throw new NoSuchElementException();
+            }
+            T item = current.page.items().get(index);
+            return mapper.map(item, current.cohort, current.firstIndex + current.membersPerItem * index++);
+        }
+    }
+}
