@@ -1,6 +1,8 @@
 package io.stratagraph.front;
 
 import io.stratagraph.front.admin.StatusOperation;
+import io.stratagraph.front.admin.index.IndexOperations;
+import io.stratagraph.front.admin.schema.SchemaOperations;
 import io.stratagraph.front.server.AdminOperation;
 import io.stratagraph.front.transaction.TransactionManager;
 import io.stratagraph.protocol.cluster.ClusterView;
@@ -13,10 +15,11 @@ final class AdminOperations {
     private AdminOperations() {}
 
     /** Creates the operations of one lane, on its loop. */
-    @SuppressWarnings("UnusedVariable")
     static List<AdminOperation> create(NodeRuntime runtime, ClusterView view, TransactionManager transactions) {
         List<AdminOperation> operations = new ArrayList<>();
         operations.add(new StatusOperation(view));
+        operations.addAll(SchemaOperations.create(runtime, view, transactions));
+        operations.addAll(IndexOperations.create(runtime, view));
         return operations;
     }
 }
