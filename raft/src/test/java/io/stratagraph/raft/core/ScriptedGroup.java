@@ -1,0 +1,155 @@
+package io.stratagraph.raft.core;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.function.Predicate;
+
+/**
+ * Replicas with one-letter names whose messages stay in flight until the test delivers them. A string such as {@code
+ * "LAB"} names a set of replicas. Every step checks that a term has one leader and that committed entries agree.
+ */
+final class ScriptedGroup {
+    record Envelope(String sender, String receiver, Message message) {}
+
+    private final List<String> voters;
+    private final Map<String, Replica> replicas = new HashMap<>();
+    private final Map<String, MemoryLog> logs = new HashMap<>();
+    private final List<Envelope> inFlight = new ArrayList<>();
+    private final Map<Long, Long> leaderIncarnationsByTerm = new HashMap<>();
+    private final Map<Long, LogEntry> committedEntries = new HashMap<>();
+    private final SplittableRandom random = new SplittableRandom(1);
+    private long lastIncarnation;
+
+    /** Starts the voters and lets the first one win the first election. */
+    ScriptedGroup(String names) {
+        voters = split(names);
+        voters.forEach(name -> restart(name, new MemoryLog()));
+        run(names);
+        assertThat(findLeaders(names)).containsExactly(voters.getFirst());
+    }
+
+    Replica getReplica(String name) {
+        return replicas.get(name);
+    }
+
+    MemoryLog copyDisk(String name) {
+        return logs.get(name).copy();
+    }
+
+    void restart(String name, MemoryLog disk) {
+        logs.put(name, disk);
+        replicas.put(name, new Replica(0, name, ++lastIncarnation, voters, 0, disk, new Effects(name)));
+    }
+
+    LogPosition propose(String leader) {
+        return new LogPosition(getReplica(leader).getTerm(), getReplica(leader).getLeader().appendCommand(new byte[1]));
+    }
+
+    boolean isCommitted(String name, LogPosition entry) {
+        return getReplica(name).getCommitIndex() >= entry.index() && logs.get(name).contains(entry.index(), entry.term());
+    }
+
+    List<String> findLeaders(String names) {
+        return split(names).stream().filter(name -> getReplica(name).getLeader() != null).toList();
+    }
+
+    /** Lets ten seconds pass for {@code names}, which reach only each other. The other replicas are paused. */
+    void run(String names) {
+        for (int tick = 0; tick < 200; tick++) {
+            split(names).forEach(this::tick);
+            deliverAmong(names);
+        }
+    }
+
+    void tick(String name) {
+        getReplica(name).tick(true);
+        flushReplicas();
+    }
+
+    void deliverAmong(String names) {
+        deliver(envelope -> names.contains(envelope.sender()) && names.contains(envelope.receiver()));
+    }
+
+    /** Delivers matching messages, and those that they cause, until none is left. */
+    void deliver(Predicate<Envelope> filter) {
+        for (List<Envelope> batch = take(filter); !batch.isEmpty(); batch = take(filter)) {
+            batch.forEach(this::deliverEnvelope);
+        }
+    }
+
+    void deliverEnvelope(Envelope envelope) {
+        getReplica(envelope.receiver()).receive(envelope.sender(), envelope.message());
+        flushReplicas();
+    }
+
+    /** Removes matching messages from the network. */
+    List<Envelope> take(Predicate<Envelope> filter) {
+        flushReplicas();
+        List<Envelope> taken = inFlight.stream().filter(filter).toList();
+        inFlight.removeIf(filter);
+        return taken;
+    }
+
+    void dropMessages() {
+        take(envelope -> true);
+    }
+
+    private void flushReplicas() {
+        for (String name : voters) {
+            Replica replica = getReplica(name);
+            MemoryLog log = logs.get(name);
+            log.runSyncTasks();
+            replica.flush();
+            if (replica.getLeader() != null) {
+                replica.getLeader().sendEntries();
+                assertThat(leaderIncarnationsByTerm.computeIfAbsent(replica.getTerm(), term -> replica.getIncarnation()))
+                        .as("leader of term %d", replica.getTerm())
+                        .isEqualTo(replica.getIncarnation());
+            }
+            for (long index = 1; index <= replica.getCommitIndex(); index++) {
+                LogEntry entry = log.getEntries(index, index, 1).getFirst();
+                assertThat(committedEntries.computeIfAbsent(index, ignored -> entry)).isSameAs(entry);
+            }
+        }
+    }
+
+    private static List<String> split(String names) {
+        return names.chars().mapToObj(Character::toString).toList();
+    }
+
+    private final class Effects implements ReplicaEffects {
+        private final String name;
+
+        Effects(String name) {
+            this.name = name;
+        }
+
+        @Override
+        public void send(String nodeName, Message message) {
+            inFlight.add(new Envelope(name, nodeName, message));
+        }
+
+        @Override
+        public void requestFlush() {}
+
+        @Override
+        public void sendSnapshot(Leader leader, String nodeName) {
+            throw new UnsupportedOperationException("ScriptedGroup has no snapshots");
+        }
+
+        @Override
+        public int getOverloadTicks(String nodeName) {
+            return 0;
+        }
+
+        @Override
+        public int getRandomInt(int bound) {
+            return random.nextInt(bound);
+        }
+    }
+}
