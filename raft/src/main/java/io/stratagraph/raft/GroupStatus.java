@@ -28,7 +28,7 @@ public record GroupStatus(
     /**
      * The leader's view of another member.
      *
-     * @param isCaughtUp whether it is responsive, active and only a short distance behind the commit index
+     * @param isCaughtUp whether it is responsive and active, and has applied what was committed about a second ago
      */
     public record Follower(
             String nodeName,

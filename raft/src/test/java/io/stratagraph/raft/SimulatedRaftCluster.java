@@ -127,11 +127,12 @@ final class SimulatedRaftCluster {
 
     private boolean isConverged(RaftGroup leader) {
         int groupId = leader.getGroupId();
-        return leader.getConfiguration().getMembers().stream()
-                .map(this::getMember)
-                .allMatch(member -> member.getGroup(groupId).isActive()
-                        && member.stateMachines[groupId].getAppliedIndex()
-                                == leader.getStatus().lastIndex());
+        return leader.getStatus().followers().stream().allMatch(GroupStatus.Follower::isCaughtUp)
+                && leader.getConfiguration().getMembers().stream()
+                        .map(this::getMember)
+                        .allMatch(member -> member.getGroup(groupId).isActive()
+                                && member.stateMachines[groupId].getAppliedIndex()
+                                        == leader.getStatus().lastIndex());
     }
 
     private NodeAddress resolve(String name) {

@@ -1,21 +1,20 @@
 package io.stratagraph.storage;
 
-import io.stratagraph.protocol.cluster.ClusterMap;
 import io.stratagraph.protocol.cluster.ClusterView;
 import io.stratagraph.protocol.cluster.NodeConfig;
 import io.stratagraph.protocol.cluster.NodeStatus;
-import io.stratagraph.raft.GroupStatus;
-import io.stratagraph.raft.RaftGroup;
 import io.stratagraph.raft.RaftHost;
 import io.stratagraph.raft.RaftOptions;
 import io.stratagraph.runtime.KeyValueStore;
 import io.stratagraph.runtime.NodeRuntime;
-import io.stratagraph.storage.metadata.MetadataReplica;
+import io.stratagraph.storage.metadata.MetadataService;
 import io.stratagraph.storage.partition.PartitionHost;
 import io.stratagraph.storage.partition.PartitionKeys;
 import io.stratagraph.storage.partition.PartitionOptions;
+import io.stratagraph.storage.placement.PlacementAgent;
+import java.time.Duration;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
+import java.util.concurrent.CompletableFuture;
 
 /**
  * A node of the storage tier: the replicas of data partitions that the cluster map assigns to it and, on some nodes, a
@@ -23,13 +22,14 @@ import org.jspecify.annotations.Nullable;
  * #isReady} runs on the node's event loop.
  */
 public final class StorageNode implements AutoCloseable {
-    private final NodeRuntime runtime;
-    private final NodeConfig config;
+    /** Long enough for a restart or a pause, which then moves no data. */
+    public static final Duration DEFAULT_REBUILD_DELAY = Duration.ofSeconds(45);
+
     private final ClusterView view;
-    private final KeyValueStore store;
     private final RaftHost raftHost;
     private final PartitionHost partitions;
-    private @Nullable MetadataReplica metadataReplica;
+    private final MetadataService metadata;
+    private final PlacementAgent placement;
 
     /** As of the last heartbeat. */
     private volatile boolean isReady;
@@ -38,28 +38,40 @@ public final class StorageNode implements AutoCloseable {
         this(runtime, config, RaftOptions.DEFAULT, PartitionOptions.DEFAULT);
     }
 
-    /** Opens the state store and recovers the write-ahead log. */
     public StorageNode(
             NodeRuntime runtime, NodeConfig config, RaftOptions raftOptions, PartitionOptions partitionOptions) {
-        this.runtime = runtime;
-        this.config = config;
+        this(runtime, config, raftOptions, partitionOptions, DEFAULT_REBUILD_DELAY);
+    }
+
+    /**
+     * Opens the state store and recovers the write-ahead log.
+     *
+     * @param rebuildDelay while this node leads the metadata partition, how long another may be silent before its
+     *     replicas are rebuilt elsewhere
+     */
+    public StorageNode(
+            NodeRuntime runtime,
+            NodeConfig config,
+            RaftOptions raftOptions,
+            PartitionOptions partitionOptions,
+            Duration rebuildDelay) {
+        KeyValueStore store = runtime.openStore("state", PartitionKeys.getBloomPrefixLength());
         this.view = new ClusterView(runtime, config);
-        this.store = runtime.openStore("state", PartitionKeys.getBloomPrefixLength());
         this.raftHost = RaftHost.open(runtime, config.name(), config.address(), view::findAddress, raftOptions);
         this.partitions = new PartitionHost(runtime, view, raftHost, store, partitionOptions);
+        this.metadata =
+                new MetadataService(runtime, view, raftHost, store, PartitionKeys.getMetadataPrefix(), rebuildDelay);
+        this.placement = new PlacementAgent(runtime.getLoop(), view, raftHost, partitions::getRequestCount);
     }
 
     /** Joins the cluster. Data partitions open when the first cluster map arrives. */
     public void start() {
-        if (config.metadataVoters().containsKey(config.name())) {
-            openMetadataReplica();
-        }
-        view.addListener(map -> {
-            if (metadataReplica == null && map.metadataReplicas().contains(config.name())) {
-                openMetadataReplica();
-            }
-        });
         view.start(this::refreshStatus);
+    }
+
+    /** Gives this node's leaderships to other replicas, so that a {@link #close} that follows interrupts nothing. */
+    public CompletableFuture<Void> handOffLeadership() {
+        return placement.handOffLeadership();
     }
 
     /** Returns whether all of the node's replicas are active. Thread-safe. */
@@ -79,30 +91,13 @@ public final class StorageNode implements AutoCloseable {
     public void close() {
         isReady = false;
         view.close();
+        placement.close();
         raftHost.close();
         partitions.close();
-        if (metadataReplica != null) {
-            metadataReplica.close();
-        }
-    }
-
-    private void openMetadataReplica() {
-        metadataReplica = new MetadataReplica(runtime, config, raftHost, store, PartitionKeys.getMetadataPrefix());
     }
 
     private NodeStatus refreshStatus() {
-        ClusterMap map = view.getMap();
-        boolean isMetadataReady = !map.metadataReplicas().contains(config.name())
-                || (metadataReplica != null && metadataReplica.getGroup().isActive());
-        isReady = isMetadataReady && partitions.isReady();
-        List<NodeStatus.Replica> replicas = raftHost.getGroups().stream()
-                .map(RaftGroup::getStatus)
-                .map(StorageNode::describeReplica)
-                .toList();
-        return new NodeStatus(isReady, replicas, 0, List.of());
-    }
-
-    private static NodeStatus.Replica describeReplica(GroupStatus status) {
-        return new NodeStatus.Replica(status.groupId(), status.isLeader(), status.isActive(), status.awaitedVoters());
+        isReady = metadata.isReady() && partitions.isReady();
+        return new NodeStatus(isReady, placement.describeReplicas(), 0, List.of());
     }
 }

@@ -5,7 +5,6 @@ import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.PropertyNamingStrategies;
 import io.stratagraph.front.server.AdminOperation;
 import io.stratagraph.front.server.access.Role;
-import io.stratagraph.protocol.cluster.ClusterStatus;
 import io.stratagraph.protocol.cluster.ClusterView;
 import io.stratagraph.protocol.cluster.MetadataProtocol;
 import java.io.UncheckedIOException;
@@ -32,14 +31,16 @@ public final class StatusOperation implements AdminOperation {
     @Override
     @SuppressWarnings("NullAway") // null is the only value of Void.
     public CompletableFuture<byte[]> execute(byte[] request) {
-        return view.callMetadataLeader(MetadataProtocol.GET_STATUS, null).thenApply(StatusOperation::toJson);
+        return view.callMetadataLeader(MetadataProtocol.GET_STATUS, null)
+                .thenApply(status -> toJson(StatusReport.create(
+                        status, view.getConfig().metadataVoters().keySet())));
     }
 
-    private static byte[] toJson(ClusterStatus status) {
+    static byte[] toJson(Object response) {
         try {
             return new ObjectMapper()
                     .setPropertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE)
-                    .writeValueAsBytes(StatusReport.create(status));
+                    .writeValueAsBytes(response);
         } catch (JsonProcessingException e) {
             throw new UncheckedIOException(e);
         }

@@ -3,6 +3,7 @@ package io.stratagraph.front.admin;
 import io.stratagraph.protocol.cluster.ClusterMap;
 import io.stratagraph.protocol.cluster.ClusterStatus;
 import io.stratagraph.protocol.cluster.ClusterStatus.NodeReport;
+import io.stratagraph.protocol.cluster.Decommission;
 import io.stratagraph.protocol.cluster.NodeInfo;
 import io.stratagraph.protocol.cluster.NodeStatus;
 import io.stratagraph.protocol.cluster.PartitionPlacement;
@@ -24,13 +25,14 @@ import org.jspecify.annotations.Nullable;
 record StatusReport(
         String metadataLeader,
         List<Node> nodes,
+        Partition metadataPartition,
         List<Partition> partitions,
         List<ShardPlacement> shards,
         List<String> attention) {
     /** An index replica that is further behind than this needs attention. */
     private static final long MAX_NORMAL_INDEX_LAG = 100_000;
 
-    /** One node, whose {@code state} is {@code ready}, {@code starting} or {@code down}. */
+    /** One node, whose {@code state} is {@code ready}, {@code starting}, {@code draining}, {@code down} or {@code lost}. */
     record Node(
             String name,
             String role,
@@ -42,10 +44,15 @@ record StatusReport(
             int replicaCount,
             long indexLag) {}
 
-    /** One partition; the metadata partition is not listed. */
-    record Partition(int id, @Nullable String leader, List<String> replicas, List<String> activeReplicas) {}
+    /** One partition; {@code retiring} are the replicas that are being replaced. */
+    record Partition(
+            int id,
+            @Nullable String leader,
+            List<String> replicas,
+            List<String> activeReplicas,
+            List<String> retiring) {}
 
-    static StatusReport create(ClusterStatus status) {
+    static StatusReport create(ClusterStatus status, Set<String> configuredVoters) {
         ClusterMap map = status.map();
         List<String> attention = new ArrayList<>();
         Map<String, NodeStatus> liveStatuses = new HashMap<>();
@@ -55,7 +62,7 @@ record StatusReport(
             if (nodeStatus != null) {
                 liveStatuses.put(report.node().name(), nodeStatus);
             }
-            nodes.add(describeNode(report, nodeStatus, attention));
+            nodes.add(describeNode(map, report, nodeStatus, attention));
         }
         if (!map.isPlaced()) {
             attention.add(
@@ -70,13 +77,17 @@ record StatusReport(
                         .formatted(shard.id(), shard.replicas()));
             }
         }
-        return new StatusReport(status.metadataLeader(), nodes, partitions, map.shards(), attention);
+        Partition metadata = describePartition(map.metadata(), liveStatuses, new ArrayList<>());
+        attention.addAll(new PlacementAdvice(map, liveStatuses.keySet(), configuredVoters).listSentences());
+        return new StatusReport(status.metadataLeader(), nodes, metadata, partitions, map.shards(), attention);
     }
 
-    private static Node describeNode(NodeReport report, @Nullable NodeStatus liveStatus, List<String> attention) {
+    private static Node describeNode(
+            ClusterMap map, NodeReport report, @Nullable NodeStatus liveStatus, List<String> attention) {
         NodeInfo node = report.node();
         NodeStatus status = Objects.requireNonNullElse(liveStatus, NodeStatus.of(false));
-        if (liveStatus == null) {
+        Decommission.State decommission = map.findDecommissionState(node.name());
+        if (liveStatus == null && decommission != Decommission.State.LOST) {
             attention.add(
                     "%s has sent no heartbeat for %d s. Restart it, or run `node decommission %s` if it is gone for good."
                             .formatted(node.name(), report.silentMillis() / 1000, node.name()));
@@ -87,17 +98,29 @@ record StatusReport(
                             .formatted(node.name(), status.indexLag()));
         }
         status.problems().forEach(problem -> attention.add(node.name() + ": " + problem));
-        String runningState = status.ready() ? "ready" : "starting";
         return new Node(
                 node.name(),
                 node.role().toString(),
                 node.address().toString(),
                 node.adminAddress().toString(),
                 node.zone(),
-                liveStatus == null ? "down" : runningState,
+                describeState(decommission, liveStatus),
                 status.replicas().stream().filter(NodeStatus.Replica::leader).count(),
                 status.replicas().size(),
                 status.indexLag());
+    }
+
+    private static String describeState(Decommission.@Nullable State decommission, @Nullable NodeStatus liveStatus) {
+        if (decommission == Decommission.State.LOST) {
+            return "lost";
+        }
+        if (liveStatus == null) {
+            return "down";
+        }
+        if (decommission == Decommission.State.DRAINING) {
+            return "draining";
+        }
+        return liveStatus.ready() ? "ready" : "starting";
     }
 
     private static Partition describePartition(
@@ -128,6 +151,6 @@ record StatusReport(
                             : "Partition %d has no leader and waits for %s. Restart them, or run `node decommission` for one that is gone for good."
                                     .formatted(placement.id(), awaitedVoters));
         }
-        return new Partition(placement.id(), leader, placement.replicas(), activeReplicas);
+        return new Partition(placement.id(), leader, placement.replicas(), activeReplicas, placement.retiring());
     }
 }

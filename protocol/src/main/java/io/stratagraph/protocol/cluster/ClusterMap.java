@@ -5,6 +5,7 @@ import io.stratagraph.model.schema.Schema;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -12,22 +13,33 @@ import org.jspecify.annotations.Nullable;
  *
  * @param version grows by one with each change
  * @param replicaCount the intended number of storage replicas per partition
- * @param metadataReplicas the nodes that must run a replica of the metadata partition
+ * @param indexReplicaCount the least intended number of replicas per index shard
+ * @param metadata the placement of the metadata partition
  * @param partitions indexed by partition id; empty until the first placement
  * @param shards indexed by shard id
  */
 public record ClusterMap(
         long version,
         int replicaCount,
+        int indexReplicaCount,
         List<NodeInfo> nodes,
-        List<String> metadataReplicas,
+        List<Decommission> decommissions,
+        PartitionPlacement metadata,
         List<PartitionPlacement> partitions,
         List<ShardPlacement> shards,
         Schema schema) {
     public static final int METADATA_PARTITION = -1;
 
-    public static final ClusterMap EMPTY =
-            new ClusterMap(0, 0, List.of(), List.of(), List.of(), List.of(), Schema.EMPTY);
+    public static final ClusterMap EMPTY = new ClusterMap(
+            0,
+            0,
+            0,
+            List.of(),
+            List.of(),
+            new PartitionPlacement(METADATA_PARTITION, List.of(), List.of(), List.of()),
+            List.of(),
+            List.of(),
+            Schema.EMPTY);
 
     public boolean isPlaced() {
         return !partitions.isEmpty();
@@ -52,12 +64,52 @@ public record ClusterMap(
         return nodes.stream().filter(node -> node.role() == role).toList();
     }
 
+    /** Returns the placement of a data partition or of the metadata partition. */
+    public PartitionPlacement getPlacement(int partition) {
+        return partition == METADATA_PARTITION ? metadata : partitions.get(partition);
+    }
+
+    /** Returns the placements that have a replica on {@code nodeName}. */
+    public List<Placement> findPlacements(String nodeName) {
+        return Stream.of(List.of(metadata), partitions, shards)
+                .<Placement>flatMap(List::stream)
+                .filter(placement -> placement.replicas().contains(nodeName))
+                .toList();
+    }
+
+    /** Returns null for a node that the operator has not decommissioned. */
+    public Decommission.@Nullable State findDecommissionState(String nodeName) {
+        return decommissions.stream()
+                .filter(decommission -> decommission.nodeName().equals(nodeName))
+                .map(Decommission::state)
+                .findFirst()
+                .orElse(null);
+    }
+
     public ClusterMap withVersion(long newVersion) {
-        return new ClusterMap(newVersion, replicaCount, nodes, metadataReplicas, partitions, shards, schema);
+        return new ClusterMap(
+                newVersion,
+                replicaCount,
+                indexReplicaCount,
+                nodes,
+                decommissions,
+                metadata,
+                partitions,
+                shards,
+                schema);
     }
 
     public ClusterMap withSchema(Schema newSchema) {
-        return new ClusterMap(version, replicaCount, nodes, metadataReplicas, partitions, shards, newSchema);
+        return new ClusterMap(
+                version,
+                replicaCount,
+                indexReplicaCount,
+                nodes,
+                decommissions,
+                metadata,
+                partitions,
+                shards,
+                newSchema);
     }
 
     /** Adds {@code node}, or replaces the node of the same name. */
@@ -69,6 +121,44 @@ public record ClusterMap(
         newNodes.sort(Comparator.comparing(NodeInfo::role)
                 .thenComparingInt(other -> other.name().length())
                 .thenComparing(NodeInfo::name));
-        return new ClusterMap(version, replicaCount, newNodes, metadataReplicas, partitions, shards, schema);
+        return withMembers(newNodes, decommissions);
+    }
+
+    /** Records the state of a decommission. A removed node leaves {@link #nodes}. */
+    public ClusterMap withDecommission(String nodeName, Decommission.State state) {
+        List<Decommission> newDecommissions = new ArrayList<>(decommissions);
+        newDecommissions.removeIf(other -> other.nodeName().equals(nodeName));
+        newDecommissions.add(new Decommission(nodeName, state));
+        List<NodeInfo> newNodes = new ArrayList<>(nodes);
+        newNodes.removeIf(
+                node -> state == Decommission.State.REMOVED && node.name().equals(nodeName));
+        return withMembers(newNodes, newDecommissions);
+    }
+
+    public ClusterMap withPlacements(
+            PartitionPlacement newMetadata, List<PartitionPlacement> newPartitions, List<ShardPlacement> newShards) {
+        return new ClusterMap(
+                version,
+                replicaCount,
+                indexReplicaCount,
+                nodes,
+                decommissions,
+                newMetadata,
+                newPartitions,
+                newShards,
+                schema);
+    }
+
+    private ClusterMap withMembers(List<NodeInfo> newNodes, List<Decommission> newDecommissions) {
+        return new ClusterMap(
+                version,
+                replicaCount,
+                indexReplicaCount,
+                newNodes,
+                newDecommissions,
+                metadata,
+                partitions,
+                shards,
+                schema);
     }
 }

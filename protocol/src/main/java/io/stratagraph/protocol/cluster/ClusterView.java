@@ -2,6 +2,7 @@ package io.stratagraph.protocol.cluster;
 
 import io.stratagraph.model.ErrorCode;
 import io.stratagraph.model.StratagraphException;
+import io.stratagraph.protocol.cluster.MetadataProtocol.DecommissionProgress;
 import io.stratagraph.protocol.cluster.MetadataProtocol.Heartbeat;
 import io.stratagraph.runtime.Futures;
 import io.stratagraph.runtime.NodeAddress;
@@ -42,6 +43,7 @@ public final class ClusterView implements AutoCloseable {
     private final List<Consumer<ClusterMap>> listeners = new ArrayList<>();
     private final Map<String, NodeAddress> addresses;
 
+    private final Set<String> hintedReplicas = new LinkedHashSet<>();
     private volatile ClusterMap map = ClusterMap.EMPTY;
     private boolean closed;
 
@@ -59,11 +61,14 @@ public final class ClusterView implements AutoCloseable {
             return;
         }
         NodeStatus status = statusSupplier.get();
+        long statusMapVersion = map.version();
         CompletableFuture<?> leaderKnown =
                 timestamps.getLeaderName() == null ? getTimestamp() : CompletableFuture.completedFuture(null);
         leaderKnown
                 .thenCompose(ignored -> callKnownLeader(
-                        MetadataProtocol.HEARTBEAT, new Heartbeat(config.node(), status), HEARTBEAT_NANOS))
+                        MetadataProtocol.HEARTBEAT,
+                        new Heartbeat(config.node(), status, statusMapVersion),
+                        HEARTBEAT_NANOS))
                 .whenComplete((mapVersion, error) -> {
                     if (error != null
                             && Futures.unwrap(error) instanceof StratagraphException refusal
@@ -138,6 +143,25 @@ public final class ClusterView implements AutoCloseable {
         return getTimestamp().thenCompose(ignored -> callKnownLeader(method, request, LEADER_CALL_TIMEOUT_NANOS));
     }
 
+    /**
+     * Starts or continues to decommission {@code nodeName}. If the metadata partition has no leader, its replicas are
+     * asked to stop waiting for that node, and the call fails as retryable.
+     */
+    public CompletableFuture<DecommissionProgress> decommissionNode(String nodeName) {
+        return getTimestamp()
+                .whenComplete((timestamp, error) -> {
+                    if (error != null) {
+                        getMetadataCandidates().stream()
+                                .map(addresses::get)
+                                .filter(Objects::nonNull)
+                                .forEach(address ->
+                                        runtime.getRpc().send(address, MetadataProtocol.WAIVE_VOTER, nodeName));
+                    }
+                })
+                .thenCompose(
+                        ignored -> callKnownLeader(MetadataProtocol.DECOMMISSION, nodeName, LEADER_CALL_TIMEOUT_NANOS));
+    }
+
     @Override
     public void close() {
         closed = true;
@@ -155,9 +179,19 @@ public final class ClusterView implements AutoCloseable {
                                 : error));
     }
 
+    /** Adds nodes that are said to hold the metadata partition to those that are asked for a timestamp. */
+    public void addReplicaHints(List<NodeInfo> nodes) {
+        for (NodeInfo node : nodes) {
+            hintedReplicas.add(node.name());
+            addresses.putIfAbsent(node.name(), node.address());
+        }
+    }
+
+    /** Returns the nodes that may hold the metadata partition. */
     Set<String> getMetadataCandidates() {
         Set<String> candidates = new LinkedHashSet<>(config.metadataVoters().keySet());
-        candidates.addAll(map.metadataReplicas());
+        candidates.addAll(map.metadata().replicas());
+        candidates.addAll(hintedReplicas);
         return candidates;
     }
 
@@ -175,6 +209,7 @@ public final class ClusterView implements AutoCloseable {
         LOG.debug("Installing cluster map version={}", newMap.version());
         newMap.nodes().forEach(node -> addresses.put(node.name(), node.address()));
         map = newMap;
+        hintedReplicas.clear();
         if (newMap.isPlaced()) {
             router.update(newMap);
             try {

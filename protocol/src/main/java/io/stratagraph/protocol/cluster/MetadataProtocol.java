@@ -7,7 +7,7 @@ import org.jspecify.annotations.Nullable;
 
 /** The calls that replicas of the metadata partition serve. */
 public final class MetadataProtocol {
-    /** Answered by every replica; see {@link TimestampClient}. */
+    /** Answered by every storage node; see {@link TimestampClient}. */
     public static final RpcMethod<TimestampRequest, TimestampResponse> GET_TIMESTAMP =
             RpcMethod.of(20, "getTimestamp", TimestampRequest.class, TimestampResponse.class);
 
@@ -22,7 +22,25 @@ public final class MetadataProtocol {
     public static final RpcMethod<Schema, Boolean> SET_SCHEMA =
             RpcMethod.of(23, "setSchema", Schema.class, Boolean.class);
 
+    /** Starts or continues to decommission the named node. Repeat it until the node is removed. */
+    public static final RpcMethod<String, DecommissionProgress> DECOMMISSION =
+            RpcMethod.of(30, "decommission", String.class, DecommissionProgress.class);
+
+    /** Waives the named voter if the receiver's leaderless metadata replica waits for it. One-way. */
+    public static final RpcMethod<String, Void> WAIVE_VOTER =
+            RpcMethod.of(31, "waiveMetadataVoter", String.class, Void.class);
+
     private MetadataProtocol() {}
+
+    /**
+     * How far a decommission is.
+     *
+     * @param obstacle what the operator must do before it can finish, or null
+     */
+    public record DecommissionProgress(
+            Decommission.State state,
+            int remainingReplicaCount,
+            @Nullable String obstacle) {}
 
     /** Asks for a timestamp above {@code floor}, and for the map if it is newer than {@code mapVersion}. */
     public record TimestampRequest(long floor, long mapVersion) {}
@@ -32,14 +50,15 @@ public final class MetadataProtocol {
      *
      * @param active false for a recovering replica, whose term confirms nothing
      * @param grant null unless the replica believes that it leads
+     * @param replicaHints the nodes that hold the metadata partition, if the caller's map is too old to name them
      */
     public record TimestampResponse(
-            long term, boolean active, @Nullable Grant grant) {}
+            long term, boolean active, @Nullable Grant grant, List<NodeInfo> replicaHints) {}
 
     /** A timestamp that is valid once a majority of {@code voters} has reported no higher term. */
     public record Grant(
             long timestamp, List<String> voters, @Nullable ClusterMap map) {}
 
-    /** Sent by every node about once a second. */
-    public record Heartbeat(NodeInfo node, NodeStatus status) {}
+    /** Sent by every node about once a second. {@code status} describes the node under the map of {@code mapVersion}. */
+    public record Heartbeat(NodeInfo node, NodeStatus status, long mapVersion) {}
 }

@@ -10,8 +10,20 @@ import java.util.List;
  * @param problems sentences for the operator, each saying what is wrong and what to do
  */
 public record NodeStatus(boolean ready, List<Replica> replicas, long indexLag, List<String> problems) {
-    /** One Raft replica. Without a leader, {@code awaitedVoters} are the voters that do not answer. */
-    public record Replica(int partition, boolean leader, boolean active, List<String> awaitedVoters) {}
+    /**
+     * One Raft replica.
+     *
+     * @param awaitedVoters without a leader, the voters that do not answer
+     * @param settled on the leader, whether the committed configuration is exactly the placement's targets
+     * @param requestRate the requests per second that it serves as leader
+     */
+    public record Replica(
+            int partition,
+            boolean leader,
+            boolean active,
+            List<String> awaitedVoters,
+            boolean settled,
+            long requestRate) {}
 
     public static NodeStatus of(boolean ready) {
         return new NodeStatus(ready, List.of(), 0, List.of());

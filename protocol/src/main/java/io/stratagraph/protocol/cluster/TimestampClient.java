@@ -149,6 +149,7 @@ final class TimestampClient {
             }
             if (response != null) {
                 answers.add(new Answer(nodeName, response));
+                view.addReplicaHints(response.replicaHints());
                 for (Answer answer : answers) {
                     Grant grant = answer.response.grant();
                     if (grant != null && isConfirmed(grant, answer.response.term())) {
@@ -201,7 +202,7 @@ final class TimestampClient {
             }
             finishBatch();
             StratagraphException error = StratagraphException.retryable(
-                    "The metadata partition has no confirmed leader: of voters=%s, only %s answered"
+                    "The metadata partition has no confirmed leader: of voters=%s, only %s answered. Restart the others, or run `node decommission` for one that is gone for good."
                             .formatted(
                                     view.getMetadataCandidates(),
                                     answers.stream().map(Answer::nodeName).toList()));

@@ -67,7 +67,12 @@ final class Follower {
             replica.send(
                     leaderName,
                     leaderIncarnation,
-                    new AppendAccepted(verifiedIndex, matchIndex, replica.isActive(), replica.isStateMissing()));
+                    new AppendAccepted(
+                            verifiedIndex,
+                            matchIndex,
+                            replica.getAppliedIndex(),
+                            replica.isActive(),
+                            replica.isStateMissing()));
         }
     }
 }

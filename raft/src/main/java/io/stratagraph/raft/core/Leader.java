@@ -20,7 +20,6 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Leader {
     private static final int MAX_APPEND_BYTES = 1 << 20;
-    private static final int CAUGHT_UP_DISTANCE = 2048;
 
     private final Replica replica;
     private final ReplicaLog log;
@@ -33,6 +32,12 @@ public final class Leader {
     /** One element per member of the configuration, except this replica. */
     private final List<Progress> followers = new ArrayList<>();
 
+    /** The commit index one to two sampling periods ago, and at the last sample. */
+    private long earlierCommitIndex;
+
+    private long sampledCommitIndex;
+    private long tickCount;
+
     private @Nullable Progress transferTarget;
     private int transferTicks;
     private boolean isTimeoutNowSent;
@@ -43,6 +48,8 @@ public final class Leader {
         this.effects = effects;
         this.term = replica.getTerm();
         this.firstIndex = log.getLastIndex() + 1;
+        this.earlierCommitIndex = replica.getCommitIndex();
+        this.sampledCommitIndex = earlierCommitIndex;
         updateFollowers(firstIndex);
         for (Progress follower : followers) {
             follower.incarnation = election.getRequiredIncarnation(follower.name);
@@ -142,7 +149,7 @@ public final class Leader {
         long index = log.getLastIndex();
         for (Progress follower : followers) {
             if (onlyStreaming) {
-                index = isCaughtUp(follower) ? Math.min(index, follower.nextIndex - 1) : index;
+                index = isResponsive(follower) && !follower.isProbing ? Math.min(index, follower.nextIndex - 1) : index;
             } else if (follower.snapshotIndex > 0) {
                 index = Math.min(index, follower.snapshotIndex);
             } else if (follower.nextIndex > log.getBaseIndex()) {
@@ -192,6 +199,10 @@ public final class Leader {
     }
 
     void tick(boolean isHeartbeatTick) {
+        if (++tickCount % Timing.CAUGHT_UP_TICKS == 0) {
+            earlierCommitIndex = sampledCommitIndex;
+            sampledCommitIndex = replica.getCommitIndex();
+        }
         for (Progress follower : followers) {
             follower.ticksSinceResponse = Math.min(follower.ticksSinceResponse + 1, Integer.MAX_VALUE - 1);
             follower.snapshotDelayTicks = Math.max(0, follower.snapshotDelayTicks - 1);
@@ -227,6 +238,7 @@ public final class Leader {
         if (message.body() instanceof AppendAccepted accepted) {
             follower.isActive |= accepted.isActive();
             follower.isStateMissing = accepted.isStateMissing();
+            follower.appliedIndex = accepted.appliedIndex();
             follower.onAccepted(accepted.verifiedIndex(), accepted.matchIndex());
         } else if (message.body() instanceof AppendRejected rejected) {
             follower.isActive |= rejected.isActive();
@@ -348,7 +360,8 @@ public final class Leader {
                 && !follower.isStateMissing
                 && !follower.isProbing
                 && follower.snapshotIndex == 0
-                && follower.matchIndex >= Math.max(firstIndex, replica.getCommitIndex() - CAUGHT_UP_DISTANCE);
+                && follower.matchIndex >= firstIndex
+                && follower.appliedIndex >= earlierCommitIndex;
     }
 
     private void updateFollowers(long nextIndex) {

@@ -38,7 +38,8 @@ public record Message(int groupId, long term, long fromIncarnation, long toIncar
      * @param matchIndex the durable part of that prefix
      * @param isStateMissing the state machine needs a snapshot, whatever the log holds
      */
-    public record AppendAccepted(long verifiedIndex, long matchIndex, boolean isActive, boolean isStateMissing)
+    public record AppendAccepted(
+            long verifiedIndex, long matchIndex, long appliedIndex, boolean isActive, boolean isStateMissing)
             implements Body {}
 
     /**

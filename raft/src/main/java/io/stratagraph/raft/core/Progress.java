@@ -18,6 +18,7 @@ final class Progress {
     long matchIndex;
 
     long nextIndex;
+    long appliedIndex;
 
     /** While set, {@code nextIndex} is a guess, and only empty appends are sent. */
     boolean isProbing;
@@ -50,6 +51,7 @@ final class Progress {
     void replaceIncarnation(long newIncarnation) {
         incarnation = newIncarnation;
         matchIndex = 0;
+        appliedIndex = 0;
         isActive = false;
         isStateMissing = false;
         activationIndex = 0;

@@ -34,6 +34,9 @@ public final class Timing {
     /** A leader regards a follower as unresponsive after this long. */
     static final int RESPONSE_TICKS = 16;
 
+    /** A follower is caught up when it has applied what was committed this long, or up to twice this long, ago. */
+    static final int CAUGHT_UP_TICKS = 12;
+
     static final int TRANSFER_TICKS = 12;
     static final int SNAPSHOT_RETRY_TICKS = 6;
 

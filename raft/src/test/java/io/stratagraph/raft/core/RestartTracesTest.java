@@ -64,15 +64,19 @@ class RestartTracesTest {
     void forgottenVoteGivesNoSecondLeaderInTerm() {
         ScriptedGroup group = new ScriptedGroup("LABCD");
         group.run("L");
-        "ABCD".chars().forEach(name -> group.getReplica(Character.toString(name)).onConnectionClosed("L"));
+        "ABCD"
+                .chars()
+                .forEach(name -> group.getReplica(Character.toString(name)).onConnectionClosed("L"));
         group.dropMessages();
         MemoryLog oldDisk = group.copyDisk("A");
         passPreVote(group, "L", "LAB");
         passPreVote(group, "C", "CAD");
-        assertThat(group.getReplica("C").getTerm()).isEqualTo(group.getReplica("L").getTerm());
+        assertThat(group.getReplica("C").getTerm())
+                .isEqualTo(group.getReplica("L").getTerm());
         group.deliverAmong("LA");
         group.restart("A", oldDisk);
-        group.deliver(envelope -> isVote(envelope) && !envelope.receiver().equals("D")
+        group.deliver(envelope -> isVote(envelope)
+                && !envelope.receiver().equals("D")
                 && (envelope.sender().equals("L") || envelope.receiver().equals("L")));
         group.deliverAmong("ACD");
         assertThat(group.findLeaders("LABCD")).containsExactly("L");
@@ -123,7 +127,8 @@ class RestartTracesTest {
         group.restart("A", oldDisk);
         LogPosition entry = group.propose("L");
         group.run("LA");
-        assertThat(group.getReplica("A").getTerm()).isEqualTo(group.getReplica("L").getTerm());
+        assertThat(group.getReplica("A").getTerm())
+                .isEqualTo(group.getReplica("L").getTerm());
         assertThat(group.getReplica("A").isActive()).isFalse();
         assertThat(group.isCommitted("L", entry)).isFalse();
     }
@@ -144,13 +149,15 @@ class RestartTracesTest {
         assertThat(group.findLeaders("LABCD")).hasSize(1);
     }
 
-    private static void assertNoLeaderUntilAllReturn(ScriptedGroup group, String subset, String all, LogPosition entry) {
+    private static void assertNoLeaderUntilAllReturn(
+            ScriptedGroup group, String subset, String all, LogPosition entry) {
         group.run(subset);
         assertThat(group.findLeaders(subset)).isEmpty();
         group.run(all);
         assertThat(group.findLeaders(all)).hasSize(1);
         assertThat(all.chars().mapToObj(Character::toString))
-                .allMatch(name -> group.isCommitted(name, entry) && group.getReplica(name).isActive());
+                .allMatch(name ->
+                        group.isCommitted(name, entry) && group.getReplica(name).isActive());
     }
 
     /** Leaves {@code candidate} in a new term with its vote requests in flight. */

@@ -47,15 +47,19 @@ final class ScriptedGroup {
     }
 
     LogPosition propose(String leader) {
-        return new LogPosition(getReplica(leader).getTerm(), getReplica(leader).getLeader().appendCommand(new byte[1]));
+        return new LogPosition(
+                getReplica(leader).getTerm(), getReplica(leader).getLeader().appendCommand(new byte[1]));
     }
 
     boolean isCommitted(String name, LogPosition entry) {
-        return getReplica(name).getCommitIndex() >= entry.index() && logs.get(name).contains(entry.index(), entry.term());
+        return getReplica(name).getCommitIndex() >= entry.index()
+                && logs.get(name).contains(entry.index(), entry.term());
     }
 
     List<String> findLeaders(String names) {
-        return split(names).stream().filter(name -> getReplica(name).getLeader() != null).toList();
+        return split(names).stream()
+                .filter(name -> getReplica(name).getLeader() != null)
+                .toList();
     }
 
     /** Lets ten seconds pass for {@code names}, which reach only each other. The other replicas are paused. */
@@ -107,13 +111,15 @@ final class ScriptedGroup {
             replica.flush();
             if (replica.getLeader() != null) {
                 replica.getLeader().sendEntries();
-                assertThat(leaderIncarnationsByTerm.computeIfAbsent(replica.getTerm(), term -> replica.getIncarnation()))
+                assertThat(leaderIncarnationsByTerm.computeIfAbsent(
+                                replica.getTerm(), term -> replica.getIncarnation()))
                         .as("leader of term %d", replica.getTerm())
                         .isEqualTo(replica.getIncarnation());
             }
             for (long index = 1; index <= replica.getCommitIndex(); index++) {
                 LogEntry entry = log.getEntries(index, index, 1).getFirst();
-                assertThat(committedEntries.computeIfAbsent(index, ignored -> entry)).isSameAs(entry);
+                assertThat(committedEntries.computeIfAbsent(index, ignored -> entry))
+                        .isSameAs(entry);
             }
         }
     }

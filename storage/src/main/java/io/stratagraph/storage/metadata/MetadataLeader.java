@@ -5,21 +5,24 @@ import io.stratagraph.model.schema.Schema;
 import io.stratagraph.protocol.cluster.ClusterMap;
 import io.stratagraph.protocol.cluster.ClusterStatus;
 import io.stratagraph.protocol.cluster.ClusterStatus.NodeReport;
+import io.stratagraph.protocol.cluster.Decommission;
+import io.stratagraph.protocol.cluster.MetadataProtocol.DecommissionProgress;
 import io.stratagraph.protocol.cluster.MetadataProtocol.Grant;
 import io.stratagraph.protocol.cluster.MetadataProtocol.Heartbeat;
 import io.stratagraph.protocol.cluster.MetadataProtocol.TimestampRequest;
 import io.stratagraph.protocol.cluster.NodeConfig;
 import io.stratagraph.protocol.cluster.NodeInfo;
-import io.stratagraph.protocol.cluster.NodeStatus;
 import io.stratagraph.raft.RaftGroup;
+import io.stratagraph.runtime.Cancellable;
 import io.stratagraph.runtime.EventLoop;
 import io.stratagraph.runtime.Futures;
+import io.stratagraph.storage.placement.Decommissions;
+import io.stratagraph.storage.placement.InitialPlacement;
+import io.stratagraph.storage.placement.PlacementController;
+import java.time.Duration;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 
@@ -27,15 +30,13 @@ import java.util.function.UnaryOperator;
 final class MetadataLeader {
     private record MapUpdate(UnaryOperator<ClusterMap> function, CompletableFuture<ClusterMap> result) {}
 
-    private record ReceivedHeartbeat(NodeStatus status, long receivedNanos) {}
-
     private final EventLoop loop;
     private final NodeConfig config;
     private final RaftGroup group;
     private final Supplier<MetadataState> stateSupplier;
     private final TimestampOracle oracle;
-    private final long electedNanos;
-    private final Map<String, ReceivedHeartbeat> heartbeats = new HashMap<>();
+    private final PlacementController placement;
+    private final Cancellable placementTimer;
 
     /** Updates that wait for the one log entry in flight; they all go into the next entry. */
     private final List<MapUpdate> queuedUpdates = new ArrayList<>();
@@ -44,17 +45,24 @@ final class MetadataLeader {
     private CompletableFuture<?> reservation = CompletableFuture.completedFuture(null);
     private boolean closed;
 
-    MetadataLeader(EventLoop loop, NodeConfig config, RaftGroup group, Supplier<MetadataState> stateSupplier) {
+    MetadataLeader(
+            EventLoop loop,
+            NodeConfig config,
+            RaftGroup group,
+            Supplier<MetadataState> stateSupplier,
+            Duration rebuildDelay) {
         this.loop = loop;
         this.config = config;
         this.group = group;
         this.stateSupplier = stateSupplier;
-        this.electedNanos = loop.getNanos();
-        this.oracle = new TimestampOracle(stateSupplier.get().reservedTimestamp(), electedNanos);
+        this.oracle = new TimestampOracle(stateSupplier.get().reservedTimestamp(), loop.getNanos());
+        this.placement = new PlacementController(rebuildDelay);
+        this.placementTimer = loop.scheduleRepeating(PlacementController.TICK.toNanos(), this::updatePlacement);
     }
 
     void close() {
         closed = true;
+        placementTimer.cancel();
     }
 
     CompletableFuture<Grant> grantTimestamp(TimestampRequest request) {
@@ -82,11 +90,16 @@ final class MetadataLeader {
             throw StratagraphException.invalidRequest("name=%s belongs to a node with role=%s; choose another name"
                     .formatted(node.name(), registered.role()));
         }
-        heartbeats.put(node.name(), new ReceivedHeartbeat(heartbeat.status(), loop.getNanos()));
+        if (isExpelled(map, node.name())) {
+            throw StratagraphException.invalidRequest(Decommission.describeRefusal(node.name()));
+        }
+        placement.recordHeartbeat(heartbeat);
         if (node.equals(registered)) {
             return CompletableFuture.completedFuture(map.version());
         }
-        return updateMap(current -> InitialPlacement.placeIfComplete(current.withNode(node), config))
+        return updateMap(current -> isExpelled(current, node.name())
+                        ? current
+                        : InitialPlacement.placeIfComplete(current.withNode(node), config))
                 .thenApply(ClusterMap::version);
     }
 
@@ -98,14 +111,42 @@ final class MetadataLeader {
     ClusterStatus getStatus() {
         ClusterMap map = stateSupplier.get().map();
         return new ClusterStatus(
-                map, config.name(), map.nodes().stream().map(this::createReport).toList());
+                map,
+                config.name(),
+                map.nodes().stream().map(placement::createReport).toList());
     }
 
-    private NodeReport createReport(NodeInfo node) {
-        ReceivedHeartbeat heartbeat = heartbeats.get(node.name());
-        long silentNanos = loop.getNanos() - (heartbeat == null ? electedNanos : heartbeat.receivedNanos);
-        return new NodeReport(
-                node, TimeUnit.NANOSECONDS.toMillis(silentNanos), heartbeat == null ? null : heartbeat.status);
+    /** Decides on the stored map alone, so that a refusal or a concurrent change leaves it untouched. */
+    CompletableFuture<DecommissionProgress> decommissionNode(String nodeName) {
+        ClusterMap map = stateSupplier.get().map();
+        NodeInfo node = map.findNode(nodeName);
+        NodeReport report = node == null ? null : placement.createReport(node);
+        boolean isDown = report != null && report.silentMillis() >= NodeReport.DOWN_MILLIS;
+        if (report != null && !report.isUp() && !isDown) {
+            throw StratagraphException.retryable("It is not yet known whether node=%s runs".formatted(nodeName));
+        }
+        ClusterMap next = Decommissions.decommissionNode(map, nodeName, isDown);
+        return next.equals(map)
+                ? CompletableFuture.completedFuture(Decommissions.describeProgress(map, nodeName))
+                : replaceMap(map, next).thenCompose(ignored -> decommissionNode(nodeName));
+    }
+
+    private static boolean isExpelled(ClusterMap map, String nodeName) {
+        Decommission.State state = map.findDecommissionState(nodeName);
+        return state == Decommission.State.LOST || state == Decommission.State.REMOVED;
+    }
+
+    private void updatePlacement() {
+        ClusterMap map = stateSupplier.get().map();
+        ClusterMap next = placement.tick(map);
+        if (!updateInFlight && !next.equals(map)) {
+            replaceMap(map, next);
+        }
+    }
+
+    /** Stores {@code next} unless the map is no longer {@code expected}. */
+    private CompletableFuture<ClusterMap> replaceMap(ClusterMap expected, ClusterMap next) {
+        return updateMap(current -> current.equals(expected) ? next : current);
     }
 
     /** Replaces the map by {@code function} of it, and returns the stored map once that is committed. */

@@ -1,26 +1,23 @@
 package io.stratagraph.storage.metadata;
 
 import io.stratagraph.protocol.cluster.ClusterMap;
-import io.stratagraph.protocol.cluster.MetadataProtocol;
-import io.stratagraph.protocol.cluster.MetadataProtocol.TimestampRequest;
-import io.stratagraph.protocol.cluster.MetadataProtocol.TimestampResponse;
 import io.stratagraph.protocol.cluster.NodeConfig;
 import io.stratagraph.raft.KeyValueSnapshots;
 import io.stratagraph.raft.RaftGroup;
 import io.stratagraph.raft.RaftHost;
 import io.stratagraph.raft.StateMachine;
+import io.stratagraph.runtime.EventLoop;
 import io.stratagraph.runtime.KeyValueStore;
-import io.stratagraph.runtime.NodeRuntime;
-import io.stratagraph.runtime.Rpc;
 import io.stratagraph.runtime.WriteBatch;
+import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
-import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
-/** One replica of the metadata partition: its Raft state machine, and the entry point of {@link MetadataProtocol}. */
-public final class MetadataReplica implements StateMachine, AutoCloseable {
-    private final NodeRuntime runtime;
+/** One replica of the metadata partition: its Raft state machine. */
+final class MetadataReplica implements StateMachine {
+    private final EventLoop loop;
+    private final Duration rebuildDelay;
     private final NodeConfig config;
     private final KeyValueStore store;
     private final byte[] stateKey;
@@ -36,47 +33,35 @@ public final class MetadataReplica implements StateMachine, AutoCloseable {
     private @Nullable MetadataLeader leader;
 
     /** Opens the replica, whose state lies under {@code keyPrefix} in {@code store}. */
-    public MetadataReplica(
-            NodeRuntime runtime, NodeConfig config, RaftHost host, KeyValueStore store, byte[] keyPrefix) {
-        this.runtime = runtime;
+    MetadataReplica(
+            EventLoop loop,
+            NodeConfig config,
+            RaftHost host,
+            KeyValueStore store,
+            byte[] keyPrefix,
+            List<String> initialVoters,
+            Duration rebuildDelay) {
+        this.loop = loop;
+        this.rebuildDelay = rebuildDelay;
         this.config = config;
         this.store = store;
         this.stateKey = Arrays.copyOf(keyPrefix, keyPrefix.length + 1);
-        this.snapshots = KeyValueSnapshots.open(runtime.getLoop(), store, keyPrefix);
+        this.snapshots = KeyValueSnapshots.open(loop, store, keyPrefix);
         loadState();
-        this.group = host.openGroup(
-                ClusterMap.METADATA_PARTITION,
-                List.copyOf(config.metadataVoters().keySet()),
-                this);
-        Rpc rpc = runtime.getRpc();
-        rpc.register(MetadataProtocol.GET_TIMESTAMP, (peer, request) -> answerTimestamp(request));
-        rpc.register(
-                MetadataProtocol.HEARTBEAT, (peer, heartbeat) -> requireLeader().handleHeartbeat(heartbeat));
-        rpc.register(
-                MetadataProtocol.SET_SCHEMA, (peer, schema) -> requireLeader().setSchema(schema));
-        rpc.register(
-                MetadataProtocol.GET_STATUS,
-                (peer, request) ->
-                        CompletableFuture.completedFuture(requireLeader().getStatus()));
+        this.group = host.openGroup(ClusterMap.METADATA_PARTITION, initialVoters, this);
     }
 
-    public RaftGroup getGroup() {
+    RaftGroup getGroup() {
         return group;
     }
 
-    private CompletableFuture<TimestampResponse> answerTimestamp(TimestampRequest request) {
-        long term = group.getTerm();
-        return leader == null
-                ? CompletableFuture.completedFuture(new TimestampResponse(term, group.isActive(), null))
-                : leader.grantTimestamp(request)
-                        .thenApply(grant -> new TimestampResponse(term, group.isActive(), grant));
+    @Nullable
+    MetadataLeader getLeader() {
+        return leader;
     }
 
-    private MetadataLeader requireLeader() {
-        if (leader == null) {
-            throw MetadataLeader.createNotLeaderError(config);
-        }
-        return leader;
+    void deleteState() {
+        snapshots.deleteState();
     }
 
     private void loadState() {
@@ -117,7 +102,7 @@ public final class MetadataReplica implements StateMachine, AutoCloseable {
 
     @Override
     public void onLeaderReady(long term) {
-        leader = new MetadataLeader(runtime.getLoop(), config, group, () -> state);
+        leader = new MetadataLeader(loop, config, group, () -> state, rebuildDelay);
     }
 
     @Override
@@ -139,10 +124,5 @@ public final class MetadataReplica implements StateMachine, AutoCloseable {
         state = MetadataState.EMPTY;
         durableAppliedIndex = 0;
         return snapshots.openSink(this::loadState);
-    }
-
-    @Override
-    public void close() {
-        onStepDown();
     }
 }

@@ -90,6 +90,12 @@ public final class PartitionHost implements AutoCloseable {
                 });
     }
 
+    /** Returns how many requests the replica of {@code partition} has received. */
+    public long getRequestCount(int partition) {
+        PartitionReplica replica = replicas.get(partition);
+        return replica == null ? 0 : replica.requestCount;
+    }
+
     @Override
     public void close() {
         isClosed = true;

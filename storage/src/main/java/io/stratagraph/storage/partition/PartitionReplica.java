@@ -40,6 +40,9 @@ final class PartitionReplica implements StateMachine {
 
     private @Nullable PartitionLeader leader;
     private long durableAppliedIndex;
+    /** Counted by {@link PartitionServer}, for balancing leaders by load. */
+    long requestCount;
+
     private int installCount;
     private boolean isClosed;
 

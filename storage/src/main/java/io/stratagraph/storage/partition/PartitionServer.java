@@ -67,7 +67,11 @@ final class PartitionServer {
 
     private @Nullable PartitionLeader findLeader(int partition) {
         PartitionReplica replica = host.findReplica(partition);
-        return replica == null ? null : replica.getLeader();
+        if (replica == null) {
+            return null;
+        }
+        replica.requestCount++;
+        return replica.getLeader();
     }
 
     private @Nullable String getLeaderHint(int partition) {

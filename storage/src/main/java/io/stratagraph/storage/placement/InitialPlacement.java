@@ -1,4 +1,4 @@
-package io.stratagraph.storage.metadata;
+package io.stratagraph.storage.placement;
 
 import io.stratagraph.protocol.cluster.ClusterMap;
 import io.stratagraph.protocol.cluster.ClusterShape;
@@ -16,15 +16,16 @@ import java.util.Map;
 import java.util.stream.IntStream;
 
 /** Places the partitions and index shards of a new cluster. */
-final class InitialPlacement {
+public final class InitialPlacement {
     private InitialPlacement() {}
 
     /** Returns {@code map} with partitions and shards once enough nodes have registered, and otherwise unchanged. */
-    static ClusterMap placeIfComplete(ClusterMap map, NodeConfig config) {
+    public static ClusterMap placeIfComplete(ClusterMap map, NodeConfig config) {
         ClusterShape shape = config.shape();
         List<NodeInfo> storageNodes = interleaveZones(map.getNodes(NodeRole.STORAGE));
         List<NodeInfo> indexNodes = interleaveZones(map.getNodes(NodeRole.INDEX));
         if (map.isPlaced()
+                || config.metadataVoters().keySet().stream().anyMatch(name -> map.findNode(name) == null)
                 || storageNodes.size() < shape.storageNodeCount()
                 || indexNodes.size() < shape.indexNodeCount()) {
             return map;
@@ -32,7 +33,7 @@ final class InitialPlacement {
         List<PartitionPlacement> partitions = IntStream.range(0, shape.partitionCount())
                 .mapToObj(id -> {
                     List<String> replicas = chooseReplicas(storageNodes, id, shape.replicaCount());
-                    return new PartitionPlacement(id, replicas, replicas);
+                    return new PartitionPlacement(id, replicas, replicas, List.of());
                 })
                 .toList();
         int shardCount = Math.min(indexNodes.size() / shape.indexReplicaCount(), shape.partitionCount());
@@ -43,13 +44,20 @@ final class InitialPlacement {
                                 .filter(partition -> partition % shardCount == id)
                                 .boxed()
                                 .toList(),
-                        chooseReplicas(indexNodes, id * shape.indexReplicaCount(), shape.indexReplicaCount())))
+                        chooseReplicas(indexNodes, id * shape.indexReplicaCount(), shape.indexReplicaCount()),
+                        List.of()))
                 .toList();
         return new ClusterMap(
                 map.version(),
                 shape.replicaCount(),
+                shape.indexReplicaCount(),
                 map.nodes(),
-                List.copyOf(config.metadataVoters().keySet()),
+                map.decommissions(),
+                new PartitionPlacement(
+                        ClusterMap.METADATA_PARTITION,
+                        List.of(),
+                        List.copyOf(config.metadataVoters().keySet()),
+                        List.of()),
                 partitions,
                 shards,
                 map.schema());

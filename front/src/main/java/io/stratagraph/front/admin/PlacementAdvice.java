@@ -1,0 +1,95 @@
+package io.stratagraph.front.admin;
+
+import io.stratagraph.protocol.cluster.ClusterMap;
+import io.stratagraph.protocol.cluster.Decommission;
+import io.stratagraph.protocol.cluster.NodeInfo;
+import io.stratagraph.protocol.cluster.NodeRole;
+import io.stratagraph.protocol.cluster.Placement;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Stream;
+
+/** Tells the operator which moves are running, and which cannot start without more nodes. */
+final class PlacementAdvice {
+    private final ClusterMap map;
+    private final Set<String> upNodes;
+    private final Set<String> configuredVoters;
+    private final List<String> sentences = new ArrayList<>();
+
+    PlacementAdvice(ClusterMap map, Set<String> upNodes, Set<String> configuredVoters) {
+        this.configuredVoters = configuredVoters;
+        this.map = map;
+        this.upNodes = upNodes;
+    }
+
+    List<String> listSentences() {
+        for (Decommission decommission : map.decommissions()) {
+            if (decommission.state() != Decommission.State.REMOVED) {
+                sentences.add("%s is being decommissioned; %d of its replicas are not yet replaced."
+                        .formatted(
+                                decommission.nodeName(),
+                                map.findPlacements(decommission.nodeName()).size()));
+            }
+        }
+        describeMoves("The metadata partition", List.of(map.metadata()));
+        describeMoves("Partition", map.partitions());
+        describeMoves("Index shard", map.shards());
+        describeShortage(NodeRole.STORAGE, map.replicaCount());
+        describeShortage(NodeRole.INDEX, map.indexReplicaCount());
+        describeZones();
+        describeMetadataOption();
+        return sentences;
+    }
+
+    private void describeMoves(String kind, List<? extends Placement> placements) {
+        for (Placement placement : placements) {
+            if (!placement.retiring().isEmpty()) {
+                String name = placement.id() == ClusterMap.METADATA_PARTITION ? kind : kind + " " + placement.id();
+                List<String> awaited = placement.listTargets().stream()
+                        .filter(target -> !upNodes.contains(target))
+                        .toList();
+                sentences.add("%s is moving from %s to be on %s; %s."
+                        .formatted(
+                                name,
+                                placement.retiring(),
+                                placement.listTargets(),
+                                awaited.isEmpty() ? "no action is needed" : "it waits for " + awaited));
+            }
+        }
+    }
+
+    private void describeShortage(NodeRole role, int replicaCount) {
+        long usableCount = listUsableNodes(role).count();
+        if (usableCount < replicaCount) {
+            sentences.add(
+                    "Only %d %s nodes can hold the %d intended replicas, so missing ones cannot be rebuilt. Restart or add a node."
+                            .formatted(usableCount, role, replicaCount));
+        }
+    }
+
+    private void describeZones() {
+        long zoneCount =
+                listUsableNodes(NodeRole.STORAGE).map(NodeInfo::zone).distinct().count();
+        if (zoneCount == 2 && map.replicaCount() > 1) {
+            sentences.add(
+                    "The running storage nodes are in 2 zones, so the loss of one zone can stop partitions. Use at least 3 zones.");
+        }
+    }
+
+    private void describeMetadataOption() {
+        List<String> stale = configuredVoters.stream()
+                .filter(name -> map.findDecommissionState(name) != null)
+                .toList();
+        if (stale.size() > configuredVoters.size() / 2) {
+            sentences.add(
+                    "This front server's --metadata option names the decommissioned nodes %s. Before the next restart, list %s instead on every node."
+                            .formatted(stale, map.metadata().listTargets()));
+        }
+    }
+
+    private Stream<NodeInfo> listUsableNodes(NodeRole role) {
+        return map.getNodes(role).stream()
+                .filter(node -> upNodes.contains(node.name()) && map.findDecommissionState(node.name()) == null);
+    }
+}

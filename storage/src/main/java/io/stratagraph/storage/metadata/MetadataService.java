@@ -1,0 +1,160 @@
+package io.stratagraph.storage.metadata;
+
+import io.stratagraph.model.codec.Codec;
+import io.stratagraph.model.codec.Codecs;
+import io.stratagraph.protocol.cluster.ClusterMap;
+import io.stratagraph.protocol.cluster.ClusterView;
+import io.stratagraph.protocol.cluster.MetadataProtocol;
+import io.stratagraph.protocol.cluster.MetadataProtocol.TimestampRequest;
+import io.stratagraph.protocol.cluster.MetadataProtocol.TimestampResponse;
+import io.stratagraph.protocol.cluster.NodeConfig;
+import io.stratagraph.protocol.cluster.NodeInfo;
+import io.stratagraph.raft.RaftGroup;
+import io.stratagraph.raft.RaftHost;
+import io.stratagraph.runtime.KeyValueStore;
+import io.stratagraph.runtime.NodeRuntime;
+import io.stratagraph.runtime.Rpc;
+import io.stratagraph.runtime.WriteBatch;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Serves {@link MetadataProtocol} on every storage node, and runs a metadata replica while the node is meant to.
+ *
+ * <p>The metadata partition moves like any other, but nodes are configured only with its initial voters. So every
+ * storage node stores where the partition was last seen, and tells callers whose map is older.
+ */
+public final class MetadataService {
+    private static final byte REPLICA_KEY_SUFFIX = 0;
+    private static final byte DIRECTORY_KEY_SUFFIX = 1;
+    private static final Codec<Directory> DIRECTORY_CODEC = Codecs.forType(Directory.class);
+
+    /** The metadata replicas since {@code mapVersion}, which is 0 on a node that has never seen a placed map. */
+    record Directory(long mapVersion, List<NodeInfo> replicas) {}
+
+    private final NodeRuntime runtime;
+    private final NodeConfig config;
+    private final RaftHost host;
+    private final KeyValueStore store;
+    private final Duration rebuildDelay;
+    private final byte[] replicaPrefix;
+    private final byte[] directoryKey;
+    private Directory directory;
+    private @Nullable MetadataReplica replica;
+
+    /**
+     * Keeps its state under {@code keyPrefix} in {@code store}.
+     *
+     * @param rebuildDelay how long a node may be silent before its replicas are rebuilt elsewhere
+     */
+    public MetadataService(
+            NodeRuntime runtime,
+            ClusterView view,
+            RaftHost host,
+            KeyValueStore store,
+            byte[] keyPrefix,
+            Duration rebuildDelay) {
+        this.runtime = runtime;
+        this.config = view.getConfig();
+        this.host = host;
+        this.store = store;
+        this.rebuildDelay = rebuildDelay;
+        this.replicaPrefix = appendByte(keyPrefix, REPLICA_KEY_SUFFIX);
+        this.directoryKey = appendByte(keyPrefix, DIRECTORY_KEY_SUFFIX);
+        byte[] stored = store.get(directoryKey);
+        this.directory = stored == null ? new Directory(0, List.of()) : DIRECTORY_CODEC.fromBytes(stored);
+        view.addReplicaHints(directory.replicas());
+        if (stored == null && config.metadataVoters().containsKey(config.name())) {
+            openReplica(List.copyOf(config.metadataVoters().keySet()));
+        } else if (isListed() || host.getStoredGroupIds().contains(ClusterMap.METADATA_PARTITION)) {
+            openReplica(List.of());
+        }
+        view.addListener(this::applyMap);
+        registerHandlers(runtime.getRpc());
+    }
+
+    /** Returns false while this node's metadata replica, if it has one, is recovering. */
+    public boolean isReady() {
+        return replica == null || replica.getGroup().isActive();
+    }
+
+    private void registerHandlers(Rpc rpc) {
+        rpc.register(MetadataProtocol.GET_TIMESTAMP, (peer, request) -> answerTimestamp(request));
+        rpc.register(
+                MetadataProtocol.HEARTBEAT, (peer, heartbeat) -> requireLeader().handleHeartbeat(heartbeat));
+        rpc.register(
+                MetadataProtocol.SET_SCHEMA, (peer, schema) -> requireLeader().setSchema(schema));
+        rpc.register(
+                MetadataProtocol.GET_STATUS,
+                (peer, request) ->
+                        CompletableFuture.completedFuture(requireLeader().getStatus()));
+        rpc.register(
+                MetadataProtocol.DECOMMISSION,
+                (peer, nodeName) -> requireLeader().decommissionNode(nodeName));
+        rpc.registerOneWay(MetadataProtocol.WAIVE_VOTER, (peer, nodeName) -> waiveVoter(nodeName));
+    }
+
+    private CompletableFuture<TimestampResponse> answerTimestamp(TimestampRequest request) {
+        List<NodeInfo> hints = request.mapVersion() < directory.mapVersion() ? directory.replicas() : List.of();
+        if (replica == null) {
+            return CompletableFuture.completedFuture(new TimestampResponse(0, false, null, hints));
+        }
+        RaftGroup group = replica.getGroup();
+        long term = group.getTerm();
+        MetadataLeader leader = replica.getLeader();
+        return leader == null
+                ? CompletableFuture.completedFuture(new TimestampResponse(term, group.isActive(), null, hints))
+                : leader.grantTimestamp(request)
+                        .thenApply(grant -> new TimestampResponse(term, group.isActive(), grant, hints));
+    }
+
+    private void waiveVoter(String nodeName) {
+        if (replica != null && replica.getGroup().getStatus().awaitedVoters().contains(nodeName)) {
+            replica.getGroup().waiveVoter(nodeName);
+        }
+    }
+
+    private MetadataLeader requireLeader() {
+        MetadataLeader leader = replica == null ? null : replica.getLeader();
+        if (leader == null) {
+            throw MetadataLeader.createNotLeaderError(config);
+        }
+        return leader;
+    }
+
+    private void applyMap(ClusterMap map) {
+        List<NodeInfo> replicas = map.nodes().stream()
+                .filter(node -> map.metadata().replicas().contains(node.name()))
+                .toList();
+        if (!replicas.equals(directory.replicas())) {
+            directory = new Directory(map.version(), replicas);
+            store.write(new WriteBatch().put(directoryKey, DIRECTORY_CODEC.toBytes(directory)));
+            store.flush();
+        }
+        if (replica == null && isListed()) {
+            openReplica(List.of());
+        } else if (replica != null && !isListed()) {
+            host.removeGroup(ClusterMap.METADATA_PARTITION);
+            replica.deleteState();
+            replica = null;
+        }
+    }
+
+    private boolean isListed() {
+        return directory.replicas().stream().anyMatch(node -> node.name().equals(config.name()));
+    }
+
+    private void openReplica(List<String> initialVoters) {
+        replica =
+                new MetadataReplica(runtime.getLoop(), config, host, store, replicaPrefix, initialVoters, rebuildDelay);
+    }
+
+    private static byte[] appendByte(byte[] prefix, byte suffix) {
+        byte[] key = Arrays.copyOf(prefix, prefix.length + 1);
+        key[prefix.length] = suffix;
+        return key;
+    }
+}

@@ -1,0 +1,72 @@
+package io.stratagraph.storage.placement;
+
+import io.stratagraph.model.StratagraphException;
+import io.stratagraph.protocol.cluster.ClusterMap;
+import io.stratagraph.protocol.cluster.Decommission.State;
+import io.stratagraph.protocol.cluster.MetadataProtocol.DecommissionProgress;
+import io.stratagraph.protocol.cluster.NodeInfo;
+import io.stratagraph.protocol.cluster.NodeRole;
+import io.stratagraph.protocol.cluster.PartitionPlacement;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** The rules of {@code node decommission}. */
+public final class Decommissions {
+    private Decommissions() {}
+
+    /**
+     * Returns {@code map} with the node draining if it is up, and lost if it is down; repeating it changes nothing.
+     * Throws {@code INVALID_REQUEST} for an unknown node, for a running one whose replicas have nowhere to go, and for
+     * the last replica of a partition.
+     */
+    public static ClusterMap decommissionNode(ClusterMap map, String nodeName, boolean isDown) {
+        State state = map.findDecommissionState(nodeName);
+        if (state == State.LOST || state == State.REMOVED || (state == State.DRAINING && !isDown)) {
+            return map;
+        }
+        NodeInfo node = map.findNode(nodeName);
+        if (node == null) {
+            throw StratagraphException.invalidRequest(
+                    "The cluster has no node=%s; `cluster status` lists its nodes".formatted(nodeName));
+        }
+        if (map.findPlacements(nodeName).isEmpty()) {
+            return map.withDecommission(nodeName, State.REMOVED);
+        }
+        ClusterMap next = map.withDecommission(nodeName, isDown ? State.LOST : State.DRAINING);
+        String obstacle = findObstacle(next, node.role());
+        if (obstacle != null && !isDown) {
+            throw StratagraphException.invalidRequest("Cannot decommission node=%s. %s".formatted(nodeName, obstacle));
+        }
+        for (PartitionPlacement partition : next.partitions()) {
+            if (partition.replicas().stream().allMatch(name -> next.findDecommissionState(name) == State.LOST)) {
+                throw StratagraphException.invalidRequest(
+                        "node=%s holds the last replica of partition=%d. Restart it, or restore a backup into a new cluster."
+                                .formatted(nodeName, partition.id()));
+            }
+        }
+        return next;
+    }
+
+    public static DecommissionProgress describeProgress(ClusterMap map, String nodeName) {
+        NodeInfo node = map.findNode(nodeName);
+        return new DecommissionProgress(
+                Objects.requireNonNull(map.findDecommissionState(nodeName)),
+                map.findPlacements(nodeName).size(),
+                node == null ? null : findObstacle(map, node.role()));
+    }
+
+    static int countRemainingNodes(ClusterMap map, NodeRole role) {
+        return (int) map.getNodes(role).stream()
+                .filter(node -> map.findDecommissionState(node.name()) == null)
+                .count();
+    }
+
+    private static @Nullable String findObstacle(ClusterMap map, NodeRole role) {
+        int requiredCount = role == NodeRole.STORAGE ? map.replicaCount() : map.indexReplicaCount();
+        int remainingCount = countRemainingNodes(map, role);
+        return remainingCount >= requiredCount
+                ? null
+                : "Only %d other %s nodes remain for replicas=%d; add one."
+                        .formatted(remainingCount, role, requiredCount);
+    }
+}

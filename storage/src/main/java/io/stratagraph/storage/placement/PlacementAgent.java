@@ -1,0 +1,165 @@
+package io.stratagraph.storage.placement;
+
+import io.stratagraph.protocol.cluster.ClusterMap;
+import io.stratagraph.protocol.cluster.ClusterView;
+import io.stratagraph.protocol.cluster.Decommission;
+import io.stratagraph.protocol.cluster.NodeStatus;
+import io.stratagraph.raft.GroupStatus;
+import io.stratagraph.raft.RaftGroup;
+import io.stratagraph.raft.RaftHost;
+import io.stratagraph.runtime.Cancellable;
+import io.stratagraph.runtime.EventLoop;
+import io.stratagraph.storage.placement.GroupReconciler.Step;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.function.IntToLongFunction;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Carries out placement on one storage node: steers the groups that it leads towards the cluster map, waives the votes
+ * of lost nodes, reports its replicas, and hands off leadership before the node stops.
+ *
+ * <p>Each step is chosen under a map that was fetched after the node became leader, so no leader undoes the work of an
+ * earlier one that had a newer map.
+ */
+public final class PlacementAgent implements AutoCloseable {
+    private static final Logger LOG = LoggerFactory.getLogger(PlacementAgent.class);
+    private static final int TICKS_PER_SECOND = 4;
+
+    /** A preferred leader must be caught up for this long, so that one that is stopping or flapping gets nothing. */
+    private static final int STABLE_LEADER_TICKS = 3 * TICKS_PER_SECOND;
+
+    private static final long HAND_OFF_POLL_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
+    private static final long HAND_OFF_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(2);
+
+    /** After the last transfer, the node still votes for its successors and redirects requests to them. */
+    private static final long HAND_OFF_GRACE_NANOS = TimeUnit.MILLISECONDS.toNanos(150);
+
+    private static final class GroupState {
+        boolean isStepRunning;
+        int stableLeaderTicks;
+        long requestCount;
+        long requestRate;
+    }
+
+    private final EventLoop loop;
+    private final ClusterView view;
+    private final RaftHost host;
+    private final IntToLongFunction requestCounts;
+    private final Map<Integer, GroupState> states = new HashMap<>();
+    private final Cancellable timer;
+
+    /** {@code requestCounts} returns how many requests this node has received for a partition so far. */
+    public PlacementAgent(EventLoop loop, ClusterView view, RaftHost host, IntToLongFunction requestCounts) {
+        this.loop = loop;
+        this.view = view;
+        this.host = host;
+        this.requestCounts = requestCounts;
+        this.timer = loop.scheduleRepeating(TimeUnit.SECONDS.toNanos(1) / TICKS_PER_SECOND, this::tick);
+    }
+
+    public List<NodeStatus.Replica> describeReplicas() {
+        return host.getGroups().stream().map(this::describeReplica).toList();
+    }
+
+    /** Transfers every leadership that another voter can take. Completes within about two seconds, and never fails. */
+    public CompletableFuture<Void> handOffLeadership() {
+        close();
+        return transferAll(loop.getNanos() + HAND_OFF_TIMEOUT_NANOS)
+                .thenCompose(ignored -> loop.delay(HAND_OFF_GRACE_NANOS));
+    }
+
+    @Override
+    public void close() {
+        timer.cancel();
+    }
+
+    private CompletableFuture<Void> transferAll(long deadlineNanos) {
+        List<RaftGroup> led = host.getGroups().stream()
+                .filter(group -> group.getStatus().followers().stream().anyMatch(GroupStatus.Follower::isResponsive))
+                .toList();
+        if (led.isEmpty() || loop.getNanos() - deadlineNanos > 0) {
+            return CompletableFuture.completedFuture(null);
+        }
+        led.forEach(group -> group.transferLeadership(null));
+        return loop.delay(HAND_OFF_POLL_NANOS).thenCompose(ignored -> transferAll(deadlineNanos));
+    }
+
+    private NodeStatus.Replica describeReplica(RaftGroup group) {
+        GroupStatus status = group.getStatus();
+        boolean isLeader = group.isLeaderReady();
+        return new NodeStatus.Replica(
+                group.getGroupId(),
+                isLeader,
+                status.isActive(),
+                status.awaitedVoters(),
+                isLeader && view.isReady() && createReconciler(group).isSettled(),
+                getState(group).requestRate);
+    }
+
+    private void tick() {
+        ClusterMap map = view.getMap();
+        if (!map.isPlaced()) {
+            return;
+        }
+        for (RaftGroup group : host.getGroups()) {
+            for (Decommission decommission : map.decommissions()) {
+                if (decommission.state() == Decommission.State.LOST) {
+                    group.waiveVoter(decommission.nodeName());
+                }
+            }
+            GroupState state = getState(group);
+            long requestCount = requestCounts.applyAsLong(group.getGroupId());
+            long currentRate = Math.max(0, requestCount - state.requestCount) * TICKS_PER_SECOND;
+            state.requestRate += (currentRate - state.requestRate) / TICKS_PER_SECOND;
+            state.requestCount = requestCount;
+            boolean canTransfer = group.isLeaderReady()
+                    && createReconciler(group).findPreferredLeaderStep().isPresent();
+            state.stableLeaderTicks = canTransfer ? state.stableLeaderTicks + 1 : 0;
+            if (!state.isStepRunning && findStep(group).isPresent()) {
+                runStep(group, state);
+            }
+        }
+    }
+
+    /** A step that fails is chosen again in a later tick. */
+    private void runStep(RaftGroup group, GroupState state) {
+        long term = group.getTerm();
+        state.isStepRunning = true;
+        view.getTimestamp()
+                .thenCompose(ignored -> findStep(group)
+                        .filter(step -> group.getTerm() == term)
+                        .map(step -> {
+                            LOG.info("Partition {}: {}", group.getGroupId(), step.description());
+                            state.stableLeaderTicks = 0;
+                            return step.action().apply(group);
+                        })
+                        .orElse(CompletableFuture.completedFuture(null)))
+                .whenComplete((ignored, error) -> state.isStepRunning = false);
+    }
+
+    private Optional<Step> findStep(RaftGroup group) {
+        if (!group.isLeaderReady()) {
+            return Optional.empty();
+        }
+        GroupReconciler reconciler = createReconciler(group);
+        return reconciler
+                .findMembershipStep()
+                .or(() -> reconciler
+                        .findPreferredLeaderStep()
+                        .filter(step -> getState(group).stableLeaderTicks >= STABLE_LEADER_TICKS));
+    }
+
+    private GroupReconciler createReconciler(RaftGroup group) {
+        return new GroupReconciler(group.getStatus(), view.getMap().getPlacement(group.getGroupId()));
+    }
+
+    private GroupState getState(RaftGroup group) {
+        return states.computeIfAbsent(group.getGroupId(), ignored -> new GroupState());
+    }
+}

@@ -1,0 +1,102 @@
+package io.stratagraph.storage.placement;
+
+import io.stratagraph.protocol.cluster.ClusterMap;
+import io.stratagraph.protocol.cluster.Decommission;
+import io.stratagraph.protocol.cluster.NodeRole;
+import io.stratagraph.protocol.cluster.PartitionPlacement;
+import io.stratagraph.protocol.cluster.ShardPlacement;
+import java.util.List;
+import java.util.function.IntToDoubleFunction;
+import org.jspecify.annotations.Nullable;
+
+/** Computes the next cluster map from the current one and the nodes' health. Performs no I/O and keeps no state. */
+final class PlacementPlanner {
+    private static final int LARGE_CLUSTER_NODES = 10;
+    private static final int LARGE_METADATA_VOTERS = 5;
+    private static final int SMALL_METADATA_VOTERS = 3;
+
+    private final ClusterMap map;
+    private final ClusterHealth health;
+
+    private PlacementPlanner(ClusterMap map, ClusterHealth health) {
+        this.map = map;
+        this.health = health;
+    }
+
+    /** Returns an equal map if there is nothing to do. With {@code requestRates}, leaders may also move by load. */
+    static ClusterMap planNextMap(ClusterMap map, ClusterHealth health, @Nullable IntToDoubleFunction requestRates) {
+        PlacementPlanner planner = new PlacementPlanner(map, health);
+        ClusterMap next =
+                map.withPlacements(planner.planMetadata(), planner.planPartitions(requestRates), planner.planShards());
+        for (Decommission decommission : map.decommissions()) {
+            if (decommission.state() != Decommission.State.REMOVED
+                    && next.findPlacements(decommission.nodeName()).isEmpty()) {
+                next = next.withDecommission(decommission.nodeName(), Decommission.State.REMOVED);
+            }
+        }
+        return next;
+    }
+
+    private PartitionPlacement planMetadata() {
+        ReplicaSet set = editPartition(map.metadata());
+        int nodeCount = Decommissions.countRemainingNodes(map, NodeRole.STORAGE);
+        int voterCount = Math.max(map.replicaCount(), Math.min(set.targets.size(), nodeCount));
+        if (nodeCount >= SMALL_METADATA_VOTERS) {
+            voterCount = Math.max(
+                    voterCount, nodeCount >= LARGE_CLUSTER_NODES ? LARGE_METADATA_VOTERS : SMALL_METADATA_VOTERS);
+        }
+        ReplicaPlanner planner = new ReplicaPlanner(map, health, NodeRole.STORAGE, List.of(set));
+        planner.repairSets(voterCount);
+        planner.spreadOverZones();
+        return toPartitionPlacement(set);
+    }
+
+    private List<PartitionPlacement> planPartitions(@Nullable IntToDoubleFunction requestRates) {
+        List<ReplicaSet> sets =
+                map.partitions().stream().map(this::editPartition).toList();
+        ReplicaPlanner replicas = planReplicas(NodeRole.STORAGE, sets, map.replicaCount());
+        if (sets.stream().noneMatch(set -> set.isMoving() && set.isChangeable)) {
+            LeaderPlanner leaders = new LeaderPlanner(sets, replicas.getCandidates(), replicas::mustVacate);
+            leaders.balanceCounts();
+            if (requestRates != null) {
+                leaders.balanceLoad(requestRates);
+            }
+        }
+        return sets.stream().map(this::toPartitionPlacement).toList();
+    }
+
+    private List<ShardPlacement> planShards() {
+        List<ReplicaSet> sets = map.shards().stream()
+                .map(shard -> new ReplicaSet(shard, health.settledShards().contains(shard.id()), true))
+                .toList();
+        ReplicaPlanner replicas = planReplicas(NodeRole.INDEX, sets, map.indexReplicaCount());
+        if (sets.stream().noneMatch(ReplicaSet::isMoving)) {
+            replicas.occupyIdleNodes();
+        }
+        return sets.stream()
+                .map(set -> new ShardPlacement(
+                        set.id, map.shards().get(set.id).partitions(), set.listReplicas(), set.retiring))
+                .toList();
+    }
+
+    private ReplicaPlanner planReplicas(NodeRole role, List<ReplicaSet> sets, int minimumCount) {
+        ReplicaPlanner planner = new ReplicaPlanner(map, health, role, sets);
+        planner.repairSets(minimumCount);
+        planner.spreadOverZones();
+        planner.balanceCounts();
+        return planner;
+    }
+
+    private ReplicaSet editPartition(PartitionPlacement placement) {
+        return new ReplicaSet(
+                placement,
+                health.settledPartitions().contains(placement.id()),
+                health.ledPartitions().contains(placement.id()));
+    }
+
+    private PartitionPlacement toPartitionPlacement(ReplicaSet set) {
+        List<String> initialVoters =
+                set.isChangeable ? List.of() : map.getPlacement(set.id).initialVoters();
+        return new PartitionPlacement(set.id, initialVoters, set.listReplicas(), set.retiring);
+    }
+}

@@ -1,0 +1,231 @@
+package io.stratagraph.storage.placement;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.stratagraph.model.ElementId;
+import io.stratagraph.model.ErrorCode;
+import io.stratagraph.model.StratagraphException;
+import io.stratagraph.model.graph.Mutation;
+import io.stratagraph.model.graph.VertexRecord;
+import io.stratagraph.model.query.VertexQuery;
+import io.stratagraph.protocol.cluster.ClusterMap;
+import io.stratagraph.protocol.cluster.ClusterShape;
+import io.stratagraph.protocol.cluster.ClusterView;
+import io.stratagraph.protocol.cluster.Decommission;
+import io.stratagraph.protocol.cluster.NodeConfig;
+import io.stratagraph.protocol.cluster.NodeInfo;
+import io.stratagraph.protocol.cluster.NodeRole;
+import io.stratagraph.protocol.cluster.NodeStatus;
+import io.stratagraph.protocol.cluster.PartitionPlacement;
+import io.stratagraph.protocol.storage.ReadOperation;
+import io.stratagraph.protocol.storage.ReadRequest;
+import io.stratagraph.protocol.storage.ReadResult;
+import io.stratagraph.protocol.storage.StorageMethods;
+import io.stratagraph.protocol.transaction.CommitCoordinator;
+import io.stratagraph.protocol.transaction.CommitRequest;
+import io.stratagraph.protocol.transaction.CommitResult;
+import io.stratagraph.raft.RaftGroup;
+import io.stratagraph.raft.RaftOptions;
+import io.stratagraph.runtime.NodeAddress;
+import io.stratagraph.runtime.NodeRuntime;
+import io.stratagraph.simulation.SimulatedNode;
+import io.stratagraph.simulation.Simulation;
+import io.stratagraph.storage.StorageNode;
+import io.stratagraph.storage.partition.PartitionOptions;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/** Simulated storage nodes that come and go while a client commits pairs of vertices. */
+final class ElasticCluster {
+    static final Duration REBUILD_DELAY = Duration.ofSeconds(12);
+    private static final Duration TIMEOUT = Duration.ofMinutes(3);
+    private static final long REQUEST_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(5);
+
+    final Simulation simulation;
+    final Map<String, SimulatedNode> machines = new LinkedHashMap<>();
+    final Map<String, StorageNode> storageNodes = new LinkedHashMap<>();
+    private final Map<String, NodeAddress> metadataVoters = new LinkedHashMap<>();
+    private final ClusterShape shape;
+    private final List<ElementId> acknowledgedIds = new ArrayList<>();
+    private final NodeRuntime clientRuntime;
+    private final ClusterView view;
+    private final CommitCoordinator coordinator;
+    private long nextVertexId;
+    private long lastCommitNanos;
+    private long longestCommitGapNanos;
+
+    ElasticCluster(long seed, int storageCount, int replicaCount) {
+        simulation = new Simulation(seed);
+        shape = ClusterShape.of(storageCount, 1, replicaCount);
+        List<SimulatedNode> initial =
+                Stream.generate(this::addMachine).limit(storageCount).toList();
+        initial.subList(0, Math.max(3, replicaCount))
+                .forEach(node -> metadataVoters.put(node.getName(), node.getAddress()));
+        initial.forEach(node -> startNode(node.getName()));
+        SimulatedNode index = simulation.addNode("index1");
+        new ClusterView(index.start(), createConfig(index, NodeRole.INDEX)).start(() -> NodeStatus.of(true));
+        SimulatedNode front = simulation.addNode("front1");
+        clientRuntime = front.start();
+        view = new ClusterView(clientRuntime, createConfig(front, NodeRole.FRONT));
+        coordinator = new CommitCoordinator(clientRuntime, view);
+        view.start(() -> NodeStatus.of(true));
+        waitUntilSettled();
+        lastCommitNanos = simulation.getNanos();
+        commitRepeatedly();
+    }
+
+    ClusterMap getMap() {
+        return view.getMap();
+    }
+
+    String addNode() {
+        String name = addMachine().getName();
+        startNode(name);
+        simulation.runUntil(() -> getMap().findNode(name) != null);
+        return name;
+    }
+
+    void startNode(String name) {
+        SimulatedNode machine = machines.get(name);
+        StorageNode node = new StorageNode(
+                machine.start(),
+                createConfig(machine, NodeRole.STORAGE),
+                RaftOptions.MINIMAL,
+                PartitionOptions.DEFAULT,
+                REBUILD_DELAY);
+        storageNodes.put(name, node);
+        node.start();
+    }
+
+    /** Returns a view that knows only the configured metadata voters. */
+    ClusterView createView(String name) {
+        SimulatedNode machine = simulation.addNode(name);
+        return new ClusterView(machine.start(), createConfig(machine, NodeRole.FRONT));
+    }
+
+    /** Does what one poll of {@code node decommission} does, and returns whether the node is removed. */
+    boolean requestDecommission(String name) {
+        machines.get(name).expectFailure();
+        try {
+            return simulation.await(view.decommissionNode(name)).state() == Decommission.State.REMOVED;
+        } catch (StratagraphException e) {
+            if (e.getCode() != ErrorCode.RETRYABLE) {
+                throw e;
+            }
+            return false;
+        }
+    }
+
+    void decommission(String... names) {
+        for (int attempt = 0;
+                !Stream.of(names).map(this::requestDecommission).reduce(true, Boolean::logicalAnd);
+                attempt++) {
+            assertThat(attempt).as(this::describeState).isLessThan(200);
+            simulation.runFor(Duration.ofMillis(500));
+        }
+    }
+
+    /** Waits until, for two seconds, the map is constant and every group has its placement on running nodes. */
+    void waitUntilSettled() {
+        long deadlineNanos = simulation.getNanos() + TIMEOUT.toNanos();
+        long version;
+        do {
+            assertThat(simulation.getNanos()).as(this::describeState).isLessThan(deadlineNanos);
+            version = getMap().version();
+            simulation.runFor(Duration.ofSeconds(2));
+        } while (version != getMap().version()
+                || !getMap().isPlaced()
+                || !IntStream.range(ClusterMap.METADATA_PARTITION, shape.partitionCount())
+                        .allMatch(partition -> isSettled(getMap().getPlacement(partition))));
+    }
+
+    /** Returns the longest time between two acknowledged commits since the last call. */
+    Duration takeLongestCommitGap() {
+        Duration gap = Duration.ofNanos(Math.max(longestCommitGapNanos, simulation.getNanos() - lastCommitNanos));
+        longestCommitGapNanos = 0;
+        return gap;
+    }
+
+    void assertAcknowledgedVerticesExist() {
+        assertThat(acknowledgedIds).isNotEmpty();
+        Map<Integer, List<ElementId>> idsByPartition = acknowledgedIds.stream()
+                .collect(Collectors.groupingBy(id -> getMap().getPartitionOfSlot(id.getSlot())));
+        long timestamp = simulation.await(view.getTimestamp());
+        idsByPartition.forEach((partition, ids) -> {
+            ReadRequest request =
+                    new ReadRequest(partition, timestamp, new ReadOperation.Vertices(VertexQuery.WHOLE, ids));
+            ReadResult result = simulation.await(view.getRouter()
+                    .callLeader(partition, StorageMethods.READ, request, getDeadlineNanos(), ReadResult::toRedirect));
+            assertThat(((ReadResult.Vertices) result).records()).hasSameSizeAs(ids);
+        });
+    }
+
+    private boolean isSettled(PartitionPlacement placement) {
+        return placement.retiring().isEmpty()
+                && placement.replicas().stream().allMatch(name -> {
+                    RaftGroup group = storageNodes.get(name).getRaftHost().getGroup(placement.id());
+                    return machines.get(name).isRunning()
+                            && group != null
+                            && group.isActive()
+                            && placement.replicas().getFirst().equals(group.getLeaderName())
+                            && group.getConfiguration().getMembers().size()
+                                    == placement.replicas().size()
+                            && group.getConfiguration().voters().containsAll(placement.replicas());
+                });
+    }
+
+    private String describeState() {
+        return "seed=%d %s %s %s%n%s"
+                .formatted(
+                        simulation.getSeed(),
+                        getMap().decommissions(),
+                        getMap().metadata(),
+                        getMap().partitions(),
+                        storageNodes.entrySet().stream()
+                                .filter(node -> machines.get(node.getKey()).isRunning())
+                                .flatMap(node -> node.getValue().getRaftHost().getGroups().stream()
+                                        .map(group -> node.getKey() + " " + group.getStatus()))
+                                .collect(Collectors.joining("\n")));
+    }
+
+    private void commitRepeatedly() {
+        List<ElementId> ids = List.of(ElementId.of(++nextVertexId), ElementId.of(++nextVertexId));
+        List<Mutation> mutations = ids.stream()
+                .<Mutation>map(id -> new Mutation.CreateVertex(new VertexRecord(id, "account", Map.of())))
+                .toList();
+        view.getTimestamp()
+                .thenCompose(timestamp -> coordinator.commit(new CommitRequest(
+                        timestamp, getMap().schema().version(), mutations, List.of(), getDeadlineNanos())))
+                .whenComplete((result, error) -> {
+                    if (result instanceof CommitResult.Committed) {
+                        acknowledgedIds.addAll(ids);
+                        longestCommitGapNanos =
+                                Math.max(longestCommitGapNanos, simulation.getNanos() - lastCommitNanos);
+                        lastCommitNanos = simulation.getNanos();
+                    }
+                    clientRuntime.getLoop().schedule(TimeUnit.MILLISECONDS.toNanos(10), this::commitRepeatedly);
+                });
+    }
+
+    private long getDeadlineNanos() {
+        return clientRuntime.getLoop().getNanos() + REQUEST_TIMEOUT_NANOS;
+    }
+
+    private SimulatedNode addMachine() {
+        SimulatedNode machine = simulation.addNode("storage" + (machines.size() + 1));
+        machines.put(machine.getName(), machine);
+        return machine;
+    }
+
+    private NodeConfig createConfig(SimulatedNode node, NodeRole role) {
+        NodeInfo info = new NodeInfo(node.getName(), role, node.getAddress(), node.getAddress(), "");
+        return new NodeConfig(info, metadataVoters, shape, 16 << 20);
+    }
+}

@@ -1,0 +1,154 @@
+package io.stratagraph.storage.placement;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.stratagraph.protocol.cluster.ClusterMap;
+import io.stratagraph.protocol.cluster.ClusterShape;
+import io.stratagraph.protocol.cluster.Decommission;
+import io.stratagraph.protocol.cluster.NodeConfig;
+import io.stratagraph.protocol.cluster.NodeInfo;
+import io.stratagraph.protocol.cluster.NodeRole;
+import io.stratagraph.protocol.cluster.ShardPlacement;
+import io.stratagraph.runtime.NodeAddress;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import net.jqwik.api.ForAll;
+import net.jqwik.api.Property;
+import net.jqwik.api.constraints.IntRange;
+import org.junit.jupiter.api.Test;
+
+class PlacementPlannerTest {
+    private static final NodeAddress ADDRESS = new NodeAddress("node", 1);
+
+    private static NodeInfo createNode(NodeRole role, int number, int zoneCount) {
+        return new NodeInfo(role.toString() + number, role, ADDRESS, ADDRESS, "zone" + number % zoneCount);
+    }
+
+    private static ClusterMap addNodes(ClusterMap map, NodeRole role, int count, int zoneCount) {
+        int firstNumber = map.getNodes(role).size() + 1;
+        for (int number = firstNumber; number < firstNumber + count; number++) {
+            map = map.withNode(createNode(role, number, zoneCount));
+        }
+        return map;
+    }
+
+    private static ClusterMap createMap(int storageCount, int indexCount, int zoneCount) {
+        ClusterMap map = addNodes(ClusterMap.EMPTY, NodeRole.STORAGE, storageCount, zoneCount);
+        Map<String, NodeAddress> voters = new LinkedHashMap<>();
+        map.nodes().subList(0, 3).forEach(node -> voters.put(node.name(), ADDRESS));
+        NodeConfig config =
+                new NodeConfig(map.nodes().getFirst(), voters, ClusterShape.of(storageCount, indexCount, 3), 0);
+        return InitialPlacement.placeIfComplete(addNodes(map, NodeRole.INDEX, indexCount, zoneCount), config);
+    }
+
+    /** Every move that is in progress has finished, and every node but {@code failedNodes} is up. */
+    private static ClusterHealth createHealth(ClusterMap map, String... failedNodes) {
+        Set<String> failed = Set.of(failedNodes);
+        Set<Integer> ids = IntStream.range(-1, map.getPartitionCount()).boxed().collect(Collectors.toSet());
+        Set<String> up = map.nodes().stream()
+                .map(NodeInfo::name)
+                .filter(name -> !failed.contains(name))
+                .collect(Collectors.toSet());
+        return new ClusterHealth(up, failed, ids, ids, ids);
+    }
+
+    private static ClusterMap converge(ClusterMap map, String... failedNodes) {
+        for (int round = 0; round < 200; round++) {
+            ClusterMap next = PlacementPlanner.planNextMap(map, createHealth(map, failedNodes), null);
+            if (next.equals(map)) {
+                return map;
+            }
+            assertThat(next.partitions())
+                    .allMatch(partition -> partition.listTargets().size() == 3);
+            map = next;
+        }
+        throw new AssertionError("The planner does not converge: " + map);
+    }
+
+    @Property(tries = 60, seed = "1")
+    void movesOnlyTheReplicasThatNewNodesNeed(
+            @ForAll @IntRange(min = 3, max = 60) int nodeCount, @ForAll @IntRange(min = 0, max = 8) int addedCount) {
+        ClusterMap before = createMap(nodeCount, 2, 1);
+        ClusterMap after = converge(addNodes(before, NodeRole.STORAGE, addedCount, 1));
+        PlacementAssertions.assertReplicasBalanced(after);
+        PlacementAssertions.assertLeadersBalanced(after);
+        assertThat(after.partitions())
+                .allSatisfy(partition -> assertThat(partition.replicas())
+                        .allMatch(name -> before.findNode(name) == null
+                                || before.getPlacement(partition.id())
+                                        .replicas()
+                                        .contains(name)));
+    }
+
+    @Property(tries = 40, seed = "1")
+    void spreadsReplicasOverZonesThatAppearLater(@ForAll @IntRange(min = 3, max = 20) int nodeCount) {
+        ClusterMap map = converge(addNodes(createMap(nodeCount, 2, 1), NodeRole.STORAGE, 6, 3), "storage1");
+        IntStream.range(-1, map.getPartitionCount())
+                .forEach(partition -> assertThat(map.getPlacement(partition).replicas().stream()
+                                .map(name -> map.findNode(name).zone())
+                                .distinct())
+                        .hasSize(3));
+    }
+
+    @Test
+    void keepsReplicaOfFailedNodeThatHasNowhereToGo() {
+        ClusterMap map = converge(createMap(3, 2, 1), "storage1", "index1");
+        assertThat(map.findPlacements("storage1")).hasSize(7);
+        assertThat(map.findPlacements("index1")).hasSize(1);
+        assertThat(map.partitions())
+                .noneMatch(partition -> partition.replicas().getFirst().equals("storage1"));
+    }
+
+    @Test
+    void keepsRetiringReplicaUntilPartitionHasSettled() {
+        ClusterMap map = Decommissions.decommissionNode(createMap(4, 2, 1), "storage1", false);
+        ClusterHealth health = createHealth(map);
+        health = new ClusterHealth(health.upNodes(), Set.of(), health.ledPartitions(), Set.of(), Set.of());
+        int replicaCount = map.findPlacements("storage1").size();
+        for (int round = 0; round < 5; round++) {
+            map = PlacementPlanner.planNextMap(map, health, null);
+        }
+        assertThat(map.findPlacements("storage1")).hasSize(replicaCount);
+        assertThat(converge(map).findDecommissionState("storage1")).isEqualTo(Decommission.State.REMOVED);
+    }
+
+    @Test
+    void placesIndexReplicasOnAddedNodesAndOffLeavingOnes() {
+        ClusterMap map = converge(createMap(3, 4, 1), "index1");
+        assertThat(map.shards())
+                .allMatch(shard ->
+                        shard.replicas().size() == 2 && !shard.replicas().contains("index1"));
+        map = converge(addNodes(map, NodeRole.INDEX, 1, 1));
+        assertThat(map.shards().stream().map(ShardPlacement::replicas).flatMap(List::stream))
+                .containsExactlyInAnyOrder("index1", "index2", "index3", "index4", "index5");
+        map = converge(Decommissions.decommissionNode(map, "index2", false));
+        assertThat(map.shards().stream().map(ShardPlacement::replicas).flatMap(List::stream))
+                .containsExactlyInAnyOrder("index1", "index3", "index4", "index5");
+    }
+
+    @Test
+    void separatesTwoBusyLeadersAndThenStops() {
+        ClusterMap map = converge(createMap(3, 2, 1));
+        for (int round = 0; round < 2; round++) {
+            ClusterMap next = PlacementPlanner.planNextMap(map, createHealth(map), id -> id % 3 == 0 ? 9000 : 1000);
+            assertThat(next.equals(map)).isEqualTo(round == 1);
+            map = next;
+        }
+        assertThat(map.getPlacement(0).replicas().getFirst())
+                .isNotEqualTo(map.getPlacement(3).replicas().getFirst());
+        PlacementAssertions.assertLeadersBalanced(map);
+    }
+
+    @Test
+    void refusesToDeclareLastReplicaLost() {
+        ClusterMap map = Decommissions.decommissionNode(createMap(3, 2, 1), "storage1", true);
+        ClusterMap lastMap = Decommissions.decommissionNode(map, "storage2", true);
+        assertThatThrownBy(() -> Decommissions.decommissionNode(lastMap, "storage3", true))
+                .hasMessageContaining("last replica");
+    }
+}

@@ -1,0 +1,195 @@
+package io.stratagraph.storage.placement;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.stratagraph.protocol.cluster.ClusterMap;
+import io.stratagraph.protocol.cluster.Decommission;
+import io.stratagraph.protocol.cluster.NodeInfo;
+import io.stratagraph.protocol.cluster.NodeRole;
+import io.stratagraph.raft.RaftGroup;
+import io.stratagraph.simulation.NetworkConditions;
+import io.stratagraph.simulation.SimulatedNode;
+import java.time.Duration;
+import java.util.List;
+import java.util.random.RandomGenerator;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/** The operator's procedures under a write load. Each test ends by reading every acknowledged vertex. */
+class PlacementSimulationTest {
+    private ElasticCluster cluster;
+
+    @AfterEach
+    void checkAcknowledgedWrites() {
+        cluster.assertAcknowledgedVerticesExist();
+    }
+
+    @Test
+    void growsFromSixToNineNodesAndBack() {
+        cluster = new ElasticCluster(1, 6, 3);
+        List<String> added = List.of(cluster.addNode(), cluster.addNode(), cluster.addNode());
+        cluster.waitUntilSettled();
+        assertBalanced();
+        cluster.decommission(added.toArray(String[]::new));
+        cluster.waitUntilSettled();
+        assertBalanced();
+        assertThat(cluster.getMap().getNodes(NodeRole.STORAGE)).hasSize(6);
+        assertThat(cluster.machines.get("storage9").getFailureMessage())
+                .contains(Decommission.describeRefusal("storage9"));
+        assertThat(cluster.takeLongestCommitGap()).isLessThan(Duration.ofMillis(200));
+    }
+
+    @Test
+    void rebuildsReplicasOfSilentNodeAndRefillsItWhenItReturns() {
+        cluster = new ElasticCluster(2, 4, 3);
+        cluster.machines.get("storage1").crash();
+        cluster.waitUntilSettled();
+        assertThat(cluster.getMap().findPlacements("storage1")).isEmpty();
+        cluster.startNode("storage1");
+        cluster.simulation.runUntil(
+                () -> !cluster.getMap().findPlacements("storage1").isEmpty());
+        cluster.waitUntilSettled();
+        assertBalanced();
+    }
+
+    @Test
+    void restartsEveryNodeWithoutMovingReplicasOrStallingWrites() {
+        cluster = new ElasticCluster(3, 4, 3);
+        ClusterMap map = cluster.getMap();
+        for (String name : cluster.machines.keySet()) {
+            cluster.simulation.await(cluster.storageNodes.get(name).handOffLeadership());
+            assertThat(cluster.storageNodes.get(name).getRaftHost().getGroups()).noneMatch(RaftGroup::isLeader);
+            cluster.machines.get(name).kill();
+            cluster.simulation.runFor(Duration.ofSeconds(2));
+            cluster.startNode(name);
+            cluster.simulation.runUntil(cluster.storageNodes.get(name)::isReady);
+        }
+        cluster.waitUntilSettled();
+        assertThat(cluster.getMap()).isEqualTo(map);
+        assertThat(cluster.takeLongestCommitGap()).isLessThan(Duration.ofMillis(200));
+    }
+
+    @Test
+    void refusesToDrainWithoutSpareNode() {
+        cluster = new ElasticCluster(4, 3, 3);
+        assertThatThrownBy(() -> cluster.decommission("storage1")).hasMessageContaining("Only 2 other storage nodes");
+        cluster.simulation.runFor(Duration.ofSeconds(1));
+        assertThat(cluster.getMap().decommissions()).isEmpty();
+    }
+
+    @Test
+    void declaresNodeLostWhileMetadataPartitionWaitsForIt() {
+        cluster = new ElasticCluster(5, 4, 3);
+        cluster.simulation.runFor(Duration.ofSeconds(2));
+        cluster.machines.values().forEach(SimulatedNode::crash);
+        List.of("storage2", "storage3", "storage4").forEach(cluster::startNode);
+        cluster.simulation.runFor(Duration.ofSeconds(20));
+        assertThat(cluster.takeLongestCommitGap()).isGreaterThan(Duration.ofSeconds(19));
+        cluster.decommission("storage1");
+        cluster.waitUntilSettled();
+    }
+
+    @Test
+    void recoversFromLossOfMajorityWhenBothNodesAreDeclaredLost() {
+        cluster = new ElasticCluster(6, 5, 3);
+        cluster.simulation.runFor(Duration.ofSeconds(2));
+        cluster.machines.get("storage1").crash();
+        cluster.machines.get("storage2").crash();
+        cluster.decommission("storage1", "storage2");
+        cluster.waitUntilSettled();
+    }
+
+    @Test
+    void findsMetadataPartitionAfterItLeftItsInitialVoters() {
+        cluster = new ElasticCluster(7, 6, 3);
+        cluster.decommission("storage1", "storage2");
+        cluster.machines.get("storage3").crash();
+        cluster.waitUntilSettled();
+        assertThat(cluster.getMap().metadata().replicas())
+                .containsExactlyInAnyOrder("storage4", "storage5", "storage6");
+        List<String> remaining = List.of("storage3", "storage4", "storage5", "storage6");
+        remaining.forEach(name -> cluster.machines.get(name).crash());
+        remaining.forEach(cluster::startNode);
+        cluster.simulation.await(cluster.createView("front2").getTimestamp());
+        cluster.waitUntilSettled();
+    }
+
+    @Test
+    void growsMetadataPartitionToFiveVotersAtTenNodes() {
+        cluster = new ElasticCluster(8, 9, 3);
+        cluster.addNode();
+        cluster.waitUntilSettled();
+        assertThat(cluster.getMap().metadata().replicas()).hasSize(5);
+    }
+
+    static LongStream getSeeds() {
+        long firstSeed = Long.getLong("firstSeed", 1);
+        return LongStream.range(firstSeed, firstSeed + Long.getLong("seedCount", 4));
+    }
+
+    /** Faults hit moves in progress. One node at a time loses data, and is ready again before the next. */
+    @ParameterizedTest(name = "-DfirstSeed={0} -DseedCount=1")
+    @MethodSource("getSeeds")
+    void convergesAfterFaultsDuringMoves(long seed) {
+        int replicaCount = seed % 4 == 0 ? 5 : 3;
+        cluster = new ElasticCluster(seed, replicaCount + 1, replicaCount);
+        RandomGenerator random = cluster.simulation.getRandom();
+        cluster.simulation.getNetwork().setConditions(NetworkConditions.RELIABLE.withFaults(0.005, 0.02, 0.02));
+        for (int round = 0; round < 8; round++) {
+            List<String> staying = listStayingNodes();
+            String drained = staying.get(random.nextInt(staying.size()));
+            // A node that is configured as a metadata voter must remain, or new nodes cannot find the cluster.
+            if (random.nextBoolean() && staying.size() > replicaCount && !drained.equals("storage1")) {
+                cluster.requestDecommission(drained);
+            } else {
+                cluster.addNode();
+            }
+            cluster.simulation.runFor(Duration.ofMillis(random.nextInt(3_000)));
+            staying = listStayingNodes();
+            injectFault(staying.get(random.nextInt(staying.size())), random);
+        }
+        cluster.simulation.getNetwork().setConditions(NetworkConditions.RELIABLE);
+        cluster.waitUntilSettled();
+        assertThat(cluster.getMap().decommissions())
+                .allMatch(decommission -> decommission.state() == Decommission.State.REMOVED);
+        assertBalanced();
+    }
+
+    private void injectFault(String name, RandomGenerator random) {
+        SimulatedNode machine = cluster.machines.get(name);
+        int fault = random.nextInt(5);
+        switch (fault) {
+            case 0 -> machine.pause();
+            case 1 -> cluster.simulation.getNetwork().isolate(machine);
+            case 2 -> machine.kill();
+            default -> machine.crash();
+        }
+        cluster.simulation.runFor(Duration.ofMillis(random.nextLong(ElasticCluster.REBUILD_DELAY.toMillis() * 3 / 2)));
+        cluster.simulation.getNetwork().heal();
+        machine.resume();
+        if (fault == 4 && !name.equals("storage1")) {
+            machine.wipeDisk();
+        }
+        if (!machine.isRunning()) {
+            cluster.startNode(name);
+        }
+        cluster.simulation.runFor(Duration.ofSeconds(2));
+        cluster.simulation.runUntil(cluster.storageNodes.get(name)::isReady);
+    }
+
+    private List<String> listStayingNodes() {
+        return cluster.getMap().getNodes(NodeRole.STORAGE).stream()
+                .map(NodeInfo::name)
+                .filter(name -> cluster.getMap().findDecommissionState(name) == null)
+                .toList();
+    }
+
+    private void assertBalanced() {
+        PlacementAssertions.assertReplicasBalanced(cluster.getMap());
+        PlacementAssertions.assertLeadersBalanced(cluster.getMap());
+    }
+}
