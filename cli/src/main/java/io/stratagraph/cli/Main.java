@@ -3,6 +3,7 @@ package io.stratagraph.cli;
 import io.stratagraph.cli.cluster.ClusterCommand;
 import io.stratagraph.cli.index.IndexCommand;
 import io.stratagraph.cli.schema.SchemaCommand;
+import io.stratagraph.cli.node.NodeCommand;
 import io.stratagraph.model.StratagraphException;
 import io.stratagraph.runtime.Futures;
 import io.stratagraph.runtime.NodeAddress;
@@ -21,6 +22,7 @@ import picocli.CommandLine.Command;
         scope = CommandLine.ScopeType.INHERIT,
         subcommands = {
             ClusterCommand.class,
+            NodeCommand.class,
             QueryCommand.class,
             SchemaCommand.class,
             IndexCommand.class,

@@ -26,7 +26,7 @@ final class NodeProcessBuilder {
     /** The rest of the host's memory is left to the page cache and to clients. */
     private static final double HOST_MEMORY_SHARE = 0.6;
 
-    private static final double HEAP_SHARE = 0.5;
+    private static final double HEAP_SHARE = 0.65;
     private static final long MIN_NODE_BYTES = 192L << 20;
 
     private final Path directory;
@@ -60,7 +60,7 @@ final class NodeProcessBuilder {
         command.add(node.toProcessMarker());
         command.addAll(createJavaOptions(memoryBytes));
         command.add(MAIN_CLASS);
-        command.addAll(createNodeArguments(node, memoryBytes));
+        command.addAll(createNodeArguments(node));
         ProcessBuilder builder = new ProcessBuilder(command)
                 .redirectErrorStream(true)
                 .redirectOutput(ProcessBuilder.Redirect.appendTo(
@@ -113,7 +113,7 @@ final class NodeProcessBuilder {
         return options;
     }
 
-    private List<String> createNodeArguments(LocalNode node, long memoryBytes) {
+    private List<String> createNodeArguments(LocalNode node) {
         ClusterShape shape = cluster.shape();
         List<String> arguments = new ArrayList<>(List.of(
                 "--role=" + node.role(),
@@ -127,8 +127,7 @@ final class NodeProcessBuilder {
                 "--index=" + shape.indexNodeCount(),
                 "--partitions=" + shape.partitionCount(),
                 "--replicas=" + shape.replicaCount(),
-                "--index-replicas=" + shape.indexReplicaCount(),
-                "--memory-mib=" + (memoryBytes >> 20)));
+                "--index-replicas=" + shape.indexReplicaCount()));
         arguments.addAll(cluster.nodeArguments());
         return arguments;
     }

@@ -1,0 +1,12 @@
+package io.stratagraph.cli.node;
+
+import picocli.CommandLine.Command;
+
+/** Groups the commands that act on one node. */
+@Command(
+        name = "node",
+        description = "Run or decommission one node.",
+        subcommands = {
+            NodeRunCommand.class,
+        })
+public final class NodeCommand {}

@@ -1,0 +1,90 @@
+package io.stratagraph.cli.node;
+
+import io.stratagraph.front.server.ServerOptions;
+import io.stratagraph.protocol.cluster.NodeConfig;
+import io.stratagraph.runtime.NodeAddress;
+import io.stratagraph.runtime.process.NettyRuntime;
+import io.stratagraph.runtime.process.ProcessRuntime;
+import io.stratagraph.runtime.process.RuntimeOptions;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
+import java.util.stream.IntStream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import io.stratagraph.front.FrontServer;
+import io.stratagraph.index.IndexNode;
+import io.stratagraph.storage.StorageNode;
+
+/** Assembles the node of this process on the real runtime. */
+final class NodeProcess {
+    private static final Logger LOG = LoggerFactory.getLogger(NodeProcess.class);
+
+    private final ProcessRuntime process;
+    private final NodeConfig config;
+    private final String listenHost;
+
+    NodeProcess(RuntimeOptions options, NodeConfig config, String listenHost) {
+        this.process = new ProcessRuntime(options);
+        this.config = config;
+        this.listenHost = listenHost;
+        ProcessMetrics.register(process.getMeterRegistry(), config.node());
+    }
+
+    void startFront(int laneCount, ServerOptions options) throws IOException {
+        List<NettyRuntime> lanes = IntStream.range(0, laneCount)
+                .mapToObj(lane -> process.createRuntime("lane-" + lane, null))
+                .toList();
+        FrontServer server = new FrontServer(lanes, config, options);
+        server.start();
+        finishStart(lanes.getFirst(), server::isReady, server::close);
+    }
+
+    void startStorage(Path dataDirectory) {
+        NettyRuntime runtime = createStatefulRuntime(dataDirectory);
+        StorageNode node = runtime.callAndWait(() -> new StorageNode(runtime, config));
+        listen(runtime, node::start);
+        finishStart(runtime, node::isReady, () -> runOnLoop(runtime, node::close));
+    }
+
+    void startIndex(Path dataDirectory) {
+        NettyRuntime runtime = createStatefulRuntime(dataDirectory);
+        IndexNode node = runtime.callAndWait(() -> new IndexNode(runtime, config));
+        listen(runtime, node::start);
+        finishStart(runtime, node::isReady, () -> runOnLoop(runtime, node::close));
+    }
+
+    /** Blocks until the node goes out of service, and returns the reason. */
+    String waitForFailure() {
+        return process.getFailure().join();
+    }
+
+    private NettyRuntime createStatefulRuntime(Path dataDirectory) {
+        ProcessMetrics.registerDataDirectory(process.getMeterRegistry(), dataDirectory);
+        return process.createRuntime(config.node().role().toString(), dataDirectory);
+    }
+
+    private void listen(NettyRuntime runtime, Runnable start) {
+        runtime.listen(new NodeAddress(listenHost, config.address().port()));
+        runOnLoop(runtime, start);
+    }
+
+    private void finishStart(NettyRuntime runtime, BooleanSupplier isReady, Runnable stop) {
+        process.startAdminServer(
+                new NodeAddress(listenHost, config.node().adminAddress().port()), runtime.getLoop(), isReady);
+        Runtime.getRuntime().addShutdownHook(new Thread(() -> {
+            if (!process.getFailure().isDone()) {
+                LOG.info("Stopping node={}", config.name());
+                stop.run();
+                process.close();
+            }
+        }));
+        LOG.info("Started node={} with role={} at address={}", config.name(), config.node().role(), config.address());
+    }
+
+    private static void runOnLoop(NettyRuntime runtime, Runnable task) {
+        CompletableFuture.runAsync(task, runtime.getLoop()).join();
+    }
+}
