@@ -1,11 +1,14 @@
 package io.stratagraph.cli.node;
 
+import io.stratagraph.front.FrontServer;
 import io.stratagraph.front.server.ServerOptions;
+import io.stratagraph.index.IndexNode;
 import io.stratagraph.protocol.cluster.NodeConfig;
 import io.stratagraph.runtime.NodeAddress;
 import io.stratagraph.runtime.process.NettyRuntime;
 import io.stratagraph.runtime.process.ProcessRuntime;
 import io.stratagraph.runtime.process.RuntimeOptions;
+import io.stratagraph.storage.StorageNode;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -14,9 +17,6 @@ import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import io.stratagraph.front.FrontServer;
-import io.stratagraph.index.IndexNode;
-import io.stratagraph.storage.StorageNode;
 
 /** Assembles the node of this process on the real runtime. */
 final class NodeProcess {
@@ -81,7 +81,11 @@ final class NodeProcess {
                 process.close();
             }
         }));
-        LOG.info("Started node={} with role={} at address={}", config.name(), config.node().role(), config.address());
+        LOG.info(
+                "Started node={} with role={} at address={}",
+                config.name(),
+                config.node().role(),
+                config.address());
     }
 
     private static void runOnLoop(NettyRuntime runtime, Runnable task) {

@@ -18,13 +18,13 @@ import java.util.concurrent.Callable;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.ParameterException;
 import picocli.CommandLine.Spec;
-import picocli.CommandLine;
 
 /** Runs one node until it is stopped or goes out of service. */
 @Command(name = "run", description = "Run one node in the foreground.")
@@ -41,13 +41,18 @@ public final class NodeRunCommand implements Callable<Integer> {
     @Option(names = "--name", required = true, description = "Unique in the cluster, and kept across restarts.")
     private String name;
 
-    @Option(names = "--host", description = "The name or address at which others reach this node (default: ${DEFAULT-VALUE}).")
+    @Option(
+            names = "--host",
+            description = "The name or address at which others reach this node (default: ${DEFAULT-VALUE}).")
     private String host = "127.0.0.1";
 
     @Option(names = "--bind", paramLabel = "ADDRESS", description = "The address to listen on (default: --host).")
     private @Nullable String bindHost;
 
-    @Option(names = "--port", required = true, description = "The Gremlin port of a front server, or the RPC port of another node.")
+    @Option(
+            names = "--port",
+            required = true,
+            description = "The Gremlin port of a front server, or the RPC port of another node.")
     private int port;
 
     @Option(names = "--admin-port", required = true, paramLabel = "PORT", description = "Serves /health and /metrics.")
@@ -56,16 +61,27 @@ public final class NodeRunCommand implements Callable<Integer> {
     @Option(names = "--data-directory", paramLabel = "D", description = "Required for storage and index nodes.")
     private @Nullable Path dataDirectory;
 
-    @Option(names = "--metadata", required = true, split = ",", paramLabel = "NAME=HOST:PORT", description = "The storage nodes that first hold the metadata partition; the same list on every node.")
+    @Option(
+            names = "--metadata",
+            required = true,
+            split = ",",
+            paramLabel = "NAME=HOST:PORT",
+            description = "The storage nodes that first hold the metadata partition; the same list on every node.")
     private Map<String, NodeAddress> metadataVoters;
 
     @Option(names = "--zone", description = "The failure domain; a partition's replicas are spread over zones.")
     private String zone = "";
 
-    @Option(names = "--lanes", paramLabel = "N", description = "Event loops of a front server (default: half of the cores).")
+    @Option(
+            names = "--lanes",
+            paramLabel = "N",
+            description = "Event loops of a front server (default: half of the cores).")
     private int laneCount = Math.max(1, Runtime.getRuntime().availableProcessors() / 2);
 
-    @Option(names = "--max-flush-delay-us", paramLabel = "MICROS", description = "The longest that a busy node delays a message to batch it (default: ${DEFAULT-VALUE}).")
+    @Option(
+            names = "--max-flush-delay-us",
+            paramLabel = "MICROS",
+            description = "The longest that a busy node delays a message to batch it (default: ${DEFAULT-VALUE}).")
     private long maxFlushDelayMicros = TimeUnit.MICROSECONDS.convert(RuntimeOptions.DEFAULT_MAX_TICK);
 
     @Mixin
@@ -95,13 +111,16 @@ public final class NodeRunCommand implements Callable<Integer> {
 
     private NodeProcess startNode() throws IOException {
         if (!name.matches("[A-Za-z0-9][A-Za-z0-9._-]{0,62}")) {
-            throw new IllegalArgumentException("--name=%s must be 1 to 63 letters, digits, dots, dashes or underscores".formatted(name));
+            throw new IllegalArgumentException(
+                    "--name=%s must be 1 to 63 letters, digits, dots, dashes or underscores".formatted(name));
         }
         if (laneCount < 1) {
             throw new IllegalArgumentException("--lanes=%d must be at least 1".formatted(laneCount));
         }
         String listenHost = Objects.requireNonNullElse(bindHost, host);
-        List<String> hosts = Stream.concat(Stream.of(listenHost), metadataVoters.values().stream().map(NodeAddress::host)).toList();
+        List<String> hosts = Stream.concat(
+                        Stream.of(listenHost), metadataVoters.values().stream().map(NodeAddress::host))
+                .toList();
         long heapBytes = Runtime.getRuntime().maxMemory();
         NodeInfo node = new NodeInfo(name, role, new NodeAddress(host, port), new NodeAddress(host, adminPort), zone);
         NodeConfig config = new NodeConfig(node, metadataVoters, shape.toShape(), (long) (heapBytes * CACHE_SHARE));

@@ -1,5 +1,8 @@
 package io.stratagraph.cli.node;
 
+import io.micrometer.core.instrument.FunctionCounter;
+import io.micrometer.core.instrument.Gauge;
+import io.micrometer.core.instrument.MeterRegistry;
 import io.stratagraph.protocol.cluster.NodeInfo;
 import java.io.File;
 import java.io.IOException;
@@ -7,9 +10,6 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.stream.Stream;
-import io.micrometer.core.instrument.FunctionCounter;
-import io.micrometer.core.instrument.Gauge;
-import io.micrometer.core.instrument.MeterRegistry;
 
 /** The resources that this process uses, as the operating system counts them. */
 final class ProcessMetrics {
@@ -23,11 +23,13 @@ final class ProcessMetrics {
                 .register(registry);
         FunctionCounter.builder("process.cpu.seconds", ProcessHandle.current(), ProcessMetrics::getCpuSeconds)
                 .register(registry);
-        Gauge.builder("process.resident.memory.bytes", ProcessMetrics::readResidentBytes).register(registry);
+        Gauge.builder("process.resident.memory.bytes", ProcessMetrics::readResidentBytes)
+                .register(registry);
     }
 
     static void registerDataDirectory(MeterRegistry registry, Path directory) {
-        Gauge.builder("stratagraph.data.directory.bytes", () -> sumFileSizes(directory.toFile())).register(registry);
+        Gauge.builder("stratagraph.data.directory.bytes", () -> sumFileSizes(directory.toFile()))
+                .register(registry);
     }
 
     private static double getCpuSeconds(ProcessHandle process) {
@@ -48,6 +50,8 @@ final class ProcessMetrics {
     /** Uses {@link File}, which reports a file that is deleted meanwhile as empty instead of failing. */
     private static long sumFileSizes(File file) {
         File[] children = file.listFiles();
-        return children == null ? file.length() : Stream.of(children).mapToLong(ProcessMetrics::sumFileSizes).sum();
+        return children == null
+                ? file.length()
+                : Stream.of(children).mapToLong(ProcessMetrics::sumFileSizes).sum();
     }
 }

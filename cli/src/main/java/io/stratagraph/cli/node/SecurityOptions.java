@@ -3,6 +3,8 @@ package io.stratagraph.cli.node;
 import io.stratagraph.front.server.access.AccessOptions;
 import io.stratagraph.runtime.net.TlsFiles;
 import java.io.IOException;
+import java.net.InetAddress;
+import java.net.UnknownHostException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -10,36 +12,50 @@ import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
-import java.net.InetAddress;
-import java.net.UnknownHostException;
 
 /** The options of {@code node run} that protect its ports. */
 @SuppressWarnings("NullAway.Init")
 final class SecurityOptions {
     private static final int MIN_SECRET_LENGTH = 16;
 
-    @Option(names = "--secret-file", required = true, paramLabel = "FILE", description = "The secret that all nodes share: at least 16 random characters.")
+    @Option(
+            names = "--secret-file",
+            required = true,
+            paramLabel = "FILE",
+            description = "The secret that all nodes share: at least 16 random characters.")
     private Path secretFile;
 
-    @Option(names = "--tls-certificate", paramLabel = "FILE", description = "This node's PEM certificate chain. A front server presents it to clients.")
+    @Option(
+            names = "--tls-certificate",
+            paramLabel = "FILE",
+            description = "This node's PEM certificate chain. A front server presents it to clients.")
     private @Nullable Path certificateFile;
 
     @Option(names = "--tls-key", paramLabel = "FILE", description = "Its PKCS #8 PEM private key.")
     private @Nullable Path privateKeyFile;
 
-    @Option(names = "--tls-ca", paramLabel = "FILE", description = "The PEM certificates that sign all nodes. Turns on mutual TLS between nodes.")
+    @Option(
+            names = "--tls-ca",
+            paramLabel = "FILE",
+            description = "The PEM certificates that sign all nodes. Turns on mutual TLS between nodes.")
     private @Nullable Path authorityFile;
 
     @Option(names = "--trusted-network", description = "Allow traffic without TLS beyond loopback.")
     private boolean trustedNetwork;
 
-    @Option(names = "--users", paramLabel = "FILE", description = "The users that may connect to a front server. Required beyond loopback.")
+    @Option(
+            names = "--users",
+            paramLabel = "FILE",
+            description = "The users that may connect to a front server. Required beyond loopback.")
     private @Nullable Path userFile;
 
     @Option(names = "--allow-origin", paramLabel = "ORIGIN", description = "A web origin that may call a front server.")
     private List<String> allowedOrigins = new ArrayList<>();
 
-    @Option(names = "--allow-host", paramLabel = "NAME", description = "A further Host name under which a front server on loopback is reached.")
+    @Option(
+            names = "--allow-host",
+            paramLabel = "NAME",
+            description = "A further Host name under which a front server on loopback is reached.")
     private List<String> allowedHosts = new ArrayList<>();
 
     byte[] readSecret() throws IOException {
@@ -62,16 +78,18 @@ final class SecurityOptions {
         }
         for (String host : hosts) {
             if (!trustedNetwork && !isLoopback(host)) {
-                throw new IllegalArgumentException(("Refusing traffic between nodes on host=%s without TLS: pass --tls-ca,"
-                                + " --tls-certificate and --tls-key, or --trusted-network")
-                        .formatted(host));
+                throw new IllegalArgumentException(
+                        ("Refusing traffic between nodes on host=%s without TLS: pass --tls-ca,"
+                                        + " --tls-certificate and --tls-key, or --trusted-network")
+                                .formatted(host));
             }
         }
         return null;
     }
 
     AccessOptions getClientAccess() {
-        return new AccessOptions(userFile, certificateFile, privateKeyFile, trustedNetwork, allowedOrigins, allowedHosts);
+        return new AccessOptions(
+                userFile, certificateFile, privateKeyFile, trustedNetwork, allowedOrigins, allowedHosts);
     }
 
     private static boolean isLoopback(String host) {

@@ -1,6 +1,7 @@
 package io.stratagraph.storage.metadata;
 
 import static org.assertj.core.api.Assertions.assertThat;
+
 import io.stratagraph.protocol.cluster.ClusterMap;
 import io.stratagraph.protocol.cluster.ClusterShape;
 import io.stratagraph.protocol.cluster.NodeConfig;
@@ -10,10 +11,10 @@ import io.stratagraph.runtime.NodeAddress;
 import java.util.Map;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
-import org.junit.jupiter.api.Test;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import net.jqwik.api.constraints.IntRange;
+import org.junit.jupiter.api.Test;
 
 class InitialPlacementTest {
     private static final int ZONE_COUNT = 3;
@@ -24,17 +25,22 @@ class InitialPlacementTest {
         int storageCount = nodesPerZone * ZONE_COUNT;
         ClusterMap map = place(ClusterShape.of(storageCount, indexCount, 3), storageCount, nodesPerZone);
 
-        assertThat(map.partitions()).hasSize(2 * storageCount).allSatisfy(partition -> assertThat(
-                        partition.replicas().stream().map(name -> map.findNode(name).zone()))
-                .hasSize(3)
-                .doesNotHaveDuplicates());
+        assertThat(map.partitions())
+                .hasSize(2 * storageCount)
+                .allSatisfy(partition -> assertThat(partition.replicas().stream()
+                                .map(name -> map.findNode(name).zone()))
+                        .hasSize(3)
+                        .doesNotHaveDuplicates());
         assertThat(map.partitions().stream()
-                        .collect(Collectors.groupingBy(partition -> partition.replicas().getFirst(), Collectors.counting()))
+                        .collect(Collectors.groupingBy(
+                                partition -> partition.replicas().getFirst(), Collectors.counting()))
                         .values())
                 .containsOnly(2L);
         assertThat(map.shards().stream().flatMap(shard -> shard.partitions().stream()))
-                .containsExactlyInAnyOrderElementsOf(IntStream.range(0, 2 * storageCount).boxed().toList());
-        assertThat(map.shards().stream().flatMap(shard -> shard.replicas().stream())).doesNotHaveDuplicates();
+                .containsExactlyInAnyOrderElementsOf(
+                        IntStream.range(0, 2 * storageCount).boxed().toList());
+        assertThat(map.shards().stream().flatMap(shard -> shard.replicas().stream()))
+                .doesNotHaveDuplicates();
     }
 
     @Test
@@ -51,7 +57,8 @@ class InitialPlacementTest {
             map = map.withNode(createNode(NodeRole.INDEX, number, ""));
         }
         NodeInfo leader = map.nodes().getFirst();
-        return InitialPlacement.placeIfComplete(map, new NodeConfig(leader, Map.of(leader.name(), leader.address()), shape, 0));
+        return InitialPlacement.placeIfComplete(
+                map, new NodeConfig(leader, Map.of(leader.name(), leader.address()), shape, 0));
     }
 
     private static NodeInfo createNode(NodeRole role, int number, String zone) {
