@@ -2,8 +2,8 @@ package io.stratagraph.cli;
 
 import io.stratagraph.cli.cluster.ClusterCommand;
 import io.stratagraph.cli.index.IndexCommand;
-import io.stratagraph.cli.schema.SchemaCommand;
 import io.stratagraph.cli.node.NodeCommand;
+import io.stratagraph.cli.schema.SchemaCommand;
 import io.stratagraph.model.StratagraphException;
 import io.stratagraph.runtime.Futures;
 import io.stratagraph.runtime.NodeAddress;
