@@ -39,6 +39,7 @@ public final class RocksEnvironment implements AutoCloseable {
         this.bottomCompression = new CompressionOptions().setEnabled(true).setLevel(1);
     }
 
+    /** With a {@code prefixLength}, Bloom filters hold only prefixes: whole keys would cost 3.6 bytes per edge. */
     Options createOptions(int prefixLength) {
         long writeBufferBytes = Math.clamp(memoryBytes / 8, 2 * MEBIBYTE, 128 * MEBIBYTE);
         Options options = new Options()
@@ -47,12 +48,13 @@ public final class RocksEnvironment implements AutoCloseable {
                 .setTableFormatConfig(new BlockBasedTableConfig()
                         .setBlockCache(blockCache)
                         .setBlockSize(BLOCK_BYTES)
-                        .setFilterPolicy(bloomFilter))
+                        .setFilterPolicy(bloomFilter)
+                        .setWholeKeyFiltering(prefixLength == 0))
                 .setWriteBufferManager(writeBufferManager)
                 .setWriteBufferSize(writeBufferBytes)
                 .setMaxWriteBufferNumber(MAX_WRITE_BUFFER_COUNT)
                 .setMemtablePrefixBloomSizeRatio(MEMTABLE_BLOOM_RATIO)
-                .setMemtableWholeKeyFiltering(true)
+                .setMemtableWholeKeyFiltering(prefixLength == 0)
                 .setCompressionType(CompressionType.LZ4_COMPRESSION)
                 .setBottommostCompressionType(CompressionType.ZSTD_COMPRESSION)
                 .setBottommostCompressionOptions(bottomCompression)

@@ -1,5 +1,6 @@
 package io.stratagraph.storage.graph;
 
+import io.stratagraph.runtime.WriteBatch;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
@@ -65,6 +66,28 @@ record Change(byte[] chunk, int offset) {
     int compareKey(byte[] key) {
         int start = offset + HEADER_LENGTH;
         return Arrays.compareUnsigned(chunk, start, start + getFieldLength(KEY), key, 0, key.length);
+    }
+
+    static int compareKeys(Change left, Change right) {
+        int leftStart = left.offset + HEADER_LENGTH;
+        int rightStart = right.offset + HEADER_LENGTH;
+        return Arrays.compareUnsigned(
+                left.chunk,
+                leftStart,
+                leftStart + left.getFieldLength(KEY),
+                right.chunk,
+                rightStart,
+                rightStart + right.getFieldLength(KEY));
+    }
+
+    /** Adds a put of the value after this change, or a delete, to {@code batch}. */
+    void writeTo(WriteBatch batch) {
+        int keyOffset = offset + HEADER_LENGTH;
+        if (getFieldLength(AFTER) < 0) {
+            batch.delete(chunk, keyOffset, getFieldLength(KEY));
+        } else {
+            batch.put(chunk, keyOffset, getFieldLength(KEY), chunk, getFieldOffset(AFTER), getFieldLength(AFTER));
+        }
     }
 
     boolean isInRange(byte[] fromKey, byte[] toKey) {

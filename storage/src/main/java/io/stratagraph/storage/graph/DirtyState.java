@@ -1,6 +1,7 @@
 package io.stratagraph.storage.graph;
 
 import io.stratagraph.runtime.WriteBatch;
+import java.util.ArrayList;
 import java.util.List;
 
 /** The changes of a {@link GraphStore} that the state store lacked at one moment. Immutable; any thread may use it. */
@@ -19,18 +20,23 @@ public final class DirtyState {
         this.header = header;
     }
 
-    /** Adds the changes to {@code batch}, which the caller writes atomically with its own state. */
+    /**
+     * Adds the newest change of each key to {@code batch}, which the caller writes atomically with its own state. Keys
+     * are added in order, because RocksDB then starts each insertion near the previous one.
+     */
     public void writeTo(WriteBatch batch) {
+        List<Change> changes = new ArrayList<>();
         for (Slice slice : records) {
             for (int offset = slice.offset(); offset < slice.offset() + slice.length(); ) {
-                Change change = new Change(slice.array(), offset);
-                byte[] value = change.copyAfter();
-                if (value == null) {
-                    batch.delete(change.copyKey());
-                } else {
-                    batch.put(change.copyKey(), value);
-                }
-                offset += change.getLength();
+                changes.add(new Change(slice.array(), offset));
+                offset += changes.getLast().getLength();
+            }
+        }
+        changes.sort(Change::compareKeys);
+        for (int index = 0; index < changes.size(); index++) {
+            Change change = changes.get(index);
+            if (index + 1 == changes.size() || Change.compareKeys(change, changes.get(index + 1)) != 0) {
+                change.writeTo(batch);
             }
         }
         batch.put(headerKey, header);

@@ -165,12 +165,10 @@ public final class GraphStore implements AutoCloseable {
             }
         }
         for (Mutation mutation : mutations) {
-            switch (mutation) {
-                case Mutation.SetProperty write -> loader.request(KeySpace.VERTEX, write.vertex());
-                case Mutation.DropVertex drop -> loader.request(KeySpace.VERTEX, drop.vertex());
-                case Mutation.PutClaim claim -> loader.request(claim.key());
-                case Mutation.RemoveClaim claim -> loader.request(claim.key());
-                case Mutation.CreateVertex _, Mutation.AddEdge _, Mutation.RemoveEdge _ -> {}
+            if (mutation instanceof Mutation.SetProperty write) {
+                loader.request(KeySpace.VERTEX, write.vertex());
+            } else if (mutation instanceof Mutation.DropVertex drop) {
+                loader.request(KeySpace.VERTEX, drop.vertex());
             }
         }
         return loader.loadRequested();

@@ -10,8 +10,14 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
-/** Collects groups that are missing from the cache and loads them as one batch on a background thread. */
+/**
+ * Loads groups that are missing from the cache on a background thread. The misses of one loop iteration share a batch,
+ * because handing work to another thread and back costs more than a look-up.
+ */
 final class GroupLoader {
+    /** A batch of this size starts at once, so that a large request does not delay later small ones. */
+    private static final int FULL_BATCH_SIZE = 64;
+
     private final EventLoop loop;
     private final KeyValueReader disk;
     private final KeyLayout layout;
@@ -19,6 +25,9 @@ final class GroupLoader {
     private final VersionedStore store;
     private final ByteWriter keyWriter = new ByteWriter();
     private List<byte[]> missingKeys = new ArrayList<>();
+    private List<CompletableFuture<Void>> waiters = new ArrayList<>();
+    /** The first keys of {@link #missingKeys}, for which {@link #waiters} wait. */
+    private int awaitedKeyCount;
 
     GroupLoader(EventLoop loop, KeyValueReader disk, KeyLayout layout, GroupCache cache, VersionedStore store) {
         this.loop = loop;
@@ -37,24 +46,47 @@ final class GroupLoader {
         request(Slice.of(layout.getClaimKey(claim)));
     }
 
-    /** Loads the requested groups. Returns null if all were cached. A failure surfaces when the group is read. */
+    /**
+     * Completes when the groups requested since the last call are loaded. Returns null if all were cached. A failure
+     * surfaces when the group is read.
+     */
     @Nullable
     CompletableFuture<Void> loadRequested() {
-        if (missingKeys.isEmpty()) {
+        if (missingKeys.size() == awaitedKeyCount) {
             return null;
         }
+        if (awaitedKeyCount == 0) {
+            loop.runBeforeFlush(this::startBatch);
+        }
+        awaitedKeyCount = missingKeys.size();
+        // The dependents of one future run in reverse order; each caller has its own, so that they run in order.
+        CompletableFuture<Void> loaded = new CompletableFuture<>();
+        waiters.add(loaded);
+        if (awaitedKeyCount >= FULL_BATCH_SIZE) {
+            startBatch();
+        }
+        return loaded;
+    }
+
+    private void startBatch() {
+        if (waiters.isEmpty()) {
+            return;
+        }
         List<byte[]> keys = missingKeys;
+        List<CompletableFuture<Void>> batchWaiters = waiters;
         missingKeys = new ArrayList<>();
+        waiters = new ArrayList<>();
+        awaitedKeyCount = 0;
         store.countPrefetchedMisses(keys.size());
         long loadAddress = store.getWrittenAddress();
-        return loop.runInBackground(
+        loop.runInBackground(
                         () -> keys.stream().map(key -> cache.load(disk, key)).toList())
-                .handle((values, failure) -> {
-                    for (int index = 0; failure == null && index < keys.size(); index++) {
+                .thenAccept(values -> {
+                    for (int index = 0; index < keys.size(); index++) {
                         store.offerLoadedGroup(keys.get(index), values.get(index), loadAddress);
                     }
-                    return null;
-                });
+                })
+                .whenComplete((_, _) -> batchWaiters.forEach(waiter -> waiter.complete(null)));
     }
 
     private void request(Slice groupKey) {
