@@ -1,5 +1,6 @@
 package io.stratagraph.cli;
 
+import java.util.function.Supplier;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.stratagraph.model.ErrorCode;
 import io.stratagraph.model.StratagraphException;
@@ -27,6 +28,8 @@ import org.jspecify.annotations.Nullable;
 public final class AdminClient {
     private static final Duration CONNECT_TIMEOUT = Duration.ofSeconds(10);
     private static final Duration RESPONSE_TIMEOUT = Duration.ofMinutes(10);
+    private static final Duration RETRY_DELAY = Duration.ofMillis(250);
+    private static final Duration RETRY_TIMEOUT = Duration.ofSeconds(30);
     private static final String PLAIN_JSON = "application/vnd.gremlin-v3.0+json;types=false";
 
     private final HttpClient http;
@@ -65,6 +68,32 @@ public final class AdminClient {
     /** Runs the operator command {@code operation} and returns its response body. */
     public byte[] call(String operation, byte[] body) {
         return post("/admin/" + operation, "application/octet-stream", body);
+    }
+
+    /** Like {@link #call}, for an idempotent operation: retries it while it fails as retryable or unknown. */
+    public byte[] callWithRetries(String operation, byte[] body) {
+        return retry(operation, () -> call(operation, body));
+    }
+
+    /** Repeats the idempotent {@code attempt} of {@code operation} while it fails as retryable or unknown. */
+    public static <R> R retry(String operation, Supplier<R> attempt) {
+        long deadlineNanos = System.nanoTime() + RETRY_TIMEOUT.toNanos();
+        while (true) {
+            try {
+                return attempt.get();
+            } catch (StratagraphException e) {
+                boolean isTransient = e.getCode() == ErrorCode.RETRYABLE || e.getCode() == ErrorCode.UNKNOWN_OUTCOME;
+                if (!isTransient || System.nanoTime() - deadlineNanos >= 0) {
+                    throw e;
+                }
+            }
+            try {
+                Thread.sleep(RETRY_DELAY);
+            } catch (InterruptedException e) {
+                Thread.currentThread().interrupt();
+                throw new CommandException("Interrupted during operation=" + operation, e);
+            }
+        }
     }
 
     /** Sends {@code request} as JSON and parses the response as JSON. */

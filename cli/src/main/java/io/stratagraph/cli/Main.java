@@ -1,5 +1,6 @@
 package io.stratagraph.cli;
 
+import io.stratagraph.cli.backup.BackupCommand;
 import io.stratagraph.cli.cluster.ClusterCommand;
 import io.stratagraph.cli.index.IndexCommand;
 import io.stratagraph.cli.node.NodeCommand;
@@ -26,6 +27,7 @@ import picocli.CommandLine.Command;
             QueryCommand.class,
             SchemaCommand.class,
             IndexCommand.class,
+ BackupCommand.class,
         })
 public final class Main {
     private Main() {}

@@ -18,8 +18,6 @@ import java.util.function.Consumer;
 
 /** Drives a schema change through a front server. */
 public final class SchemaClient {
-    private static final Duration RETRY_DELAY = Duration.ofMillis(250);
-    private static final Duration RETRY_TIMEOUT = Duration.ofSeconds(30);
     private static final Duration PROGRESS_INTERVAL = Duration.ofSeconds(1);
 
     private final AdminClient client;
@@ -83,29 +81,10 @@ public final class SchemaClient {
 
     /** Every schema operation is idempotent, so an unknown outcome is retried too. */
     private <R> R callWithRetries(String operation, Object request, Class<R> responseType) {
-        long deadlineNanos = System.nanoTime() + RETRY_TIMEOUT.toNanos();
-        while (true) {
-            try {
-                return call(operation, request, responseType);
-            } catch (StratagraphException e) {
-                if (!isTransient(e) || System.nanoTime() - deadlineNanos >= 0) {
-                    throw e;
-                }
-            }
-            try {
-                Thread.sleep(RETRY_DELAY);
-            } catch (InterruptedException e) {
-                Thread.currentThread().interrupt();
-                throw new CommandException("Interrupted during operation=" + operation, e);
-            }
-        }
+        return AdminClient.retry(operation, () -> call(operation, request, responseType));
     }
 
     private <R> R call(String operation, Object request, Class<R> responseType) {
         return Json.MAPPER.convertValue(client.callJson(operation, request), responseType);
-    }
-
-    private static boolean isTransient(StratagraphException error) {
-        return error.getCode() == ErrorCode.RETRYABLE || error.getCode() == ErrorCode.UNKNOWN_OUTCOME;
     }
 }

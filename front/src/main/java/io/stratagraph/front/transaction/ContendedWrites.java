@@ -40,6 +40,9 @@ final class ContendedWrites {
     /** A batch takes no more requests after this, so that it commits well before its lock expires. */
     private static final long MAX_BATCH_NANOS = AdvisoryLock.MAX_HOLD_NANOS / 4;
 
+    /** A batch has the earliest deadline of its requests, so a request with less time than this runs alone. */
+    private static final long MIN_SHARED_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
+
     private static final long IDLE_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
 
     /** A write request whose attempts so far have applied nothing. */
@@ -169,10 +172,14 @@ final class ContendedWrites {
             do {
                 batch.add(entries.removeFirst());
             } while (batch.size() < MAX_BATCH_SIZE
-                    && batch.getFirst().isCombinable
+                    && canShareBatch(batch.getFirst())
                     && !entries.isEmpty()
-                    && entries.getFirst().isCombinable);
+                    && canShareBatch(entries.getFirst()));
             return batch;
+        }
+
+        private boolean canShareBatch(Entry entry) {
+            return entry.isCombinable && entry.request.getDeadlineNanos() - loop.getNanos() > MIN_SHARED_TIMEOUT_NANOS;
         }
 
         private void finishBatch() {

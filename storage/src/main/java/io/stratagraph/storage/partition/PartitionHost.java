@@ -76,6 +76,7 @@ public final class PartitionHost implements AutoCloseable {
                                 - state.getIntentLog().getTrimmedPosition()));
         this.maintenanceTimer = runtime.getLoop().scheduleRepeating(MAINTENANCE_PERIOD_NANOS, this::runMaintenance);
         new PartitionServer(this, scans).registerHandlers(runtime);
+        new BackupServer(view.getConfig().name(), this, scans).registerHandlers(runtime.getRpc());
         runtime.getRpc().addInboundCloseListener(_ -> forEachLeader(PartitionLeader::recoverAbandonedTransactions));
         view.addListener(this::applyMap);
     }
@@ -108,6 +109,23 @@ public final class PartitionHost implements AutoCloseable {
     @Nullable
     PartitionReplica findReplica(int partition) {
         return replicas.get(partition);
+    }
+
+    /** Counts a request for {@code partition}, and returns its leader if that is on this node. */
+    @Nullable
+    PartitionLeader findLeader(int partition) {
+        PartitionReplica replica = replicas.get(partition);
+        if (replica == null) {
+            return null;
+        }
+        replica.requestCount++;
+        return replica.getLeader();
+    }
+
+    @Nullable
+    String getLeaderHint(int partition) {
+        PartitionReplica replica = replicas.get(partition);
+        return replica == null ? null : replica.getGroup().getLeaderName();
     }
 
     private boolean isAssigned(PartitionPlacement placement) {

@@ -65,37 +65,23 @@ final class PartitionServer {
         rpc.registerOneWay(IndexMethods.CLOSE_SCAN, (_, scanId) -> scans.close(scanId));
     }
 
-    private @Nullable PartitionLeader findLeader(int partition) {
-        PartitionReplica replica = host.findReplica(partition);
-        if (replica == null) {
-            return null;
-        }
-        replica.requestCount++;
-        return replica.getLeader();
-    }
-
-    private @Nullable String getLeaderHint(int partition) {
-        PartitionReplica replica = host.findReplica(partition);
-        return replica == null ? null : replica.getGroup().getLeaderName();
-    }
-
     private CompletableFuture<ReadResult> read(ReadRequest request) {
-        PartitionLeader leader = findLeader(request.partition());
+        PartitionLeader leader = host.findLeader(request.partition());
         return leader == null
-                ? completedFuture(new ReadResult.NotLeader(getLeaderHint(request.partition())))
+                ? completedFuture(new ReadResult.NotLeader(host.getLeaderHint(request.partition())))
                 : leader.reads.read(request.operation(), request.readTimestamp());
     }
 
     private CompletableFuture<TransactionStatus> callLeader(
             int partition, Function<PartitionLeader, CompletableFuture<TransactionStatus>> call) {
-        PartitionLeader leader = findLeader(partition);
+        PartitionLeader leader = host.findLeader(partition);
         return leader == null
-                ? completedFuture(new TransactionStatus.NotLeader(getLeaderHint(partition)))
+                ? completedFuture(new TransactionStatus.NotLeader(host.getLeaderHint(partition)))
                 : call.apply(leader);
     }
 
     private void resolve(ResolveRequest request) {
-        PartitionLeader leader = findLeader(request.partition());
+        PartitionLeader leader = host.findLeader(request.partition());
         if (leader != null) {
             leader.resolutions.resolve(request.transactionId(), request.commitTimestamp());
         }
@@ -110,10 +96,10 @@ final class PartitionServer {
     private PullResponse pull(PullRequest request) {
         List<PullResponse.Partition> results = new ArrayList<>();
         for (PullRequest.Partition partition : request.partitions()) {
-            PartitionLeader leader = findLeader(partition.partitionId());
+            PartitionLeader leader = host.findLeader(partition.partitionId());
             results.add(
                     leader == null
-                            ? new PullResponse.Unavailable(getLeaderHint(partition.partitionId()))
+                            ? new PullResponse.Unavailable(host.getLeaderHint(partition.partitionId()))
                             : leader.pulls.pull(request, partition));
         }
         return new PullResponse(results);
@@ -124,9 +110,9 @@ final class PartitionServer {
         if (scan != null) {
             return readPostings(scan, request);
         }
-        PartitionLeader leader = findLeader(request.partitionId());
+        PartitionLeader leader = host.findLeader(request.partitionId());
         if (leader == null) {
-            return completedFuture(new PostingScanResponse.NotLeader(getLeaderHint(request.partitionId())));
+            return completedFuture(new PostingScanResponse.NotLeader(host.getLeaderHint(request.partitionId())));
         }
         if (!leader.term.state.hasSettledSchema(request.schemaVersion())) {
             throw StratagraphException.retryable("Partition=%d has not finished the change to schemaVersion=%d"

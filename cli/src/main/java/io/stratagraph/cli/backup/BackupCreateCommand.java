@@ -1,0 +1,36 @@
+package io.stratagraph.cli.backup;
+
+import io.stratagraph.cli.EndpointOptions;
+import io.stratagraph.cli.OutputOptions;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.concurrent.Callable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Parameters;
+
+@Command(
+        name = "create",
+        description = "Save one snapshot, with every write acknowledged so far, while the cluster serves.")
+@SuppressWarnings("NullAway.Init")
+final class BackupCreateCommand implements Callable<Integer> {
+    @Parameters(paramLabel = "DIRECTORY", description = "A new or empty directory on this machine.")
+    private Path path;
+
+    @Mixin
+    private EndpointOptions endpoint;
+
+    @Mixin
+    private OutputOptions output;
+
+    @Override
+    public Integer call() throws IOException, InterruptedException {
+        long startNanos = System.nanoTime();
+        BackupDirectory directory = new BackupDirectory(path);
+        directory.createEmpty();
+        BackupManifest manifest = new SnapshotExporter(endpoint.createClient(), directory, output::printProgress).export();
+        directory.complete(manifest);
+        BackupSummary.print(output, "Saved", directory, manifest, startNanos);
+        return 0;
+    }
+}

@@ -1,0 +1,27 @@
+package io.stratagraph.cli.backup;
+
+import io.stratagraph.cli.OutputOptions;
+import java.util.Locale;
+
+/** The result of each backup command. */
+record BackupSummary(String directory, long vertexCount, long edgeCount, int indexCount, double seconds) {
+    static void print(
+            OutputOptions output, String verb, BackupDirectory directory, BackupManifest manifest, long startNanos) {
+        BackupSummary summary = new BackupSummary(
+                directory.path().toString(),
+                manifest.vertexCount(),
+                manifest.edgeCount(),
+                manifest.schema().indexes().size(),
+                (System.nanoTime() - startNanos) / 1e9);
+        output.printResult(
+                summary,
+                String.format(
+                        Locale.ROOT,
+                        "%s %,d vertices, %,d edges and %d index definitions in %.1f s.",
+                        verb,
+                        summary.vertexCount,
+                        summary.edgeCount,
+                        summary.indexCount,
+                        summary.seconds));
+    }
+}

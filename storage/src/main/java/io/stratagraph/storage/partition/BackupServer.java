@@ -1,0 +1,75 @@
+package io.stratagraph.storage.partition;
+
+import io.stratagraph.model.StratagraphException;
+import io.stratagraph.model.query.VertexQuery;
+import io.stratagraph.protocol.backup.BackupMethods;
+import io.stratagraph.protocol.backup.BackupMethods.ElementKind;
+import io.stratagraph.protocol.backup.BackupMethods.Page;
+import io.stratagraph.protocol.backup.BackupMethods.PageRequest;
+import io.stratagraph.protocol.backup.BackupMethods.PinRequest;
+import io.stratagraph.protocol.backup.BackupMethods.PinResponse;
+import io.stratagraph.protocol.storage.ReadOperation;
+import io.stratagraph.protocol.storage.ReadResult;
+import io.stratagraph.runtime.Rpc;
+import io.stratagraph.storage.graph.GraphSnapshot;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/** Serves {@link BackupMethods}. Pages are read and encoded off the event loop. */
+final class BackupServer {
+    private static final int MAX_PAGE_RECORD_COUNT = 16_000;
+
+    private final String nodeName;
+    private final PartitionHost host;
+    private final SnapshotScans scans;
+
+    BackupServer(String nodeName, PartitionHost host, SnapshotScans scans) {
+        this.nodeName = nodeName;
+        this.host = host;
+        this.scans = scans;
+    }
+
+    void registerHandlers(Rpc rpc) {
+        rpc.register(BackupMethods.PIN, (_, request) -> pin(request));
+        rpc.register(BackupMethods.READ_PAGE, (_, request) -> readPage(request));
+        rpc.registerOneWay(BackupMethods.UNPIN, (_, backupId) -> scans.close(backupId));
+    }
+
+    private CompletableFuture<PinResponse> pin(PinRequest request) {
+        PartitionLeader leader = host.findLeader(request.partition());
+        if (leader == null) {
+            return CompletableFuture.completedFuture(new PinResponse(false, host.getLeaderHint(request.partition())));
+        }
+        return leader.reads.waitForAllWrites(request.timestamp()).thenApply(refusal -> {
+            if (refusal instanceof ReadResult.Refused refused) {
+                throw new StratagraphException(refused.code(), refused.detail());
+            }
+            if (refusal != null) {
+                return new PinResponse(false, host.getLeaderHint(request.partition()));
+            }
+            scans.open(request.backupId(), leader.term.state, request.timestamp());
+            return new PinResponse(true, nodeName);
+        });
+    }
+
+    private CompletableFuture<Page> readPage(PageRequest request) {
+        SnapshotScans.Scan scan = scans.find(request.backupId(), request.partition());
+        if (scan == null) {
+            throw StratagraphException.invalidRequest(
+                    "Node=%s no longer has the snapshot of partition=%d: it restarted, or the backup was idle too long"
+                            .formatted(nodeName, request.partition()));
+        }
+        return scans.readPage(scan, () -> encodePage(scan.snapshot, request));
+    }
+
+    private static Page encodePage(GraphSnapshot snapshot, PageRequest request) {
+        if (request.kind() == ElementKind.VERTICES) {
+            ReadResult.VertexScan page = (ReadResult.VertexScan)
+                    snapshot.scan(new ReadOperation.VertexScan(VertexQuery.WHOLE, MAX_PAGE_RECORD_COUNT, request.cursor()));
+            return new Page(page.vertices().size(), BackupMethods.VERTICES_CODEC.toBytes(page.vertices()), page.cursor());
+        }
+        ReadResult.EdgeScan page = (ReadResult.EdgeScan)
+                snapshot.scan(new ReadOperation.EdgeScan(List.of(), List.of(), MAX_PAGE_RECORD_COUNT, request.cursor()));
+        return new Page(page.edges().size(), BackupMethods.EDGES_CODEC.toBytes(page.edges()), page.cursor());
+    }
+}
