@@ -1,6 +1,5 @@
 package io.stratagraph.cli;
 
-import java.util.function.Supplier;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.stratagraph.model.ErrorCode;
 import io.stratagraph.model.StratagraphException;
@@ -16,6 +15,7 @@ import java.net.http.HttpResponse;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.Map;
+import java.util.function.Supplier;
 import javax.net.ssl.SSLHandshakeException;
 import org.jspecify.annotations.Nullable;
 

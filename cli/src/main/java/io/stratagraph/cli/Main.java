@@ -27,7 +27,7 @@ import picocli.CommandLine.Command;
             QueryCommand.class,
             SchemaCommand.class,
             IndexCommand.class,
- BackupCommand.class,
+            BackupCommand.class,
         })
 public final class Main {
     private Main() {}

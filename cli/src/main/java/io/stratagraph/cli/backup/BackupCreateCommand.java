@@ -28,7 +28,8 @@ final class BackupCreateCommand implements Callable<Integer> {
         long startNanos = System.nanoTime();
         BackupDirectory directory = new BackupDirectory(path);
         directory.createEmpty();
-        BackupManifest manifest = new SnapshotExporter(endpoint.createClient(), directory, output::printProgress).export();
+        BackupManifest manifest =
+                new SnapshotExporter(endpoint.createClient(), directory, output::printProgress).export();
         directory.complete(manifest);
         BackupSummary.print(output, "Saved", directory, manifest, startNanos);
         return 0;

@@ -82,8 +82,8 @@ record BackupDirectory(Path path) {
         }
         Path checksumFile = path.resolve(CHECKSUMS_NAME);
         if (!Files.isRegularFile(checksumFile)) {
-            throw new CommandException(
-                    "directory=%s has no %s: it is not a backup, or its backup is incomplete".formatted(path, CHECKSUMS_NAME));
+            throw new CommandException("directory=%s has no %s: it is not a backup, or its backup is incomplete"
+                    .formatted(path, CHECKSUMS_NAME));
         }
         Set<String> checksumLines = Set.copyOf(Files.readAllLines(checksumFile, StandardCharsets.ISO_8859_1));
         verifyFiles(List.of(path.resolve(MANIFEST_NAME)), checksumLines);
@@ -101,7 +101,8 @@ record BackupDirectory(Path path) {
     private void verifyFiles(List<Path> files, Set<String> checksumLines) {
         String problems = files.parallelStream()
                 .filter(file -> !Files.isRegularFile(file) || !checksumLines.contains(computeChecksumLine(file)))
-                .map(file -> file.getFileName() + (Files.isRegularFile(file) ? " does not match its checksum" : " is missing"))
+                .map(file -> file.getFileName()
+                        + (Files.isRegularFile(file) ? " does not match its checksum" : " is missing"))
                 .collect(Collectors.joining("; "));
         if (!problems.isEmpty()) {
             throw new CommandException("The backup in directory=%s is damaged: %s".formatted(path, problems));

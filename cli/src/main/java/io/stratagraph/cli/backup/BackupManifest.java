@@ -10,6 +10,11 @@ import io.stratagraph.model.schema.SchemaSpec;
  * @param partitionCount of the source cluster; each partition has one vertex file and one edge file
  */
 record BackupManifest(
-        int formatVersion, long snapshotTimestamp, int partitionCount, long vertexCount, long edgeCount, SchemaSpec schema) {
+        int formatVersion,
+        long snapshotTimestamp,
+        int partitionCount,
+        long vertexCount,
+        long edgeCount,
+        SchemaSpec schema) {
     static final int FORMAT_VERSION = 1;
 }

@@ -8,7 +8,9 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Parameters;
 
-@Command(name = "verify", description = "Check that the backup in DIRECTORY is complete and undamaged. Needs no cluster.")
+@Command(
+        name = "verify",
+        description = "Check that the backup in DIRECTORY is complete and undamaged. Needs no cluster.")
 @SuppressWarnings("NullAway.Init")
 final class BackupVerifyCommand implements Callable<Integer> {
     @Parameters(paramLabel = "DIRECTORY", description = "A backup.")

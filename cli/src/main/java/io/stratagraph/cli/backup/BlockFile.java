@@ -24,7 +24,8 @@ final class BlockFile {
         private final DataOutputStream output;
 
         Writer(Path file) throws IOException {
-            output = new DataOutputStream(new FastGzipStream(Files.newOutputStream(file, StandardOpenOption.CREATE_NEW)));
+            output = new DataOutputStream(
+                    new FastGzipStream(Files.newOutputStream(file, StandardOpenOption.CREATE_NEW)));
         }
 
         void writeBlock(byte[] block) throws IOException {

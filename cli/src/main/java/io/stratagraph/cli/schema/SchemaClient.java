@@ -7,8 +7,6 @@ import io.stratagraph.front.admin.schema.BuildProgress;
 import io.stratagraph.front.admin.schema.SchemaChange;
 import io.stratagraph.front.admin.schema.SchemaOperations;
 import io.stratagraph.front.admin.schema.SchemaReport;
-import io.stratagraph.model.ErrorCode;
-import io.stratagraph.model.StratagraphException;
 import io.stratagraph.model.schema.SchemaSpec;
 import java.time.Duration;
 import java.util.ArrayList;

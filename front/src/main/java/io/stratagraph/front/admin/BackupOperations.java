@@ -31,7 +31,8 @@ public final class BackupOperations {
     private static final long FIRST_PIN_ATTEMPT_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(3);
     private static final long PAGE_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(30);
 
-    private record Operation(String name, Function<byte[], CompletableFuture<byte[]>> handler) implements AdminOperation {
+    private record Operation(String name, Function<byte[], CompletableFuture<byte[]>> handler)
+            implements AdminOperation {
         @Override
         public String getName() {
             return name;
@@ -59,9 +60,11 @@ public final class BackupOperations {
     public static List<AdminOperation> create(NodeRuntime runtime, ClusterView view) {
         BackupOperations operations = new BackupOperations(runtime, view);
         return List.of(
-                new Operation(BackupMethods.BEGIN_OPERATION, _ -> view.getTimestamp()
-                        .thenCompose(operations::pinAllPartitions)
-                        .thenApply(BackupMethods.SESSION_CODEC::toBytes)),
+                new Operation(
+                        BackupMethods.BEGIN_OPERATION,
+                        _ -> view.getTimestamp()
+                                .thenCompose(operations::pinAllPartitions)
+                                .thenApply(BackupMethods.SESSION_CODEC::toBytes)),
                 new Operation(
                         BackupMethods.READ_OPERATION,
                         body -> operations.readPage(decode(BackupMethods.READ_PAGE.requestCodec(), body))),

@@ -57,7 +57,8 @@ public final class BackupMethods {
     }
 
     /** {@code cursor} is null for the first page of each kind. */
-    public record PageRequest(long backupId, int partition, String nodeName, ElementKind kind, byte @Nullable [] cursor) {}
+    public record PageRequest(
+            long backupId, int partition, String nodeName, ElementKind kind, byte @Nullable [] cursor) {}
 
     /**
      * About a megabyte of elements.

@@ -64,12 +64,13 @@ final class BackupServer {
 
     private static Page encodePage(GraphSnapshot snapshot, PageRequest request) {
         if (request.kind() == ElementKind.VERTICES) {
-            ReadResult.VertexScan page = (ReadResult.VertexScan)
-                    snapshot.scan(new ReadOperation.VertexScan(VertexQuery.WHOLE, MAX_PAGE_RECORD_COUNT, request.cursor()));
-            return new Page(page.vertices().size(), BackupMethods.VERTICES_CODEC.toBytes(page.vertices()), page.cursor());
+            ReadResult.VertexScan page = (ReadResult.VertexScan) snapshot.scan(
+                    new ReadOperation.VertexScan(VertexQuery.WHOLE, MAX_PAGE_RECORD_COUNT, request.cursor()));
+            return new Page(
+                    page.vertices().size(), BackupMethods.VERTICES_CODEC.toBytes(page.vertices()), page.cursor());
         }
-        ReadResult.EdgeScan page = (ReadResult.EdgeScan)
-                snapshot.scan(new ReadOperation.EdgeScan(List.of(), List.of(), MAX_PAGE_RECORD_COUNT, request.cursor()));
+        ReadResult.EdgeScan page = (ReadResult.EdgeScan) snapshot.scan(
+                new ReadOperation.EdgeScan(List.of(), List.of(), MAX_PAGE_RECORD_COUNT, request.cursor()));
         return new Page(page.edges().size(), BackupMethods.EDGES_CODEC.toBytes(page.edges()), page.cursor());
     }
 }

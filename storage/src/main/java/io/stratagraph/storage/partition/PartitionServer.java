@@ -22,7 +22,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
-import org.jspecify.annotations.Nullable;
 
 /** Dispatches the requests of front servers, index nodes and other storage nodes to this node's replicas. */
 final class PartitionServer {
