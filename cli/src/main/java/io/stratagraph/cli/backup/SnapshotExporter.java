@@ -8,6 +8,7 @@ import io.stratagraph.protocol.backup.BackupMethods.ElementKind;
 import io.stratagraph.protocol.backup.BackupMethods.Page;
 import io.stratagraph.protocol.backup.BackupMethods.PageRequest;
 import io.stratagraph.protocol.backup.BackupMethods.Session;
+import io.stratagraph.runtime.Futures;
 import java.io.IOException;
 import java.util.Locale;
 import java.util.Map;
@@ -93,7 +94,7 @@ final class SnapshotExporter {
         } catch (ExecutionException e) {
             throw new CommandException(
                     "The backup is incomplete; delete directory=%s and create it again. Cause: %s"
-                            .formatted(directory.path(), e.getCause().getMessage()),
+                            .formatted(directory.path(), Futures.unwrap(e).getMessage()),
                     e);
         }
     }
