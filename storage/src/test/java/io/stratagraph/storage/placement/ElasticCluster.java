@@ -146,6 +146,12 @@ final class ElasticCluster {
                         .allMatch(partition -> isSettled(getMap().getPlacement(partition))));
     }
 
+    void waitUntilReady(String name) {
+        assertThat(simulation.tryRunUntil(storageNodes.get(name)::isReady, TIMEOUT))
+                .as(() -> name + " is ready: " + describeState())
+                .isTrue();
+    }
+
     /** Returns the longest time between two acknowledged commits since the last call. */
     Duration takeLongestCommitGap() {
         Duration gap = Duration.ofNanos(Math.max(longestCommitGapNanos, simulation.getNanos() - lastCommitNanos));

@@ -66,7 +66,7 @@ class PlacementSimulationTest {
             cluster.machines.get(name).kill();
             cluster.simulation.runFor(Duration.ofSeconds(2));
             cluster.startNode(name);
-            cluster.simulation.runUntil(cluster.storageNodes.get(name)::isReady);
+            cluster.waitUntilReady(name);
         }
         cluster.waitUntilSettled();
         assertThat(cluster.getMap()).isEqualTo(map);
@@ -178,7 +178,7 @@ class PlacementSimulationTest {
             cluster.startNode(name);
         }
         cluster.simulation.runFor(Duration.ofSeconds(2));
-        cluster.simulation.runUntil(cluster.storageNodes.get(name)::isReady);
+        cluster.waitUntilReady(name);
     }
 
     private List<String> listStayingNodes() {
