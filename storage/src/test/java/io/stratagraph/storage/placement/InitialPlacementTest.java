@@ -1,4 +1,4 @@
-package io.stratagraph.storage.metadata;
+package io.stratagraph.storage.placement;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
