@@ -1,0 +1,155 @@
+package io.stratagraph.index;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.stratagraph.model.ElementId;
+import io.stratagraph.model.graph.IntentRecord;
+import io.stratagraph.model.schema.IndexKeys;
+import io.stratagraph.protocol.index.FuzzyMatcher;
+import io.stratagraph.protocol.index.FuzzyWord;
+import io.stratagraph.protocol.index.KeyRange;
+import io.stratagraph.protocol.index.KeyRanges;
+import io.stratagraph.protocol.index.Postings;
+import io.stratagraph.protocol.index.SearchPage;
+import io.stratagraph.protocol.index.SearchRequest;
+import io.stratagraph.runtime.KeyValueStore;
+import io.stratagraph.runtime.WriteBatch;
+import io.stratagraph.simulation.Simulation;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import net.jqwik.api.ForAll;
+import net.jqwik.api.Property;
+import org.junit.jupiter.api.Test;
+
+class IndexPostingsTest {
+    private static final long LATEST = Long.MAX_VALUE;
+
+    /** An index over its own store. */
+    private static final class Fixture {
+        final KeyValueStore store = new Simulation(1).addNode("index1").start().openStore("index");
+        final IndexPostings index;
+
+        Fixture(long maxRetiredBytes) {
+            index = new IndexPostings(0, new Checkpoint.Index(0, true, 0), maxRetiredBytes);
+        }
+
+        byte[] apply(byte[] key, long vertexId, boolean live, long timestamp) {
+            IntentRecord record = new IntentRecord(0, ElementId.of(vertexId), key, live, timestamp);
+            index.apply(record);
+            return Postings.encode(record);
+        }
+
+        WriteBatch finishWriteBack(Consumer<WriteBatch> changeWriter) {
+            WriteBatch batch = new WriteBatch();
+            changeWriter.accept(batch);
+            store.write(batch);
+            index.releaseFrozenChanges();
+            return batch;
+        }
+
+        List<byte[]> readAll(long timestamp, KeyRanges ranges, FuzzyWord word, boolean descending, int pageSize) {
+            List<byte[]> postings = new ArrayList<>();
+            while (!ranges.isEmpty()) {
+                SearchPage page = index.search(
+                        store, new SearchRequest(0, 0, timestamp, ranges, word, descending, pageSize), List.of());
+                postings.addAll(page.postings());
+                ranges = page.cursor() == null ? KeyRanges.EMPTY : ranges.getRemainder(page.cursor(), descending);
+            }
+            return postings;
+        }
+    }
+
+    @Property(seed = "1", tries = 100)
+    void returnsLiveAndLaterRetiredPostingsAcrossLayers(@ForAll long seed) {
+        Random random = new Random(seed);
+        Fixture fixture = new Fixture(Long.MAX_VALUE);
+        Map<byte[], Long> retirementTimestamps = new TreeMap<>(Postings.ASCENDING);
+        boolean[][] live = new boolean[12][4];
+        Consumer<WriteBatch> frozen = fixture.index.freezeChanges();
+        for (int timestamp = 1; timestamp <= 200; timestamp++) {
+            int value = random.nextInt(live.length);
+            int vertex = random.nextInt(live[0].length);
+            live[value][vertex] = !live[value][vertex];
+            byte[] posting = fixture.apply(IndexKeys.encodeLong(value), vertex, live[value][vertex], timestamp);
+            retirementTimestamps.put(posting, live[value][vertex] ? LATEST : timestamp);
+            if (random.nextInt(25) == 0) {
+                fixture.finishWriteBack(frozen);
+                frozen = fixture.index.freezeChanges();
+            }
+            KeyRanges ranges = KeyRanges.unionOf(random.ints(3, 0, live.length)
+                    .mapToObj(from -> new KeyRange(IndexKeys.encodeLong(from), IndexKeys.encodeLong(from + 2L)))
+                    .toList());
+            long snapshot = Math.max(0, timestamp - random.nextInt(10));
+            boolean descending = random.nextBoolean();
+
+            assertThat(fixture.readAll(snapshot, ranges, null, descending, 1 + random.nextInt(8)))
+                    .containsExactlyElementsOf(retirementTimestamps.entrySet().stream()
+                            .filter(entry -> entry.getValue() > snapshot && ranges.contains(entry.getKey()))
+                            .map(Map.Entry::getKey)
+                            .sorted(Postings.getOrder(descending))
+                            .toList());
+        }
+    }
+
+    @Property(seed = "1", tries = 100)
+    void skipsNoWordThatFuzzySearchMatches(@ForAll long seed) {
+        Random random = new Random(seed);
+        Fixture fixture = new Fixture(Long.MAX_VALUE);
+        List<byte[]> postings = IntStream.range(0, 300)
+                .mapToObj(vertex ->
+                        fixture.apply(IndexKeys.encodeString(IndexKeys.WORD, createWord(random)), vertex, true, 1))
+                .sorted(Postings.ASCENDING)
+                .toList();
+        if (random.nextBoolean()) {
+            fixture.finishWriteBack(fixture.index.freezeChanges());
+        }
+        FuzzyWord word = new FuzzyWord(createWord(random), 1 + random.nextInt(2));
+
+        assertThat(fixture.readAll(LATEST, KeyRanges.ofTag(IndexKeys.WORD), word, false, 7))
+                .containsExactlyElementsOf(postings.stream()
+                        .filter(new FuzzyMatcher(word)::matches)
+                        .toList());
+    }
+
+    @Test
+    void writesOnlyLastValueOfHotVertex() {
+        Fixture fixture = new Fixture(Long.MAX_VALUE);
+        fixture.apply(IndexKeys.encodeLong(0), 1, true, 1);
+        for (long value = 1; value <= 1000; value++) {
+            fixture.apply(IndexKeys.encodeLong(value - 1), 1, false, value);
+            fixture.apply(IndexKeys.encodeLong(value), 1, true, value);
+        }
+
+        assertThat(fixture.index.getRecentChangeCount()).isEqualTo(1);
+        assertThat(fixture.readAll(1000, KeyRanges.ALL_VALUES, null, false, 50)).hasSize(1);
+    }
+
+    @Test
+    void refusesSnapshotWhoseRetiredPostingsWereCollected() {
+        Fixture fixture = new Fixture(4096);
+        for (long timestamp = 1; timestamp <= 1000; timestamp++) {
+            fixture.apply(IndexKeys.encodeLong(timestamp), 1, false, timestamp);
+        }
+
+        assertThat(fixture.index.getRetiredByteCount()).isLessThan(8192);
+        assertThat(fixture.readAll(990, KeyRanges.ALL_VALUES, null, false, 50)).hasSize(10);
+        assertThatThrownBy(() -> fixture.readAll(10, KeyRanges.ALL_VALUES, null, false, 50))
+                .hasMessageContainingAll("RETRYABLE", "collectionWatermark");
+        assertThat(fixture.index.createCheckpoint().collectionWatermark()).isEqualTo(1000);
+    }
+
+    /** The alphabet has characters below, in and above the surrogates. */
+    private static String createWord(Random random) {
+        int[] alphabet = {'a', 'b', 'd', 0xE9, 0x10400, 0xFF41};
+        int[] codePoints = random.ints(1 + random.nextInt(5), 0, alphabet.length)
+                .map(letter -> alphabet[letter])
+                .toArray();
+        return new String(codePoints, 0, codePoints.length);
+    }
+}
