@@ -17,8 +17,12 @@ import org.junit.jupiter.params.provider.ValueSource;
 class SchemaFileTest {
     @Test
     void parsesFileWithByteOrderMarkAndCrlf() {
-        String yaml = "\uFEFFindexes:\r\n  - {label: account, property: email, type: string, unique: true}\r\n"
-                + "edge_order:    # comment\r\n  - {label: paid, property: created_at}\r\n";
+        String yaml = """
+                \uFEFFindexes:
+                  - {label: account, property: email, type: string, unique: true}
+                edge_order:    # comment
+                  - {label: paid, property: created_at}
+                """.replace("\n", "\r\n");
 
         assertThat(SchemaFile.parse(yaml, "schema.yaml"))
                 .isEqualTo(new SchemaSpec(

@@ -1,0 +1,199 @@
+package io.stratagraph.verification.index;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.stratagraph.front.admin.index.IndexRepairer;
+import io.stratagraph.front.admin.index.IndexVerifier;
+import io.stratagraph.front.admin.index.RepairReport;
+import io.stratagraph.front.admin.index.VerificationReport;
+import io.stratagraph.front.admin.schema.BuildProgress;
+import io.stratagraph.front.admin.schema.IndexActivator;
+import io.stratagraph.front.admin.schema.SchemaStore;
+import io.stratagraph.front.transaction.GraphReader;
+import io.stratagraph.front.transaction.GraphTransaction;
+import io.stratagraph.front.transaction.TransactionManager;
+import io.stratagraph.front.transaction.VertexSearch;
+import io.stratagraph.model.ElementId;
+import io.stratagraph.model.graph.PropertyValue;
+import io.stratagraph.model.graph.VertexRecord;
+import io.stratagraph.model.query.Operator;
+import io.stratagraph.model.query.PropertyFilter;
+import io.stratagraph.model.query.VertexQuery;
+import io.stratagraph.model.schema.IndexType;
+import io.stratagraph.model.schema.SchemaSpec;
+import io.stratagraph.protocol.cluster.ClusterView;
+import io.stratagraph.protocol.cluster.NodeConfig;
+import io.stratagraph.runtime.Futures;
+import io.stratagraph.runtime.NodeRuntime;
+import io.stratagraph.runtime.RpcMethod;
+import io.stratagraph.simulation.SimulatedNode;
+import io.stratagraph.simulation.Simulation;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.LongFunction;
+import java.util.function.Supplier;
+
+/** A simulated front server below TinkerPop. All vertices have the label {@link #LABEL}. */
+final class Front {
+    static final String LABEL = "card";
+    static final String KEY = "value";
+    static final SchemaSpec.Index STRING_INDEX = createIndex(KEY, IndexType.STRING, false);
+
+    private static final Duration TIMEOUT = Duration.ofSeconds(10);
+    private static final int BATCH_SIZE = 1000;
+
+    final SimulatedNode node;
+    final ClusterView view;
+
+    private final Simulation simulation;
+    private final NodeRuntime runtime;
+    private final TransactionManager transactions;
+
+    Front(Simulation simulation, SimulatedNode node, NodeConfig config, boolean forwardsIntents) {
+        this.simulation = simulation;
+        this.node = node;
+        runtime = node.start();
+        view = new ClusterView(runtime, config);
+        transactions = new TransactionManager(runtime, view, forwardsIntents);
+        run(view::getTimestamp);
+    }
+
+    static SchemaSpec.Index createIndex(String property, IndexType type, boolean unique) {
+        return new SchemaSpec.Index(LABEL, property, type, unique);
+    }
+
+    static List<PropertyValue> toProperties(Object... values) {
+        return Arrays.stream(values).map(PropertyValue::of).toList();
+    }
+
+    static VertexQuery createQuery(PropertyFilter... filters) {
+        return new VertexQuery(List.of(LABEL), List.of(filters), true, null);
+    }
+
+    /** Makes {@code indexes} the schema, and returns the messages of those that failed. */
+    List<String> applySchema(SchemaSpec.Index... indexes) {
+        run(() -> new SchemaStore(view).apply(new SchemaSpec(List.of(indexes), List.of()), false));
+        IndexActivator activator = new IndexActivator(runtime, view, transactions);
+        List<String> failures = new ArrayList<>();
+        byte[] continuation = new byte[0];
+        while (true) {
+            byte[] current = continuation;
+            BuildProgress progress = run(() -> activator.advance(current));
+            failures.addAll(progress.failures());
+            if (progress.done()) {
+                return failures;
+            }
+            continuation = progress.continuation();
+        }
+    }
+
+    /** Adds the vertices with ids from 0 to {@code count - 1}. */
+    void addVertices(int count, LongFunction<Object> valueOfId) {
+        for (int start = 0; start < count; start += BATCH_SIZE) {
+            int firstId = start;
+            write(transaction -> {
+                for (long id = firstId; id < Math.min(count, firstId + BATCH_SIZE); id++) {
+                    transaction.addVertex(
+                            new VertexRecord(ElementId.of(id), LABEL, Map.of(KEY, toProperties(valueOfId.apply(id)))),
+                            false);
+                }
+            });
+        }
+    }
+
+    /** Sets the value of the vertices with ids from 0 to {@code count - 1} in one transaction. */
+    void setAll(int count, Object value) {
+        write(transaction -> {
+            for (long id = 0; id < count; id++) {
+                transaction.setProperty(ElementId.of(id), KEY, toProperties(value));
+            }
+        });
+    }
+
+    void set(long id, Object... values) {
+        simulation.await(startSet(id, values));
+    }
+
+    CompletableFuture<Void> startSet(long id, Object... values) {
+        return startWrite(transaction -> transaction.setProperty(ElementId.of(id), KEY, toProperties(values)));
+    }
+
+    void write(Consumer<GraphTransaction> body) {
+        simulation.await(startWrite(body));
+    }
+
+    CompletableFuture<Void> startWrite(Consumer<GraphTransaction> body) {
+        return start(() -> transactions.runWrite(getDeadlineNanos(), transaction -> {
+            body.accept(transaction);
+            return CompletableFuture.completedFuture(null);
+        }));
+    }
+
+    /** Returns the ids of the vertices whose value equals {@code value}. */
+    List<Long> find(Object value) {
+        return getIds(search(
+                reader -> reader.planSearch(createQuery(PropertyFilter.of(KEY, Operator.EQ, value))),
+                Integer.MAX_VALUE));
+    }
+
+    List<VertexRecord> search(Function<GraphReader, VertexSearch> planner, int limit) {
+        return read(transaction -> search(transaction, planner, limit));
+    }
+
+    static CompletableFuture<List<VertexRecord>> search(
+            GraphTransaction transaction, Function<GraphReader, VertexSearch> planner, int limit) {
+        return transaction
+                .getReader()
+                .findVertices(planner.apply(transaction.getReader()), limit)
+                .thenCompose(page -> page.collectItems(limit));
+    }
+
+    <T> T read(Function<GraphTransaction, CompletableFuture<T>> body) {
+        return run(() -> transactions.runRead(getDeadlineNanos(), body));
+    }
+
+    static List<Long> getIds(List<VertexRecord> vertices) {
+        return vertices.stream().map(vertex -> vertex.id().getLong()).toList();
+    }
+
+    VerificationReport verify() {
+        return run(new IndexVerifier(runtime, view)::verify);
+    }
+
+    void assertAllReplicasExact() {
+        VerificationReport report = verify();
+        assertThat(report.rebuilding()).isEmpty();
+        assertThat(report.replicas()).allMatch(replica -> replica.state() == VerificationReport.State.EXACT);
+    }
+
+    RepairReport repair() {
+        return run(new IndexRepairer(runtime, view)::repair);
+    }
+
+    <Q, R> CompletableFuture<R> startCall(SimulatedNode target, RpcMethod<Q, R> method, Q request) {
+        return start(() -> runtime.getRpc().call(target.getAddress(), method, request, TIMEOUT.toNanos()));
+    }
+
+    Executor getLoop() {
+        return runtime.getLoop();
+    }
+
+    <T> T run(Supplier<CompletableFuture<T>> operation) {
+        return simulation.await(start(operation));
+    }
+
+    private <T> CompletableFuture<T> start(Supplier<CompletableFuture<T>> operation) {
+        return Futures.callOnLoop(runtime.getLoop(), operation);
+    }
+
+    private long getDeadlineNanos() {
+        return runtime.getLoop().getNanos() + TIMEOUT.toNanos();
+    }
+}

@@ -1,0 +1,139 @@
+package io.stratagraph.verification.index;
+
+import io.stratagraph.index.IndexNode;
+import io.stratagraph.protocol.cluster.ClusterShape;
+import io.stratagraph.protocol.cluster.NodeConfig;
+import io.stratagraph.protocol.cluster.NodeInfo;
+import io.stratagraph.protocol.cluster.NodeRole;
+import io.stratagraph.raft.RaftOptions;
+import io.stratagraph.runtime.Cancellable;
+import io.stratagraph.runtime.NodeAddress;
+import io.stratagraph.runtime.NodeRuntime;
+import io.stratagraph.runtime.RpcMethod;
+import io.stratagraph.simulation.SimulatedMessage;
+import io.stratagraph.simulation.SimulatedNode;
+import io.stratagraph.simulation.Simulation;
+import io.stratagraph.storage.StorageNode;
+import io.stratagraph.storage.partition.PartitionOptions;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Predicate;
+
+/** Three simulated storage nodes, and index shards of two replicas: {@code index1} and {@code index2} hold shard 0. */
+final class IndexCluster {
+    static final int MAX_INTENT_COUNT = 30_000;
+
+    private static final int STORAGE_NODE_COUNT = 3;
+
+    final Simulation simulation;
+    final List<SimulatedNode> storageNodes = new ArrayList<>();
+    final List<SimulatedNode> indexNodes = new ArrayList<>();
+
+    private final ClusterShape shape;
+    private final Map<String, NodeAddress> metadataVoters = new LinkedHashMap<>();
+    private final Map<String, StorageNode> storageProcesses = new LinkedHashMap<>();
+    private final Map<String, IndexNode> indexProcesses = new LinkedHashMap<>();
+    private final Map<String, NodeRuntime> runtimes = new LinkedHashMap<>();
+    private int frontCount;
+
+    /** Messages that were taken off the network. */
+    record HeldMessages(List<SimulatedMessage> messages, Cancellable interception) {
+        void release() {
+            interception.cancel();
+            messages.forEach(SimulatedMessage::deliver);
+        }
+    }
+
+    IndexCluster(long seed, int partitionCount, int shardCount) {
+        simulation = new Simulation(seed);
+        shape = new ClusterShape(STORAGE_NODE_COUNT, 2 * shardCount, partitionCount, STORAGE_NODE_COUNT, 2);
+        for (int i = 1; i <= STORAGE_NODE_COUNT; i++) {
+            storageNodes.add(simulation.addNode("storage" + i));
+            metadataVoters.put("storage" + i, storageNodes.getLast().getAddress());
+        }
+        for (int i = 1; i <= shape.indexNodeCount(); i++) {
+            indexNodes.add(simulation.addNode("index" + i));
+        }
+        storageNodes.forEach(this::startStorageNode);
+        indexNodes.forEach(this::startIndexNode);
+        waitUntilReady();
+    }
+
+    void startIndexNode(SimulatedNode node) {
+        NodeRuntime runtime = startRuntime(node);
+        IndexNode process = new IndexNode(runtime, createConfig(node, NodeRole.INDEX));
+        indexProcesses.put(node.getName(), process);
+        runtime.getLoop().execute(process::start);
+    }
+
+    void waitUntilReady() {
+        simulation.runUntil(() -> storageProcesses.values().stream().allMatch(StorageNode::isReady)
+                && indexProcesses.values().stream().allMatch(IndexNode::isReady));
+    }
+
+    Front addFront(boolean forwardsIntents) {
+        SimulatedNode node = simulation.addNode("front" + ++frontCount);
+        return new Front(simulation, node, createConfig(node, NodeRole.FRONT), forwardsIntents);
+    }
+
+    SimulatedNode getLeader(int partitionId) {
+        Predicate<SimulatedNode> leads = node -> storageProcesses
+                .get(node.getName())
+                .getRaftHost()
+                .getGroup(partitionId)
+                .isLeaderReady();
+        simulation.runUntil(() -> storageNodes.stream().anyMatch(leads));
+        return storageNodes.stream().filter(leads).findFirst().orElseThrow();
+    }
+
+    /** Returns the counter {@code stratagraph.index.NAME} of the node's current process. */
+    long getCount(SimulatedNode node, String name) {
+        return (long) runtimes.get(node.getName())
+                .getMeterRegistry()
+                .counter("stratagraph.index." + name)
+                .count();
+    }
+
+    HeldMessages hold(RpcMethod<?, ?> method, Predicate<SimulatedMessage> filter) {
+        List<SimulatedMessage> messages = new ArrayList<>();
+        return new HeldMessages(
+                messages,
+                simulation
+                        .getNetwork()
+                        .addInterceptor(message -> message.getMethod().id() == method.id()
+                                && filter.test(message)
+                                && messages.add(message)));
+    }
+
+    void runForSeconds(long seconds) {
+        simulation.runFor(Duration.ofSeconds(seconds));
+    }
+
+    private void startStorageNode(SimulatedNode node) {
+        NodeRuntime runtime = startRuntime(node);
+        StorageNode process = new StorageNode(
+                runtime,
+                createConfig(node, NodeRole.STORAGE),
+                RaftOptions.DEFAULT,
+                new PartitionOptions(Duration.ofSeconds(15), Duration.ofSeconds(60), MAX_INTENT_COUNT));
+        storageProcesses.put(node.getName(), process);
+        runtime.getLoop().execute(process::start);
+    }
+
+    private NodeRuntime startRuntime(SimulatedNode node) {
+        NodeRuntime runtime = node.start();
+        runtimes.put(node.getName(), runtime);
+        return runtime;
+    }
+
+    private NodeConfig createConfig(SimulatedNode node, NodeRole role) {
+        return new NodeConfig(
+                new NodeInfo(node.getName(), role, node.getAddress(), node.getAddress(), ""),
+                metadataVoters,
+                shape,
+                16 << 20);
+    }
+}

@@ -1,0 +1,144 @@
+package io.stratagraph.verification.index;
+
+import static io.stratagraph.verification.index.Front.KEY;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.stratagraph.model.schema.IndexDefinition;
+import io.stratagraph.model.schema.IndexType;
+import io.stratagraph.model.schema.SchemaSpec;
+import io.stratagraph.protocol.storage.StorageMethods;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+class SchemaChangeTest {
+    private static final int VERTEX_COUNT = 3000;
+    private static final SchemaSpec.Index UNIQUE_INDEX = Front.createIndex(KEY, IndexType.STRING, true);
+
+    private final IndexCluster cluster = new IndexCluster(4, 4, 2);
+    private final Front front = cluster.addFront(false);
+    private final Map<Long, String> writtenValues = new HashMap<>();
+    private boolean writersStopped;
+    private int writeCount;
+
+    @BeforeEach
+    void createVertices() {
+        front.addVertices(VERTEX_COUNT, id -> "value" + id);
+    }
+
+    @Test
+    void buildsUniqueIndexUnderWrites() {
+        for (int writer = 0; writer < 4; writer++) {
+            writeUntilStopped(cluster.addFront(false), writer, 4);
+        }
+
+        assertThat(front.applySchema(UNIQUE_INDEX)).isEmpty();
+
+        writersStopped = true;
+        cluster.runForSeconds(1);
+        assertThat(writtenValues).hasSizeGreaterThan(10);
+        front.assertAllReplicasExact();
+        for (long id = 0; id < VERTEX_COUNT; id++) {
+            assertThat(front.find(writtenValues.getOrDefault(id, "value" + id))).containsExactly(id);
+        }
+        assertThatThrownBy(() -> front.set(0, "value" + (VERTEX_COUNT - 1)))
+                .hasMessageStartingWith("CONSTRAINT_VIOLATION");
+        front.set(VERTEX_COUNT - 1, "value0");
+    }
+
+    @Test
+    void indexesWriteThatWasPreparedBeforeIndexExisted() {
+        cluster.hold(StorageMethods.RESOLVE, message -> message.getSource().equals(front.node));
+        front.setAll(20, "pending");
+
+        assertThat(cluster.addFront(false).applySchema(Front.STRING_INDEX)).isEmpty();
+
+        assertThat(front.find("pending")).hasSize(20);
+    }
+
+    @Test
+    void uniqueIndexOverDuplicatesFailsAndNamesThem() {
+        front.set(1, "value10");
+        front.set(2, "value999");
+        SchemaSpec.Index other = Front.createIndex("other", IndexType.LONG, true);
+
+        assertThat(front.applySchema(UNIQUE_INDEX, other))
+                .singleElement()
+                .asString()
+                .startsWith("CONSTRAINT_VIOLATION")
+                .contains("'value10' on vertices 1 and 10", "'value999' on vertices 2 and 999");
+
+        assertThat(listIndexes()).containsExactly(other);
+        front.set(1, "value1");
+        front.set(2, "value2");
+        assertThat(front.applySchema(UNIQUE_INDEX)).isEmpty();
+    }
+
+    @Test
+    void indexOverValuesOfAnotherTypeFailsAndNamesVertices() {
+        front.set(42, 7);
+
+        assertThat(front.applySchema(Front.STRING_INDEX))
+                .singleElement()
+                .asString()
+                .startsWith("INVALID_REQUEST")
+                .contains("[42]");
+
+        assertThat(listIndexes()).isEmpty();
+    }
+
+    @Test
+    void droppedIndexCanBeAddedAgain() {
+        front.applySchema(UNIQUE_INDEX);
+        front.applySchema();
+        front.set(1, "changed");
+        front.set(2, "value1");
+
+        assertThat(front.applySchema(UNIQUE_INDEX)).isEmpty();
+
+        assertThat(front.find("value1")).containsExactly(2L);
+        front.assertAllReplicasExact();
+    }
+
+    @Test
+    void replicaThatWasDownBuildsIndexWhenItReturns() {
+        cluster.indexNodes.getFirst().kill();
+        front.applySchema(Front.STRING_INDEX);
+        assertThat(front.find("value7")).containsExactly(7L);
+
+        cluster.startIndexNode(cluster.indexNodes.getFirst());
+
+        cluster.waitUntilReady();
+        front.assertAllReplicasExact();
+    }
+
+    @Test
+    void applyingSameSchemaChangesNothing() {
+        front.applySchema(UNIQUE_INDEX);
+        List<IndexDefinition> before = front.view.getMap().schema().indexes();
+
+        front.applySchema(UNIQUE_INDEX);
+
+        assertThat(front.view.getMap().schema().indexes()).isEqualTo(before);
+    }
+
+    private List<SchemaSpec.Index> listIndexes() {
+        return front.view.getMap().schema().indexes().stream()
+                .map(SchemaSpec.Index::of)
+                .toList();
+    }
+
+    /** Gives new values to every {@code stride}th vertex of the first half. */
+    private void writeUntilStopped(Front writer, long id, int stride) {
+        String value = "written" + ++writeCount;
+        writer.startSet(id, value).thenRun(() -> {
+            writtenValues.put(id, value);
+            if (!writersStopped) {
+                writeUntilStopped(writer, (id + stride) % (VERTEX_COUNT / 2), stride);
+            }
+        });
+    }
+}
