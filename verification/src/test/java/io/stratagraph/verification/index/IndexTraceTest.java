@@ -9,7 +9,7 @@ import io.stratagraph.protocol.index.IntentBatch;
 import io.stratagraph.protocol.index.PostingScanResponse;
 import io.stratagraph.protocol.index.PullRequest;
 import io.stratagraph.protocol.index.PullResponse;
-import io.stratagraph.protocol.storage.StorageMethods;
+import io.stratagraph.protocol.transaction.TransactionMethods;
 import io.stratagraph.simulation.SimulatedMessage;
 import io.stratagraph.simulation.SimulatedNode;
 import io.stratagraph.verification.index.IndexCluster.HeldMessages;
@@ -150,7 +150,7 @@ class IndexTraceTest {
         front.addVertices(1, id -> "A");
         front.set(0);
         Front dropping = cluster.addFront(false);
-        HeldMessages prepares = cluster.hold(StorageMethods.PREPARE, message -> isFrom(dropping.node, message));
+        HeldMessages prepares = cluster.hold(TransactionMethods.PREPARE, message -> isFrom(dropping.node, message));
         CompletableFuture<Void> drop = dropping.startWrite(transaction -> transaction.dropVertex(ElementId.of(0)));
         cluster.simulation.runUntil(() -> !prepares.messages().isEmpty());
 
@@ -170,7 +170,7 @@ class IndexTraceTest {
         writer.applySchema(Front.STRING_INDEX);
         writer.addVertices(20, id -> "A");
         partitioned.runForSeconds(1);
-        partitioned.hold(StorageMethods.RESOLVE, message -> isFrom(writer.node, message));
+        partitioned.hold(TransactionMethods.RESOLVE, message -> isFrom(writer.node, message));
 
         writer.setAll(20, "B");
 

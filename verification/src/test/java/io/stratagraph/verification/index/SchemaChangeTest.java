@@ -7,7 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.stratagraph.model.schema.IndexDefinition;
 import io.stratagraph.model.schema.IndexType;
 import io.stratagraph.model.schema.SchemaSpec;
-import io.stratagraph.protocol.storage.StorageMethods;
+import io.stratagraph.protocol.transaction.TransactionMethods;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -51,7 +51,7 @@ class SchemaChangeTest {
 
     @Test
     void indexesWriteThatWasPreparedBeforeIndexExisted() {
-        cluster.hold(StorageMethods.RESOLVE, message -> message.getSource().equals(front.node));
+        cluster.hold(TransactionMethods.RESOLVE, message -> message.getSource().equals(front.node));
         front.setAll(20, "pending");
 
         assertThat(cluster.addFront(false).applySchema(Front.STRING_INDEX)).isEmpty();
