@@ -30,6 +30,12 @@ final class ShardRouter {
     /** Above the time that a partition may be leaderless, during which no replica of its shard is fresh. */
     private static final long SEARCH_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(1500);
 
+    /** Applies from a timeout of a shard until its next answer, so that searches do not accumulate meanwhile. */
+    private static final long OUTAGE_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+
+    /** After this long without a timeout, a shard has the full timeout again. */
+    private static final long OUTAGE_MEMORY_NANOS = TimeUnit.SECONDS.toNanos(1);
+
     private static final long MIN_HEDGE_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(8);
     private static final long MAX_HEDGE_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
     private static final int HEDGE_LATENCY_MULTIPLE = 4;
@@ -41,6 +47,7 @@ final class ShardRouter {
     private final EventLoop loop;
     private final ClusterView view;
     private final Map<Replica, Long> nextProbeNanosOfAvoided = new HashMap<>();
+    private final Map<Integer, Long> lastTimeoutNanosByShard = new HashMap<>();
     private long meanLatencyNanos;
 
     private record Replica(int shardId, String nodeName) {}
@@ -62,10 +69,17 @@ final class ShardRouter {
         return search.result;
     }
 
+    private long getTimeoutNanos(int shardId) {
+        Long lastTimeoutNanos = lastTimeoutNanosByShard.get(shardId);
+        return lastTimeoutNanos != null && loop.getNanos() - lastTimeoutNanos < OUTAGE_MEMORY_NANOS
+                ? OUTAGE_TIMEOUT_NANOS
+                : SEARCH_TIMEOUT_NANOS;
+    }
+
     private final class HedgedSearch {
         private final SearchRequest request;
         private final CompletableFuture<SearchPage> result = new CompletableFuture<>();
-        private final long deadlineNanos = loop.getNanos() + SEARCH_TIMEOUT_NANOS;
+        private final long startNanos = loop.getNanos();
         private final ArrayDeque<Replica> untried = new ArrayDeque<>(2);
         /** In the order in which they were asked. */
         private final List<Replica> awaited = new ArrayList<>(2);
@@ -106,13 +120,15 @@ final class ShardRouter {
 
         private void askNext() {
             cancelTimer();
-            if (loop.getNanos() - deadlineNanos >= 0) {
+            long elapsedNanos = loop.getNanos() - startNanos;
+            if (elapsedNanos >= getTimeoutNanos(request.shardId())) {
+                lastTimeoutNanosByShard.put(request.shardId(), loop.getNanos());
                 awaited.forEach(replica -> failureReasons.put(replica.nodeName(), "no answer"));
                 result.completeExceptionally(StratagraphException.retryable(
-                        "No replica of index shard=%d served the search within timeoutMillis=%d: %s"
+                        "No replica of index shard=%d served the search within elapsedMillis=%d: %s"
                                 .formatted(
                                         request.shardId(),
-                                        TimeUnit.NANOSECONDS.toMillis(SEARCH_TIMEOUT_NANOS),
+                                        TimeUnit.NANOSECONDS.toMillis(elapsedNanos),
                                         failureReasons)));
             } else if (untried.isEmpty()) {
                 timer = loop.schedule(RETRY_DELAY_NANOS, this::startRound);
@@ -125,7 +141,7 @@ final class ShardRouter {
         }
 
         private void send(Replica replica) {
-            long startNanos = loop.getNanos();
+            long sendNanos = loop.getNanos();
             awaited.add(replica);
             runtime.getRpc()
                     .call(
@@ -135,7 +151,7 @@ final class ShardRouter {
                             SEARCH_TIMEOUT_NANOS)
                     .whenComplete((page, error) -> {
                         if (error == null) {
-                            onPage(replica, page, loop.getNanos() - startNanos);
+                            onPage(replica, page, loop.getNanos() - sendNanos);
                         } else {
                             onFailure(replica, Futures.unwrap(error));
                         }
@@ -144,6 +160,7 @@ final class ShardRouter {
 
         private void onPage(Replica replica, SearchPage page, long latencyNanos) {
             nextProbeNanosOfAvoided.remove(replica);
+            lastTimeoutNanosByShard.remove(replica.shardId());
             if (result.isDone()) {
                 return;
             }

@@ -120,11 +120,15 @@ class IndexFailureTest {
     void failsSearchesQuicklyAndAcceptsWritesWithoutReplicas() {
         cluster.indexNodes.forEach(SimulatedNode::pause);
         front.set(0, "changed");
-        long startNanos = cluster.simulation.getNanos();
 
-        assertThatThrownBy(() -> front.find("changed")).hasMessageContainingAll("RETRYABLE", "index1=no answer");
+        for (Duration timeout : List.of(Duration.ofSeconds(2), Duration.ofMillis(200))) {
+            long startNanos = cluster.simulation.getNanos();
+            assertThatThrownBy(() -> front.find("changed")).hasMessageContainingAll("RETRYABLE", "index1", "index2");
+            assertThat(Duration.ofNanos(cluster.simulation.getNanos() - startNanos)).isLessThan(timeout);
+        }
 
-        assertThat(Duration.ofNanos(cluster.simulation.getNanos() - startNanos)).isLessThan(Duration.ofSeconds(2));
+        replica.resume();
+        assertThat(front.find("changed")).containsExactly(0L);
     }
 
     @Test

@@ -29,6 +29,7 @@ class IndexTraceTest {
     @BeforeEach
     void createIndex() {
         front.applySchema(Front.STRING_INDEX);
+        cluster.runForSeconds(2);
     }
 
     /** Rejected rule: skip every position already seen. */

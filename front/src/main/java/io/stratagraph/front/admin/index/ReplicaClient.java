@@ -12,6 +12,7 @@ import io.stratagraph.runtime.RpcMethod;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
 
 /** Calls named index nodes for operator commands. */
 public final class ReplicaClient {
@@ -40,7 +41,7 @@ public final class ReplicaClient {
         return call(nodeName, IndexMethods.GET_STATUS, shardId, STATUS_TIMEOUT_NANOS);
     }
 
-    /** Calls the node once; a node that does not answer gives a retryable failure. */
+    /** Calls an idempotent method. A node that does not answer gives a retryable failure. */
     <Q, R> CompletableFuture<R> call(String nodeName, RpcMethod<Q, R> method, Q request) {
         return call(nodeName, method, request, CALL_TIMEOUT_NANOS);
     }
@@ -50,8 +51,14 @@ public final class ReplicaClient {
     }
 
     private <Q, R> CompletableFuture<R> call(String nodeName, RpcMethod<Q, R> method, Q request, long timeoutNanos) {
-        return runtime.getRpc()
-                .call(view.getRouter().getAddress(nodeName), method, request, timeoutNanos)
+        Supplier<CompletableFuture<R>> attempt =
+                () -> runtime.getRpc().call(view.getRouter().getAddress(nodeName), method, request, timeoutNanos);
+        return attempt.get()
+                // The connection may have belonged to an earlier process of the node.
+                .exceptionallyCompose(error -> Futures.unwrap(error) instanceof RpcException failure
+                                && failure.getKind() == RpcException.Kind.CONNECTION_LOST
+                        ? attempt.get()
+                        : CompletableFuture.failedFuture(error))
                 .exceptionallyCompose(error -> CompletableFuture.failedFuture(
                         Futures.unwrap(error) instanceof RpcException failure
                                 ? StratagraphException.retryable(
