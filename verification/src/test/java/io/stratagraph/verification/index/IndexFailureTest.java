@@ -45,7 +45,8 @@ class IndexFailureTest {
         for (int round = 0; round < 100; round++) {
             long id = round % 3;
             CompletableFuture<?>[] writes = fronts.stream()
-                    .map(writer -> writer.startSet(id, "value" + cluster.simulation.getRandom().nextInt(3)))
+                    .map(writer -> writer.startSet(
+                            id, "value" + cluster.simulation.getRandom().nextInt(3)))
                     .toArray(CompletableFuture<?>[]::new);
             cluster.simulation.await(CompletableFuture.allOf(writes).exceptionally(error -> null));
         }
@@ -124,7 +125,8 @@ class IndexFailureTest {
         for (Duration timeout : List.of(Duration.ofSeconds(2), Duration.ofMillis(200))) {
             long startNanos = cluster.simulation.getNanos();
             assertThatThrownBy(() -> front.find("changed")).hasMessageContainingAll("RETRYABLE", "index1", "index2");
-            assertThat(Duration.ofNanos(cluster.simulation.getNanos() - startNanos)).isLessThan(timeout);
+            assertThat(Duration.ofNanos(cluster.simulation.getNanos() - startNanos))
+                    .isLessThan(timeout);
         }
 
         replica.resume();

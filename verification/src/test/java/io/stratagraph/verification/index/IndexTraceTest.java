@@ -210,7 +210,8 @@ class IndexTraceTest {
         PullRequest request = new PullRequest(
                 PullRequest.NO_REPLICA, PullRequest.NO_TIMESTAMP, 1000, List.of(new PullRequest.Partition(0, 0, 0)));
         PullResponse response = cluster.simulation.await(front.startCall(leader, IndexMethods.PULL, request));
-        return new IntentBatch(0, 1, ((PullResponse.Intents) response.partitions().getFirst()).records());
+        return new IntentBatch(
+                0, 1, ((PullResponse.Intents) response.partitions().getFirst()).records());
     }
 
     private void push(IntentBatch batch) {
@@ -218,7 +219,8 @@ class IndexTraceTest {
     }
 
     private HeldMessages holdScanPages() {
-        return cluster.hold(IndexMethods.SCAN_POSTINGS, message -> message.getTarget().equals(replica));
+        return cluster.hold(
+                IndexMethods.SCAN_POSTINGS, message -> message.getTarget().equals(replica));
     }
 
     private static boolean isFrom(SimulatedNode node, SimulatedMessage message) {
