@@ -27,23 +27,35 @@ public final class CredentialOptions {
 
     public AdminClient createClient(NodeAddress endpoint) {
         HttpClient.Builder builder = AdminClient.createHttpBuilder();
-        if (trustedCertificates != null) {
-            try {
-                builder.sslContext(((JdkSslContext) SslContextBuilder.forClient()
-                                .sslProvider(SslProvider.JDK)
-                                .trustManager(trustedCertificates.toFile())
-                                .build())
-                        .context());
-            } catch (SSLException | IllegalArgumentException e) {
-                throw new CommandException(
-                        "Cannot read --tls-ca=%s: %s".formatted(trustedCertificates, e.getMessage()), e);
-            }
+        JdkSslContext sslContext = createSslContext();
+        if (sslContext != null) {
+            builder.sslContext(sslContext.context());
         }
-        return new AdminClient(
-                builder.build(), trustedCertificates == null ? "http" : "https", endpoint, getAuthorization());
+        return new AdminClient(builder.build(), sslContext == null ? "http" : "https", endpoint, getAuthorization());
     }
 
-    private @Nullable String getAuthorization() {
+    /** Returns null without {@code --tls-ca}. */
+    public @Nullable JdkSslContext createSslContext() {
+        if (trustedCertificates == null) {
+            return null;
+        }
+        try {
+            return (JdkSslContext) SslContextBuilder.forClient()
+                    .sslProvider(SslProvider.JDK)
+                    .trustManager(trustedCertificates.toFile())
+                    .endpointIdentificationAlgorithm("HTTPS")
+                    .build();
+        } catch (SSLException | IllegalArgumentException e) {
+            throw new CommandException("Cannot read --tls-ca=%s: %s".formatted(trustedCertificates, e.getMessage()), e);
+        }
+    }
+
+    public @Nullable String getUser() {
+        return user;
+    }
+
+    /** Returns null without {@code --user}. */
+    public @Nullable String getPassword() {
         if (user == null) {
             return null;
         }
@@ -51,6 +63,14 @@ public final class CredentialOptions {
         if (password == null) {
             throw new CommandException("--user needs the password in the environment variable " + PASSWORD_VARIABLE);
         }
-        return "Basic " + Base64.getEncoder().encodeToString((user + ":" + password).getBytes(StandardCharsets.UTF_8));
+        return password;
+    }
+
+    private @Nullable String getAuthorization() {
+        return user == null
+                ? null
+                : "Basic "
+                        + Base64.getEncoder()
+                                .encodeToString((user + ":" + getPassword()).getBytes(StandardCharsets.UTF_8));
     }
 }

@@ -3,6 +3,7 @@ package io.stratagraph.front;
 import io.stratagraph.front.admin.StatusOperation;
 import io.stratagraph.front.admin.index.IndexOperations;
 import io.stratagraph.front.admin.schema.SchemaOperations;
+import io.stratagraph.front.load.LoadOperation;
 import io.stratagraph.front.server.AdminOperation;
 import io.stratagraph.front.transaction.TransactionManager;
 import io.stratagraph.protocol.cluster.ClusterView;
@@ -20,6 +21,7 @@ final class AdminOperations {
         operations.add(new StatusOperation(view));
         operations.addAll(SchemaOperations.create(runtime, view, transactions));
         operations.addAll(IndexOperations.create(runtime, view));
+        operations.add(new LoadOperation(transactions));
         return operations;
     }
 }

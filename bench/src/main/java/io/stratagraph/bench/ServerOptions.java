@@ -1,0 +1,30 @@
+package io.stratagraph.bench;
+
+import io.stratagraph.bench.client.Servers;
+import io.stratagraph.cli.AdminClient;
+import io.stratagraph.cli.CredentialOptions;
+import io.stratagraph.runtime.NodeAddress;
+import java.util.List;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+/** The options that name the servers under test. */
+final class ServerOptions {
+    @Option(
+            names = {"--endpoints", "--endpoint"},
+            split = ",",
+            paramLabel = "HOST:PORT",
+            description = "The front servers (default: 127.0.0.1:8182).")
+    private List<NodeAddress> endpoints = List.of(new NodeAddress("127.0.0.1", 8182));
+
+    @Mixin
+    private CredentialOptions credentials = new CredentialOptions();
+
+    Servers toServers() {
+        return new Servers(endpoints, credentials.getUser(), credentials.getPassword(), credentials.createSslContext());
+    }
+
+    AdminClient createAdminClient() {
+        return credentials.createClient(endpoints.getFirst());
+    }
+}

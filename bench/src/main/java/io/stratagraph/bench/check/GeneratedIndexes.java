@@ -1,0 +1,26 @@
+package io.stratagraph.bench.check;
+
+import io.stratagraph.bench.data.Dataset;
+import io.stratagraph.bench.data.GeneratedLinks;
+import io.stratagraph.bench.data.VertexKind;
+
+/** The inverse of the generated links, which is built once and serves every run: 4 bytes per link and per vertex. */
+public final class GeneratedIndexes {
+    private final IntMultimap accountsByIdentifier;
+
+    public GeneratedIndexes(Dataset dataset) {
+        this.accountsByIdentifier = new IntMultimap(dataset.getVertexCount(), sink -> {
+            int[] identifiers = new int[GeneratedLinks.MAX_LINKS_PER_ACCOUNT];
+            for (int account = 0; account < dataset.getCount(VertexKind.ACCOUNT); account++) {
+                int count = dataset.getLinks().getIdentifiers(account, identifiers);
+                for (int index = 0; index < count; index++) {
+                    sink.add(identifiers[index], account);
+                }
+            }
+        });
+    }
+
+    IntMultimap getAccountsByIdentifier() {
+        return accountsByIdentifier;
+    }
+}

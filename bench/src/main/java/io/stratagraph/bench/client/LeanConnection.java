@@ -1,0 +1,229 @@
+package io.stratagraph.bench.client;
+
+import io.netty.bootstrap.Bootstrap;
+import io.netty.buffer.ByteBuf;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInitializer;
+import io.netty.channel.ChannelOption;
+import io.netty.channel.EventLoop;
+import io.netty.channel.SimpleChannelInboundHandler;
+import io.netty.channel.epoll.Epoll;
+import io.netty.channel.epoll.EpollSocketChannel;
+import io.netty.channel.socket.nio.NioSocketChannel;
+import io.netty.handler.codec.http.DefaultHttpHeaders;
+import io.netty.handler.codec.http.HttpClientCodec;
+import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.handler.codec.http.HttpHeaders;
+import io.netty.handler.codec.http.HttpObjectAggregator;
+import io.netty.handler.codec.http.websocketx.BinaryWebSocketFrame;
+import io.netty.handler.codec.http.websocketx.WebSocketClientProtocolConfig;
+import io.netty.handler.codec.http.websocketx.WebSocketClientProtocolHandler;
+import io.netty.handler.codec.http.websocketx.WebSocketClientProtocolHandler.ClientHandshakeStateEvent;
+import io.netty.handler.codec.http.websocketx.WebSocketFrameAggregator;
+import io.netty.handler.ssl.SslContext;
+import io.stratagraph.model.ErrorCode;
+import io.stratagraph.runtime.NodeAddress;
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.Base64;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.TimeUnit;
+import org.apache.tinkerpop.gremlin.process.traversal.Bytecode;
+import org.apache.tinkerpop.gremlin.util.Tokens;
+import org.apache.tinkerpop.gremlin.util.message.RequestMessage;
+import org.apache.tinkerpop.gremlin.util.message.ResponseMessage;
+import org.apache.tinkerpop.gremlin.util.message.ResponseStatusCode;
+import org.apache.tinkerpop.gremlin.util.ser.GraphBinaryMessageSerializerV1;
+import org.apache.tinkerpop.gremlin.util.ser.SerializationException;
+import org.jspecify.annotations.Nullable;
+
+/** One pipelined WebSocket connection to a Gremlin server, which reconnects by itself. Confined to its event loop. */
+final class LeanConnection {
+    private static final GraphBinaryMessageSerializerV1 SERIALIZER = new GraphBinaryMessageSerializerV1();
+    private static final Map<String, String> ALIASES = Map.of("g", "g");
+    private static final int MAX_OPEN_REQUESTS = 8192;
+    private static final int MAX_MESSAGE_BYTES = 10 << 20;
+    private static final int CONNECT_TIMEOUT_MILLIS = 3_000;
+    private static final int RECONNECT_DELAY_MILLIS = 250;
+
+    private record OpenRequest(CompletableFuture<List<Object>> future, List<Object> results) {}
+
+    private final EventLoop loop;
+    private final Servers servers;
+    private final NodeAddress endpoint;
+    private final Map<UUID, OpenRequest> openRequests = new HashMap<>();
+    private final CompletableFuture<Void> firstAttempt = new CompletableFuture<>();
+    /** Not null from the end of the handshake until the connection closes. */
+    private @Nullable Channel channel;
+
+    private boolean hasUnflushedWrites;
+    private boolean isClosed;
+
+    LeanConnection(EventLoop loop, Servers servers, NodeAddress endpoint) {
+        this.servers = servers;
+        this.loop = loop;
+        this.endpoint = endpoint;
+        loop.execute(this::connect);
+    }
+
+    CompletableFuture<Void> getFirstAttemptFuture() {
+        return firstAttempt;
+    }
+
+    boolean canSend() {
+        return channel != null && openRequests.size() < MAX_OPEN_REQUESTS;
+    }
+
+    CompletableFuture<List<Object>> send(Bytecode bytecode) {
+        Channel openChannel = channel;
+        if (openChannel == null) {
+            throw new IllegalStateException("The connection to endpoint=%s is closed".formatted(endpoint));
+        }
+        ThreadLocalRandom random = ThreadLocalRandom.current();
+        UUID requestId = new UUID(random.nextLong(), random.nextLong());
+        RequestMessage message = RequestMessage.build(Tokens.OPS_BYTECODE)
+                .overrideRequestId(requestId)
+                .processor("traversal")
+                .addArg(Tokens.ARGS_GREMLIN, bytecode)
+                .addArg(Tokens.ARGS_ALIASES, ALIASES)
+                .create();
+        ByteBuf payload;
+        try {
+            payload = SERIALIZER.serializeRequestAsBinary(message, openChannel.alloc());
+        } catch (SerializationException exception) {
+            throw new IllegalArgumentException("Cannot serialize bytecode=" + bytecode, exception);
+        }
+        OpenRequest request = new OpenRequest(new CompletableFuture<>(), new ArrayList<>());
+        openRequests.put(requestId, request);
+        openChannel.write(new BinaryWebSocketFrame(payload), openChannel.voidPromise());
+        hasUnflushedWrites = true;
+        return request.future();
+    }
+
+    void flush() {
+        if (hasUnflushedWrites && channel != null) {
+            hasUnflushedWrites = false;
+            channel.flush();
+        }
+    }
+
+    void close() {
+        isClosed = true;
+        if (channel != null) {
+            channel.close();
+        }
+    }
+
+    private void connect() {
+        if (isClosed) {
+            return;
+        }
+        WebSocketClientProtocolConfig config = WebSocketClientProtocolConfig.newBuilder()
+                .webSocketUri("ws://" + endpoint + "/gremlin")
+                .customHeaders(createHandshakeHeaders())
+                .maxFramePayloadLength(MAX_MESSAGE_BYTES)
+                .handshakeTimeoutMillis(CONNECT_TIMEOUT_MILLIS)
+                .generateOriginHeader(false)
+                .build();
+        ChannelFuture attempt = new Bootstrap()
+                .group(loop)
+                .channel(Epoll.isAvailable() ? EpollSocketChannel.class : NioSocketChannel.class)
+                .option(ChannelOption.TCP_NODELAY, true)
+                .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_TIMEOUT_MILLIS)
+                .handler(new ChannelInitializer<>() {
+                    @Override
+                    protected void initChannel(Channel newChannel) {
+                        SslContext sslContext = servers.sslContext();
+                        if (sslContext != null) {
+                            newChannel
+                                    .pipeline()
+                                    .addLast(sslContext.newHandler(
+                                            newChannel.alloc(), endpoint.host(), endpoint.port()));
+                        }
+                        newChannel
+                                .pipeline()
+                                .addLast(
+                                        new HttpClientCodec(),
+                                        new HttpObjectAggregator(MAX_MESSAGE_BYTES),
+                                        new WebSocketClientProtocolHandler(config),
+                                        new WebSocketFrameAggregator(MAX_MESSAGE_BYTES),
+                                        new ResponseHandler());
+                    }
+                })
+                .connect(endpoint.host(), endpoint.port());
+        attempt.channel().closeFuture().addListener(_ -> handleDisconnect());
+    }
+
+    /** Authenticates in the handshake, which spares this client the SASL exchange. */
+    private HttpHeaders createHandshakeHeaders() {
+        HttpHeaders headers = new DefaultHttpHeaders();
+        if (servers.user() != null) {
+            byte[] credentials = (servers.user() + ":" + servers.password()).getBytes(StandardCharsets.UTF_8);
+            headers.set(
+                    HttpHeaderNames.AUTHORIZATION,
+                    "Basic " + Base64.getEncoder().encodeToString(credentials));
+        }
+        return headers;
+    }
+
+    private void handleDisconnect() {
+        channel = null;
+        firstAttempt.complete(null);
+        List<OpenRequest> lostRequests = List.copyOf(openRequests.values());
+        openRequests.clear();
+        RequestFailure failure = new RequestFailure(ErrorCode.UNKNOWN_OUTCOME, "The connection closed");
+        lostRequests.forEach(request -> request.future().completeExceptionally(failure));
+        if (!isClosed) {
+            loop.schedule(this::connect, RECONNECT_DELAY_MILLIS, TimeUnit.MILLISECONDS);
+        }
+    }
+
+    private void handleResponse(ResponseMessage response) {
+        ResponseStatusCode code = response.getStatus().getCode();
+        OpenRequest request = code == ResponseStatusCode.PARTIAL_CONTENT
+                ? openRequests.get(response.getRequestId())
+                : openRequests.remove(response.getRequestId());
+        if (request == null) {
+            return;
+        }
+        if (response.getResult().getData() instanceof List<?> batch) {
+            batch.forEach(result -> Traversers.addExpanded(result, request.results()));
+        }
+        switch (code) {
+            case PARTIAL_CONTENT -> {}
+            case SUCCESS, NO_CONTENT -> request.future().complete(request.results());
+            default ->
+                request.future()
+                        .completeExceptionally(
+                                RequestFailure.fromMessage(response.getStatus().getMessage()));
+        }
+    }
+
+    private final class ResponseHandler extends SimpleChannelInboundHandler<BinaryWebSocketFrame> {
+        @Override
+        public void userEventTriggered(ChannelHandlerContext context, Object event) {
+            if (ClientHandshakeStateEvent.HANDSHAKE_COMPLETE.equals(event)) {
+                channel = context.channel();
+                firstAttempt.complete(null);
+            }
+        }
+
+        @Override
+        protected void channelRead0(ChannelHandlerContext context, BinaryWebSocketFrame frame)
+                throws SerializationException {
+            handleResponse(SERIALIZER.deserializeResponse(frame.content()));
+        }
+
+        @Override
+        public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+            context.close();
+        }
+    }
+}

@@ -1,0 +1,2 @@
+/** Gremlin clients: a lean Netty sender and the stock driver, behind one interface. */
+package io.stratagraph.bench.client;

@@ -1,0 +1,73 @@
+package io.stratagraph.bench.report;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.stratagraph.cli.AdminClient;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+
+/** Reads the {@code /metrics} page of every node of a Stratagraph cluster. */
+public final class ClusterMonitor implements ResourceMonitor {
+    private static final Duration TIMEOUT = Duration.ofSeconds(3);
+
+    private final HttpClient http = AdminClient.createHttpBuilder().build();
+    private final JsonNode nodes;
+
+    /** Takes the list of nodes from the cluster's status, and opens the connections before a run needs them. */
+    public ClusterMonitor(AdminClient client) {
+        this.nodes = client.callJson("status", Map.of()).path("nodes");
+        readCounters();
+    }
+
+    @Override
+    public Map<String, ProcessCounters> readCounters() {
+        Map<String, ProcessCounters> counters = new ConcurrentHashMap<>();
+        List<CompletableFuture<?>> reads = new ArrayList<>();
+        for (JsonNode node : nodes) {
+            URI uri = URI.create("http://" + node.path("admin_address").asText() + "/metrics");
+            reads.add(http.sendAsync(
+                            HttpRequest.newBuilder(uri).timeout(TIMEOUT).build(), HttpResponse.BodyHandlers.ofString())
+                    .thenAccept(response -> counters.put(
+                            node.path("name").asText(),
+                            parseCounters(node.path("role").asText(), response.body())))
+                    .exceptionally(_ -> null));
+        }
+        reads.forEach(CompletableFuture::join);
+        return counters;
+    }
+
+    @Override
+    public List<String> getProcessNames() {
+        return nodes.valueStream().map(node -> node.path("name").asText()).toList();
+    }
+
+    private static ProcessCounters parseCounters(String tier, String page) {
+        long sampleNanos = System.nanoTime();
+        Map<String, Double> totals = new HashMap<>();
+        page.lines()
+                .filter(line -> line.startsWith("process_") || line.startsWith("stratagraph_"))
+                .forEach(line -> totals.merge(
+                        line.split("[{ ]", 2)[0],
+                        Double.parseDouble(line.substring(line.lastIndexOf(' ') + 1)),
+                        Double::sum));
+        Double cpuSeconds = totals.get("process_cpu_seconds_total");
+        if (cpuSeconds == null) {
+            throw new IllegalStateException("The metrics page has no process_cpu_seconds_total");
+        }
+        return new ProcessCounters(
+                tier,
+                sampleNanos,
+                cpuSeconds,
+                totals.getOrDefault("stratagraph_front_key_reads_total", 0.0),
+                totals.getOrDefault("process_resident_memory_bytes", 0.0),
+                totals.getOrDefault("stratagraph_data_directory_bytes", 0.0));
+    }
+}

@@ -1,0 +1,33 @@
+package io.stratagraph.bench.report;
+
+import java.util.List;
+import java.util.Map;
+
+/** Reads the resource counters of the server processes. */
+public interface ResourceMonitor {
+    /**
+     * The counters of one process. {@code cpuSeconds} and {@code keyReadCount} only grow while the process lives.
+     *
+     * @param sampleNanos the value of {@link System#nanoTime()} when the counters were read
+     */
+    record ProcessCounters(
+            String tier,
+            long sampleNanos,
+            double cpuSeconds,
+            double keyReadCount,
+            double residentBytes,
+            double diskBytes) {}
+
+    /** The counters of the processes that answered, by name, and the CPU time of the load generator. */
+    record Sample(Map<String, ProcessCounters> processes, long sampleNanos, double generatorCpuSeconds) {}
+
+    List<String> getProcessNames();
+
+    Map<String, ProcessCounters> readCounters();
+
+    default Sample takeSample() {
+        long cpuNanos =
+                ProcessHandle.current().info().totalCpuDuration().orElseThrow().toNanos();
+        return new Sample(readCounters(), System.nanoTime(), cpuNanos / 1e9);
+    }
+}

@@ -1,0 +1,10 @@
+package io.stratagraph.bench.report;
+
+/** The raw observations of one run; {@code edgeCount} includes the edges that all runs have added. */
+public record RunResult(
+        int rate,
+        int durationSeconds,
+        long edgeCount,
+        int finalCheckCount,
+        Measurements measurements,
+        ResourceUsage usage) {}

@@ -1,0 +1,2 @@
+/** Latency measurements, server resource usage and the benchmark report. */
+package io.stratagraph.bench.report;

@@ -1,0 +1,117 @@
+package io.stratagraph.bench.run;
+
+import io.stratagraph.bench.check.AnswerChecker;
+import io.stratagraph.bench.check.GeneratedIndexes;
+import io.stratagraph.bench.check.WriteOutcomes;
+import io.stratagraph.bench.client.StockSender;
+import io.stratagraph.bench.data.Dataset;
+import io.stratagraph.bench.report.Measurements;
+import io.stratagraph.bench.report.ResourceMonitor;
+import io.stratagraph.bench.report.ResourceUsage;
+import io.stratagraph.bench.report.RunResult;
+import io.stratagraph.bench.run.BenchmarkRecords.LoadState;
+import io.stratagraph.bench.traffic.Schedule;
+import io.stratagraph.cli.CommandException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+
+/** Runs the fraud-check traffic against a loaded graph, any number of times, and checks every answer. */
+public final class Benchmark implements AutoCloseable {
+    private static final int OPERATIONS_PER_SECOND_PER_THREAD = 20_000;
+
+    private final RunSettings settings;
+    private final ResourceMonitor monitor;
+    private final Consumer<String> progress;
+    private final StockSender stockSender;
+    private final Dataset dataset;
+    private final GeneratedIndexes generatedIndexes;
+    private final RunHistory history;
+
+    /** Reads the size and the seed of the graph, and its earlier runs, from the graph itself. */
+    public Benchmark(RunSettings settings, ResourceMonitor monitor, Consumer<String> progress) {
+        this.settings = settings;
+        this.monitor = monitor;
+        this.progress = progress;
+        this.stockSender = new StockSender(
+                settings.servers(),
+                settings.driver() == RunSettings.Driver.STOCK ? settings.connectionsPerEndpoint() : 1);
+        try {
+            BenchmarkRecords records = new BenchmarkRecords(stockSender);
+            LoadState state = records.readLoadState();
+            if (state == null || !state.isComplete()) {
+                throw new CommandException("The graph holds no complete benchmark data; run `bench load` first");
+            }
+            this.dataset = new Dataset(state.spec());
+            this.history = new RunHistory(records, dataset, settings.generatorIndex());
+        } catch (RuntimeException exception) {
+            stockSender.close();
+            throw exception;
+        }
+        progress.accept("Found %,d edges of seed %d, and %,d writes of %d earlier runs"
+                .formatted(
+                        dataset.getSpec().edgeCount(),
+                        dataset.getSpec().seed(),
+                        history.getNextWrite(),
+                        history.getRunCount()));
+        this.generatedIndexes = new GeneratedIndexes(dataset);
+    }
+
+    /** Runs the warm-up, the measured interval and the final checks at {@code rate}, the total of all generators. */
+    public RunResult run(int rate) throws InterruptedException {
+        Measurements measurements = new Measurements(settings.recordsWindows());
+        ResourceUsage usage = sendTraffic(rate, measurements);
+        AnswerChecker checker = new AnswerChecker(generatedIndexes, history.replay(null));
+        progress.accept("Checking %,d answers after the writes".formatted(settings.finalCheckCount()));
+        new FinalChecks(stockSender, checker).run(settings.finalCheckCount(), settings.generatorIndex(), measurements);
+        return new RunResult(
+                rate,
+                settings.durationSeconds(),
+                dataset.getSpec().edgeCount() + checker.getWrittenEdgeCount(),
+                settings.finalCheckCount(),
+                measurements,
+                usage);
+    }
+
+    private ResourceUsage sendTraffic(int rate, Measurements measurements) throws InterruptedException {
+        long operationCount = (long) rate * (settings.warmUpSeconds() + settings.durationSeconds());
+        Schedule plan = new Schedule(
+                settings.seed(), history.getNextWrite(), 0, rate, operationCount, settings.generatorCount());
+        WriteOutcomes outcomes = history.replay(plan);
+        AnswerChecker checker = new AnswerChecker(generatedIndexes, outcomes);
+        int threadCount = getThreadCount(rate);
+        ResourceUsage usage;
+        try (SenderPool pool = new SenderPool(settings, threadCount, stockSender)) {
+            List<SendLoop> loops = new ArrayList<>();
+            for (SenderPool.Lane lane : pool.getLanes()) {
+                loops.add(new SendLoop(lane.loop(), lane.sender(), settings, checker, loops.size(), threadCount));
+            }
+            progress.accept("Sending %,d operations/s: %d s of warm-up, then %d s"
+                    .formatted(rate, settings.warmUpSeconds(), settings.durationSeconds()));
+            Schedule schedule = history.startRun(plan);
+            outcomes.getWrites().setStartMicros(schedule.startMicros());
+            List<CompletableFuture<Measurements>> results =
+                    loops.stream().map(SendLoop::start).toList();
+            EpochClock.sleepUntil(schedule.getSendMicros((long) rate * settings.warmUpSeconds()));
+            ResourceMonitor.Sample startSample = monitor.takeSample();
+            EpochClock.sleepUntil(schedule.getSendMicros(operationCount));
+            usage = ResourceUsage.between(monitor.getProcessNames(), startSample, monitor.takeSample());
+            results.forEach(result -> measurements.add(result.join()));
+        }
+        history.finishRun(outcomes, measurements);
+        return usage;
+    }
+
+    private int getThreadCount(int rate) {
+        int neededCount = Math.ceilDiv(rate / settings.generatorCount(), OPERATIONS_PER_SECOND_PER_THREAD);
+        return settings.threadCount() > 0
+                ? settings.threadCount()
+                : Math.clamp(neededCount, 1, Runtime.getRuntime().availableProcessors());
+    }
+
+    @Override
+    public void close() {
+        stockSender.close();
+    }
+}

@@ -1,0 +1,90 @@
+package io.stratagraph.bench.run;
+
+import io.stratagraph.bench.check.AnswerChecker;
+import io.stratagraph.bench.check.WrongAnswerException;
+import io.stratagraph.bench.client.StockSender;
+import io.stratagraph.bench.report.Measurements;
+import io.stratagraph.bench.traffic.Operation;
+import io.stratagraph.bench.traffic.Queries;
+import io.stratagraph.bench.traffic.Request;
+import io.stratagraph.bench.traffic.RequestSampler;
+import io.stratagraph.bench.traffic.Schedule;
+import io.stratagraph.bench.traffic.WriteLog;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.stream.IntStream;
+import org.apache.tinkerpop.gremlin.structure.util.empty.EmptyGraph;
+
+/**
+ * Checks reads after all writes have ended, through the stock driver, when every acknowledged write is required and
+ * every rejected one forbidden. Nine in ten reads follow the traffic's mix; the others look up a write of the last run.
+ */
+final class FinalChecks {
+    private static final int CONCURRENCY = 16;
+    private static final int READS_PER_WRITE_LOOKUP = 10;
+
+    private final StockSender sender;
+    private final AnswerChecker checker;
+    private final WriteLog writes;
+    private final RequestSampler sampler;
+    private final Queries queries;
+
+    FinalChecks(StockSender sender, AnswerChecker checker) {
+        this.sender = sender;
+        this.checker = checker;
+        this.writes = checker.getOutcomes().getWrites();
+        this.sampler = new RequestSampler(writes);
+        this.queries = new Queries(EmptyGraph.instance().traversal(), writes);
+    }
+
+    /** Runs {@code checkCount} checks, different ones for each generator, and records the wrong answers. */
+    void run(int checkCount, int generatorIndex, Measurements measurements) {
+        try (ExecutorService executor = Executors.newFixedThreadPool(CONCURRENCY)) {
+            List<CompletableFuture<Optional<String>>> checks = IntStream.range(0, checkCount)
+                    .mapToObj(index -> CompletableFuture.supplyAsync(
+                            () -> findError(index, createRequest(index, checkCount, generatorIndex)), executor))
+                    .toList();
+            checks.forEach(check -> check.join().ifPresent(measurements::recordWrongAnswer));
+        }
+    }
+
+    private Request createRequest(int index, int checkCount, int generatorIndex) {
+        Schedule schedule = writes.getLastSchedule();
+        long writeCount = schedule.getEndWrite() - schedule.firstWrite();
+        if (index % READS_PER_WRITE_LOOKUP == 0 && writeCount > 0) {
+            return createWriteLookup(
+                    schedule.firstWrite() + (int) ((writeCount * index / checkCount + generatorIndex) % writeCount));
+        }
+        long operationIndex = schedule.operationCount() + (long) generatorIndex * checkCount + index;
+        long endMillis = schedule.getSendMicros(schedule.operationCount()) / 1000;
+        return checker.toExactRequest(sampler.getRead(operationIndex, endMillis));
+    }
+
+    private Request createWriteLookup(int write) {
+        int account = writes.getAccount(write);
+        return switch (writes.getOperation(write)) {
+            case ADD_PAYMENT ->
+                new Request(Operation.HOURLY_TOTAL, account, writes.getTimeMillis(write), Long.MAX_VALUE);
+            case LINK_DEVICE ->
+                new Request(
+                        Operation.IP_RANGE,
+                        writes.getTarget(write),
+                        writes.getIpNumber(write),
+                        writes.getIpNumber(write) + 1);
+            case MERGE_ACCOUNT -> new Request(Operation.BY_EMAIL, account);
+            default -> sampler.getSearchAfterFlag(write);
+        };
+    }
+
+    private Optional<String> findError(int endpointIndex, Request request) {
+        try {
+            checker.checkAfterRun(request, sender.executeWithFailover(endpointIndex, queries.buildTraversal(request)));
+            return Optional.empty();
+        } catch (WrongAnswerException exception) {
+            return Optional.of("After the writes: " + request + ": " + exception.getMessage());
+        }
+    }
+}

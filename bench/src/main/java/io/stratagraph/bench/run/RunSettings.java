@@ -1,0 +1,33 @@
+package io.stratagraph.bench.run;
+
+import io.stratagraph.bench.client.Servers;
+import java.time.Duration;
+
+/**
+ * The settings of the load generator that stay the same from run to run.
+ *
+ * @param threadCount the number of sending threads, or 0 to choose it from the rate
+ * @param recordsWindows whether latency is also recorded per second
+ */
+public record RunSettings(
+        Servers servers,
+        Driver driver,
+        long seed,
+        int warmUpSeconds,
+        int durationSeconds,
+        int generatorIndex,
+        int generatorCount,
+        int threadCount,
+        int connectionsPerEndpoint,
+        Duration timeout,
+        int maxRetryCount,
+        int finalCheckCount,
+        boolean recordsWindows) {
+    public static final int MAX_GENERATOR_COUNT = BenchmarkRecords.MAX_GENERATOR_COUNT;
+
+    /** The client that sends the requests. */
+    public enum Driver {
+        LEAN,
+        STOCK
+    }
+}

@@ -1,0 +1,216 @@
+package io.stratagraph.bench.run;
+
+import io.netty.channel.EventLoop;
+import io.stratagraph.bench.check.AnswerChecker;
+import io.stratagraph.bench.check.WrongAnswerException;
+import io.stratagraph.bench.client.Sender;
+import io.stratagraph.bench.report.Measurements;
+import io.stratagraph.bench.traffic.Queries;
+import io.stratagraph.bench.traffic.Request;
+import io.stratagraph.bench.traffic.RequestSampler;
+import io.stratagraph.bench.traffic.Schedule;
+import io.stratagraph.bench.traffic.WriteLog;
+import io.stratagraph.model.ErrorCode;
+import io.stratagraph.model.StratagraphException;
+import java.util.ArrayDeque;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import org.apache.tinkerpop.gremlin.structure.util.empty.EmptyGraph;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Sends one thread's share of a schedule, open loop: a request leaves at its intended time whether or not earlier ones
+ * have returned, and its latency counts from that time through all retries. Confined to one event loop.
+ */
+final class SendLoop {
+    /** Requests that fall due within this interval share a flush. */
+    private static final long MIN_TICK_MICROS = 250;
+
+    private static final long MAX_TICK_MICROS = 10_000;
+    /** Lets a loop that is behind its schedule read answers between bursts. */
+    private static final int MAX_REQUESTS_PER_TICK = 128;
+
+    private static final long FIRST_RETRY_DELAY_MICROS = 2_000;
+
+    /** One operation, through all of its attempts. */
+    private static final class Call {
+        final Request request;
+        final long intendedMicros;
+        int endpointIndex;
+        int retryCount;
+        boolean isInFlight;
+        boolean isDone;
+
+        Call(Request request, long intendedMicros, int endpointIndex) {
+            this.request = request;
+            this.intendedMicros = intendedMicros;
+            this.endpointIndex = endpointIndex;
+        }
+    }
+
+    private final EventLoop loop;
+    private final Sender sender;
+    private final RunSettings settings;
+    private final AnswerChecker checker;
+    private final WriteLog writes;
+    private final RequestSampler sampler;
+    private final Queries queries;
+    private final long timeoutMicros;
+    private final long indexStride;
+    private final Measurements measurements;
+    private final CompletableFuture<Measurements> result = new CompletableFuture<>();
+    /** Calls in the order of their start, from the oldest that is not done. */
+    private final ArrayDeque<Call> calls = new ArrayDeque<>();
+
+    private long nextIndex;
+    private int nextEndpointIndex;
+
+    SendLoop(EventLoop loop, Sender sender, RunSettings settings, AnswerChecker checker, int loopIndex, int loopCount) {
+        this.loop = loop;
+        this.sender = sender;
+        this.settings = settings;
+        this.checker = checker;
+        this.writes = checker.getOutcomes().getWrites();
+        this.sampler = new RequestSampler(writes);
+        this.queries = new Queries(EmptyGraph.instance().traversal(), writes);
+        this.timeoutMicros = settings.timeout().toNanos() / 1000;
+        this.indexStride = (long) loopCount * settings.generatorCount();
+        this.nextIndex = (long) loopIndex * settings.generatorCount() + settings.generatorIndex();
+        this.measurements = new Measurements(settings.recordsWindows());
+    }
+
+    /** Starts sending. The future completes when every call has an answer or has failed. */
+    CompletableFuture<Measurements> start() {
+        loop.execute(() -> runGuarded(this::tick));
+        return result;
+    }
+
+    private void runGuarded(Runnable task) {
+        try {
+            task.run();
+        } catch (RuntimeException | Error error) {
+            result.completeExceptionally(error);
+        }
+    }
+
+    private void tick() {
+        Schedule schedule = writes.getLastSchedule();
+        long nowMicros = EpochClock.getMicros();
+        int sentCount = 0;
+        for (; sentCount < MAX_REQUESTS_PER_TICK && isDue(schedule, nowMicros); sentCount++) {
+            nextEndpointIndex = (nextEndpointIndex + 1) & 0xFFFFFF;
+            startCall(new Call(sampler.getRequest(nextIndex), schedule.getSendMicros(nextIndex), nextEndpointIndex));
+            nextIndex += indexStride;
+        }
+        sender.flush();
+        expireCalls(nowMicros);
+        if (nextIndex >= schedule.operationCount() && calls.isEmpty()) {
+            result.complete(measurements);
+        } else if (!result.isDone()) {
+            long delayMicros = sentCount == MAX_REQUESTS_PER_TICK
+                    ? 1
+                    : Math.clamp(schedule.getSendMicros(nextIndex) - nowMicros, MIN_TICK_MICROS, MAX_TICK_MICROS);
+            loop.schedule(() -> runGuarded(this::tick), delayMicros, TimeUnit.MICROSECONDS);
+        }
+    }
+
+    private boolean isDue(Schedule schedule, long nowMicros) {
+        return nextIndex < schedule.operationCount() && schedule.getSendMicros(nextIndex) <= nowMicros;
+    }
+
+    private void expireCalls(long nowMicros) {
+        for (Call call; (call = calls.peekFirst()) != null; calls.removeFirst()) {
+            if (!call.isDone) {
+                if (nowMicros < call.intendedMicros + timeoutMicros) {
+                    return;
+                }
+                failCall(call, "Timeout", !call.isInFlight);
+            }
+        }
+    }
+
+    private void startCall(Call call) {
+        calls.addLast(call);
+        sendAttempt(call);
+    }
+
+    private void sendAttempt(Call call) {
+        long sendMicros = EpochClock.getMicros();
+        if (call.isDone || sendMicros >= call.intendedMicros + timeoutMicros) {
+            return;
+        }
+        call.isInFlight = true;
+        sender.send(
+                        call.endpointIndex,
+                        queries.buildTraversal(call.request).asAdmin().getBytecode())
+                .whenComplete((results, error) -> {
+                    Runnable handler = () -> handleResponse(call, sendMicros, results, error);
+                    if (loop.inEventLoop()) {
+                        runGuarded(handler);
+                    } else {
+                        loop.execute(() -> runGuarded(handler));
+                    }
+                });
+    }
+
+    private void handleResponse(Call call, long sendMicros, List<Object> results, @Nullable Throwable error) {
+        call.isInFlight = false;
+        if (call.isDone) {
+            return;
+        }
+        if (error == null) {
+            handleAnswer(call, sendMicros, results);
+            return;
+        }
+        ErrorCode code = error instanceof StratagraphException failure ? failure.getCode() : ErrorCode.UNKNOWN_OUTCOME;
+        boolean canRetry =
+                code == ErrorCode.RETRYABLE || (code == ErrorCode.UNKNOWN_OUTCOME && !call.request.isWrite());
+        if (canRetry && call.retryCount < settings.maxRetryCount()) {
+            long delayMicros = FIRST_RETRY_DELAY_MICROS << Math.min(2 * call.retryCount, 8);
+            call.retryCount++;
+            call.endpointIndex++;
+            measurements.recordRetry();
+            loop.schedule(() -> runGuarded(() -> retryCall(call)), delayMicros, TimeUnit.MICROSECONDS);
+        } else {
+            failCall(call, String.valueOf(error.getMessage()), code != ErrorCode.UNKNOWN_OUTCOME);
+        }
+    }
+
+    private void retryCall(Call call) {
+        sendAttempt(call);
+        sender.flush();
+    }
+
+    private void handleAnswer(Call call, long sendMicros, List<Object> results) {
+        long receiveMicros = EpochClock.getMicros();
+        Request request = call.request;
+        call.isDone = true;
+        measurements.recordSuccess(request.operation(), getSecond(call), receiveMicros - call.intendedMicros);
+        try {
+            if (!checker.checkDuringRun(request, results, sendMicros, receiveMicros)) {
+                measurements.recordPartialCheck();
+            }
+        } catch (WrongAnswerException exception) {
+            measurements.recordWrongAnswer(request + ": " + exception.getMessage());
+        }
+        if (request.isWrite() && writes.isFollowedBySearch(request.key())) {
+            startCall(new Call(sampler.getSearchAfterFlag(request.key()), receiveMicros, call.endpointIndex + 1));
+            sender.flush();
+        }
+    }
+
+    private void failCall(Call call, String cause, boolean isNothingApplied) {
+        call.isDone = true;
+        if (call.request.isWrite() && isNothingApplied) {
+            checker.getOutcomes().markRejected(call.request.key());
+        }
+        measurements.recordFailure(call.request.operation(), getSecond(call), timeoutMicros, cause);
+    }
+
+    /** Returns the second of the measured interval in which the call was due; negative during the warm-up. */
+    private int getSecond(Call call) {
+        return (int) ((call.intendedMicros - writes.getLastSchedule().startMicros()) / 1_000_000)
+                - settings.warmUpSeconds();
+    }
+}

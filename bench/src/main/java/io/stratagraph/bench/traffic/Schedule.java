@@ -1,0 +1,69 @@
+package io.stratagraph.bench.traffic;
+
+import java.util.function.IntConsumer;
+
+/**
+ * The traffic of one run, for all generator processes together. Operations are evenly spaced, 15 of every 59 are
+ * writes, and generator {@code operationIndex % generatorCount} sends each. Writes are numbered consecutively across
+ * all runs on a graph, so the schedules alone determine every write that was ever sent.
+ *
+ * @param startMicros the intended send time of operation 0, in microseconds since the Unix epoch
+ * @param rate operations per second
+ */
+public record Schedule(long seed, int firstWrite, long startMicros, int rate, long operationCount, int generatorCount) {
+    /** The clock difference between generator machines that the checks allow for. */
+    private static final long MAX_CLOCK_SKEW_MICROS = 1_000_000;
+
+    private static final long WRITES_PER_CYCLE = 15;
+    private static final long OPERATIONS_PER_CYCLE = 59;
+    private static final long MICROS_PER_SECOND = 1_000_000;
+
+    public Schedule withStartMicros(long micros) {
+        return new Schedule(seed, firstWrite, micros, rate, operationCount, generatorCount);
+    }
+
+    public long getClockSkewMicros() {
+        return generatorCount > 1 ? MAX_CLOCK_SKEW_MICROS : 0;
+    }
+
+    public long getSendMicros(long operationIndex) {
+        return startMicros + operationIndex * MICROS_PER_SECOND / rate;
+    }
+
+    /** Returns the number of the first write at or after {@code operationIndex}. */
+    public int getNextWrite(long operationIndex) {
+        return Math.toIntExact(firstWrite + operationIndex * WRITES_PER_CYCLE / OPERATIONS_PER_CYCLE);
+    }
+
+    /** Returns the number of the first write of the next run. */
+    public int getEndWrite() {
+        return getNextWrite(operationCount);
+    }
+
+    public boolean isWrite(long operationIndex) {
+        return getNextWrite(operationIndex + 1) > getNextWrite(operationIndex);
+    }
+
+    public long getWriteMicros(int write) {
+        return getSendMicros(getOperationIndex(write));
+    }
+
+    /** Returns the number of the first write whose intended send time is after {@code micros}. */
+    public int getFirstWriteAfter(long micros) {
+        long elapsedMicros = Math.clamp(micros + 1 - startMicros, 0, getSendMicros(operationCount) - startMicros + 1);
+        return getNextWrite(Math.min(operationCount, Math.ceilDiv(elapsedMicros * rate, MICROS_PER_SECOND)));
+    }
+
+    /** Passes the writes that generator {@code generatorIndex} sends to {@code action}, in order. */
+    public void forEachWrite(int generatorIndex, IntConsumer action) {
+        for (long index = generatorIndex; index < operationCount; index += generatorCount) {
+            if (isWrite(index)) {
+                action.accept(getNextWrite(index));
+            }
+        }
+    }
+
+    private long getOperationIndex(int write) {
+        return Math.ceilDiv((write - firstWrite + 1L) * OPERATIONS_PER_CYCLE, WRITES_PER_CYCLE) - 1;
+    }
+}

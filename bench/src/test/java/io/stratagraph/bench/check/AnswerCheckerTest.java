@@ -1,0 +1,176 @@
+package io.stratagraph.bench.check;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.stratagraph.bench.data.Dataset;
+import io.stratagraph.bench.data.DatasetSpec;
+import io.stratagraph.bench.data.IdFormat;
+import io.stratagraph.bench.data.VertexKind;
+import io.stratagraph.bench.load.DatasetBatches;
+import io.stratagraph.bench.load.GremlinBatches;
+import io.stratagraph.bench.traffic.Operation;
+import io.stratagraph.bench.traffic.Queries;
+import io.stratagraph.bench.traffic.Request;
+import io.stratagraph.bench.traffic.RequestSampler;
+import io.stratagraph.bench.traffic.Schedule;
+import io.stratagraph.bench.traffic.WriteLog;
+import io.stratagraph.cli.load.BatchSender;
+import io.stratagraph.cli.load.BulkLoader;
+import io.stratagraph.cli.load.ProgressBar;
+import java.io.PrintWriter;
+import java.io.Writer;
+import java.util.ArrayList;
+import java.util.EnumSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.BiFunction;
+import org.apache.tinkerpop.gremlin.process.traversal.dsl.graph.GraphTraversalSource;
+import org.apache.tinkerpop.gremlin.structure.Vertex;
+import org.apache.tinkerpop.gremlin.tinkergraph.structure.TinkerGraph;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** Runs the traffic on TinkerGraph as the reference, on simulated time, with and without deliberate faults. */
+class AnswerCheckerTest {
+    private static final Dataset DATASET = new Dataset(new DatasetSpec(8_000, 3, IdFormat.STRING));
+    private static final Schedule SCHEDULE = new Schedule(5, 0, 1_800_000_000_000_000L, 100, 4_000, 1);
+    private static final List<Long> WRITE_RESULT = List.of(1L);
+
+    private final GeneratedIndexes generated = new GeneratedIndexes(DATASET);
+    private final WriteLog writes = new WriteLog(DATASET, List.of(SCHEDULE));
+    private final WriteOutcomes outcomes = new WriteOutcomes(writes);
+    private final RequestSampler sampler = new RequestSampler(writes);
+    private Queries queries;
+
+    @BeforeEach
+    void loadGraph() throws InterruptedException {
+        TinkerGraph graph = TinkerGraph.open();
+        graph.createIndex("email", Vertex.class);
+        GraphTraversalSource g = graph.traversal();
+        BatchSender sender = new BatchSender(
+                List.of(batch -> GremlinBatches.buildTraversal(g, batch).iterate()));
+        try (BulkLoader loader =
+                new BulkLoader(sender, new ProgressBar(new PrintWriter(Writer.nullWriter())), 1, 1, false)) {
+            new DatasetBatches(DATASET, GremlinBatches.BATCH_ROW_COUNT).loadGraph(loader);
+        }
+        queries = new Queries(g, writes);
+    }
+
+    @Test
+    void acceptsEveryAnswerOfTheReference() {
+        assertThat(runTraffic((request, _) -> execute(request))).isEmpty();
+        assertThat(runFinalChecks()).isEmpty();
+    }
+
+    @Test
+    void acceptsUnacknowledgedWritesWhetherOrNotTheyApply() {
+        assertThat(runTraffic((request, index) -> {
+                    if (!request.isWrite() || index % 3 == 0) {
+                        return execute(request);
+                    }
+                    if (index % 3 == 1) {
+                        execute(request);
+                    }
+                    return null;
+                }))
+                .isEmpty();
+        assertThat(runFinalChecks()).isEmpty();
+    }
+
+    @Test
+    void detectsLostWrites() {
+        assertThat(runTraffic(
+                        (request, index) -> request.isWrite() && index % 2 == 0 ? WRITE_RESULT : execute(request)))
+                .contains(
+                        Operation.ONE_HOP,
+                        Operation.TWO_HOP_COUNT,
+                        Operation.HOURLY_TOTAL,
+                        Operation.NEWEST_PAYMENTS,
+                        Operation.IP_RANGE,
+                        Operation.RECENT_FLAGS,
+                        Operation.SEARCH_AFTER_FLAG);
+    }
+
+    @Test
+    void detectsWritesThatApplyDespiteRejection() {
+        runTraffic((request, index) -> {
+            List<?> results = execute(request);
+            if (request.isWrite() && index % 2 == 0) {
+                outcomes.markRejected(request.key());
+                return null;
+            }
+            return results;
+        });
+        assertThat(runFinalChecks())
+                .contains(Operation.ONE_HOP, Operation.HOURLY_TOTAL, Operation.NEWEST_PAYMENTS, Operation.LINK_COUNT);
+    }
+
+    @Test
+    void detectsMissingResults() {
+        Set<Operation> failed = runTraffic((request, _) -> {
+            List<?> results = execute(request);
+            return request.isWrite() || results.isEmpty() ? results : results.subList(1, results.size());
+        });
+        assertThat(failed).containsAll(EnumSet.range(Operation.ONE_HOP, Operation.SEARCH_AFTER_FLAG));
+    }
+
+    @Test
+    void detectsAnswersForAnotherKey() {
+        int accountCount = DATASET.getCount(VertexKind.ACCOUNT);
+        Set<Operation> failed = runTraffic((request, _) -> execute(
+                request.isWrite()
+                        ? request
+                        : new Request(
+                                request.operation(),
+                                (request.key() + 2) % accountCount,
+                                request.lowerBound(),
+                                request.upperBound())));
+        assertThat(failed).containsAll(EnumSet.range(Operation.ONE_HOP, Operation.BY_PHONE));
+    }
+
+    private List<?> execute(Request request) {
+        return queries.buildTraversal(request).toList();
+    }
+
+    /** Returns the operations with a wrong answer. {@code server} returns null for a request without an answer. */
+    private Set<Operation> runTraffic(BiFunction<Request, Long, List<?>> server) {
+        AnswerChecker checker = new AnswerChecker(generated, outcomes);
+        Set<Operation> failed = EnumSet.noneOf(Operation.class);
+        for (long index = 0; index < SCHEDULE.operationCount(); index++) {
+            List<Request> requests = new ArrayList<>(List.of(sampler.getRequest(index)));
+            if (requests.getFirst().operation() == Operation.FLAG_CARD) {
+                requests.add(sampler.getSearchAfterFlag(requests.getFirst().key()));
+            }
+            long micros = SCHEDULE.getSendMicros(index);
+            for (Request request : requests) {
+                List<?> results = server.apply(request, index);
+                try {
+                    if (results != null) {
+                        checker.checkDuringRun(request, results, micros, micros + 1);
+                    }
+                } catch (WrongAnswerException exception) {
+                    failed.add(request.operation());
+                }
+                micros += 2;
+            }
+        }
+        return failed;
+    }
+
+    /** Passes the outcomes through their exported form, as a real run does. */
+    private Set<Operation> runFinalChecks() {
+        WriteOutcomes imported = new WriteOutcomes(writes);
+        imported.importOutcomes(SCHEDULE, 0, outcomes.exportOutcomes(SCHEDULE, 0));
+        AnswerChecker checker = new AnswerChecker(generated, imported);
+        Set<Operation> failed = EnumSet.noneOf(Operation.class);
+        for (int index = 0; index < 2_000; index++) {
+            Request request = checker.toExactRequest(sampler.getRead(index, SCHEDULE.getSendMicros(4_000) / 1000));
+            try {
+                checker.checkAfterRun(request, execute(request));
+            } catch (WrongAnswerException exception) {
+                failed.add(request.operation());
+            }
+        }
+        return failed;
+    }
+}

@@ -1,0 +1,116 @@
+package io.stratagraph.bench.client;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.netty.channel.EventLoop;
+import io.stratagraph.bench.data.Dataset;
+import io.stratagraph.bench.data.DatasetSpec;
+import io.stratagraph.bench.data.IdFormat;
+import io.stratagraph.bench.traffic.Queries;
+import io.stratagraph.bench.traffic.RequestSampler;
+import io.stratagraph.bench.traffic.Schedule;
+import io.stratagraph.bench.traffic.WriteLog;
+import java.util.Arrays;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
+import org.apache.tinkerpop.gremlin.driver.Cluster;
+import org.apache.tinkerpop.gremlin.driver.remote.DriverRemoteConnection;
+import org.apache.tinkerpop.gremlin.process.remote.traversal.DefaultRemoteTraverser;
+import org.apache.tinkerpop.gremlin.process.traversal.AnonymousTraversalSource;
+import org.apache.tinkerpop.gremlin.process.traversal.Bytecode;
+import org.apache.tinkerpop.gremlin.process.traversal.Traversal;
+import org.apache.tinkerpop.gremlin.util.message.ResponseMessage;
+import org.apache.tinkerpop.gremlin.util.message.ResponseStatusCode;
+import org.apache.tinkerpop.gremlin.util.ser.SerTokens;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+
+class LeanSenderTest {
+    /** The request id follows the MIME type with its length, and the version byte. */
+    private static final int REQUEST_ID_OFFSET = SerTokens.MIME_GRAPHBINARY_V1.length() + 2;
+
+    private final EventLoop loop = LeanSender.createEventLoops(1).next();
+
+    @AfterEach
+    void stopLoop() {
+        loop.parent().shutdownGracefully(0, 1, TimeUnit.SECONDS).syncUninterruptibly();
+    }
+
+    @Test
+    void sendsTheBytesOfTheStockDriver() {
+        Dataset dataset = new Dataset(new DatasetSpec(10_000, 1, IdFormat.INTEGER));
+        WriteLog writes = new WriteLog(dataset, List.of(new Schedule(1, 0, 0, 100, 500, 1)));
+        RequestSampler sampler = new RequestSampler(writes);
+        try (RecordingServer server = new RecordingServer(request -> List.of(ResponseMessage.build(request)
+                .code(ResponseStatusCode.NO_CONTENT)
+                .create()))) {
+            Cluster cluster = Cluster.build(server.address.host())
+                    .port(server.address.port())
+                    .create();
+            Queries queries = new Queries(
+                    AnonymousTraversalSource.traversal().with(DriverRemoteConnection.using(cluster, "g")), writes);
+            LeanSender sender = connect(server);
+            for (int index = 0; index < 500; index++) {
+                Traversal<?, ?> traversal = queries.buildTraversal(sampler.getRequest(index));
+                send(sender, traversal.asAdmin().getBytecode());
+                byte[] leanFrame = eraseRequestId(server.frames.getLast());
+                assertThat(traversal.toList()).isEmpty();
+                assertThat(leanFrame).isEqualTo(eraseRequestId(server.frames.getLast()));
+            }
+            assertThat(server.frames).hasSize(1000);
+            cluster.closeAsync();
+        }
+    }
+
+    @Test
+    void joinsPartialResponsesAndExpandsBulks() {
+        try (RecordingServer server = new RecordingServer(request -> List.of(
+                ResponseMessage.build(request)
+                        .code(ResponseStatusCode.PARTIAL_CONTENT)
+                        .result(List.of(new DefaultRemoteTraverser<>("a", 2)))
+                        .create(),
+                ResponseMessage.build(request)
+                        .result(List.of(new DefaultRemoteTraverser<>("b", 1)))
+                        .create()))) {
+            assertThat(send(connect(server), new Bytecode())).containsExactly("a", "a", "b");
+        }
+    }
+
+    @Test
+    void treatsAnErrorWithoutPrefixAsUnknownOutcome() {
+        try (RecordingServer server = new RecordingServer(request -> List.of(ResponseMessage.build(request)
+                .code(ResponseStatusCode.SERVER_ERROR)
+                .statusMessage("Backend failed")
+                .create()))) {
+            LeanSender sender = connect(server);
+            assertThatThrownBy(() -> send(sender, new Bytecode()))
+                    .hasRootCauseMessage("UNKNOWN_OUTCOME: Backend failed");
+        }
+    }
+
+    private LeanSender connect(RecordingServer server) {
+        LeanSender sender = new LeanSender(loop, new Servers(List.of(server.address)), 1);
+        sender.getConnectedFuture().join();
+        return sender;
+    }
+
+    private List<Object> send(LeanSender sender, Bytecode bytecode) {
+        return CompletableFuture.supplyAsync(
+                        () -> {
+                            CompletableFuture<List<Object>> results = sender.send(0, bytecode);
+                            sender.flush();
+                            return results;
+                        },
+                        loop)
+                .thenCompose(Function.identity())
+                .join();
+    }
+
+    private static byte[] eraseRequestId(byte[] frame) {
+        Arrays.fill(frame, REQUEST_ID_OFFSET, REQUEST_ID_OFFSET + 16, (byte) 0);
+        return frame;
+    }
+}

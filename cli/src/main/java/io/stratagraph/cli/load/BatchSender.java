@@ -1,0 +1,89 @@
+package io.stratagraph.cli.load;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.stratagraph.cli.AdminClient;
+import io.stratagraph.cli.CommandException;
+import io.stratagraph.model.ErrorCode;
+import io.stratagraph.model.StratagraphException;
+import io.stratagraph.protocol.load.LoadBatch;
+import io.stratagraph.runtime.NodeAddress;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Consumer;
+
+/** Sends batches to all front servers, and resends them until they are applied or refused for good. Thread-safe. */
+public final class BatchSender {
+    private static final Duration RETRY_TIMEOUT = Duration.ofMinutes(2);
+    private static final long FIRST_BACKOFF_MILLIS = 20;
+    private static final long MAX_BACKOFF_MILLIS = 2_000;
+
+    private final List<Consumer<LoadBatch>> servers;
+    private final AtomicInteger nextServer = new AtomicInteger();
+    private final AtomicInteger resendCount = new AtomicInteger();
+    /** A thread stays with one server until that fails, so an unreachable server delays each thread only once. */
+    @SuppressWarnings("ThreadLocalUsage") // The threads end with the load.
+    private final ThreadLocal<Integer> serverIndex = ThreadLocal.withInitial(nextServer::getAndIncrement);
+
+    /** Each of {@code servers} applies a batch or throws a {@link StratagraphException}. */
+    public BatchSender(List<Consumer<LoadBatch>> servers) {
+        this.servers = servers;
+    }
+
+    /** Returns a sender to {@code client}'s server and to the other front servers that it knows to be up. */
+    public static BatchSender discoverServers(AdminClient client) {
+        List<AdminClient> clients = new ArrayList<>(List.of(client));
+        for (JsonNode node : client.callJson("status", Map.of()).path("nodes")) {
+            NodeAddress address = NodeAddress.parse(node.path("address").asText());
+            if (node.path("role").asText().equals("front")
+                    && !node.path("state").asText().equals("down")
+                    && !address.equals(client.getEndpoint())) {
+                clients.add(client.withEndpoint(address));
+            }
+        }
+        return new BatchSender(clients.stream()
+                .<Consumer<LoadBatch>>map(server -> batch -> server.call(LoadBatch.OPERATION, batch.toBytes()))
+                .toList());
+    }
+
+    int getServerCount() {
+        return servers.size();
+    }
+
+    int getResendCount() {
+        return resendCount.get();
+    }
+
+    /**
+     * Returns once {@code batch} is applied.
+     *
+     * @throws StratagraphException if a row is invalid or violates a constraint; nothing was applied then
+     */
+    void send(LoadBatch batch) throws InterruptedException {
+        long deadlineNanos = System.nanoTime() + RETRY_TIMEOUT.toNanos();
+        for (long backoffMillis = FIRST_BACKOFF_MILLIS;
+                ;
+                backoffMillis = Math.min(2 * backoffMillis, MAX_BACKOFF_MILLIS)) {
+            try {
+                servers.get(serverIndex.get() % servers.size()).accept(batch);
+                return;
+            } catch (StratagraphException exception) {
+                if (exception.getCode() != ErrorCode.RETRYABLE && exception.getCode() != ErrorCode.UNKNOWN_OUTCOME) {
+                    throw exception;
+                }
+                if (System.nanoTime() > deadlineNanos) {
+                    throw new CommandException(
+                            "A batch failed for timeoutSeconds=%d; run the same command again to resume. Last error: %s"
+                                    .formatted(RETRY_TIMEOUT.toSeconds(), exception.getMessage()),
+                            exception);
+                }
+            }
+            resendCount.incrementAndGet();
+            serverIndex.set(serverIndex.get() + 1);
+            Thread.sleep(ThreadLocalRandom.current().nextLong(backoffMillis / 2, backoffMillis));
+        }
+    }
+}

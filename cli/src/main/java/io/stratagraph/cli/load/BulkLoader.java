@@ -1,0 +1,153 @@
+package io.stratagraph.cli.load;
+
+import io.stratagraph.model.StratagraphException;
+import io.stratagraph.protocol.load.LoadBatch;
+import io.stratagraph.protocol.load.LoadRow;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.atomic.AtomicReference;
+
+/**
+ * Builds and sends batches in parallel. Memory is bounded by the concurrency, because {@link #submit} blocks.
+ *
+ * <p>A refused batch applies nothing. It is halved until each bad row stands alone, so the good rows are loaded and the
+ * bad ones are reported with the server's reason. The load stops after {@code maxBadRowCount} bad rows.
+ */
+public final class BulkLoader implements AutoCloseable {
+    private static final int DEFAULT_BATCHES_PER_SERVER = 8;
+
+    /** A row that was not loaded. */
+    public record BadRow(String location, String cause) {}
+
+    /** The totals of a load. {@code stopped} means that too many rows were bad and the rest was not read. */
+    public record Summary(
+            long vertexRowCount,
+            long edgeRowCount,
+            double seconds,
+            int resendCount,
+            boolean stopped,
+            List<BadRow> badRows) {}
+
+    private record IndexedRow(int index, LoadRow row) {}
+
+    private final BatchSender sender;
+    private final ProgressBar progressBar;
+    private final int concurrency;
+    private final int maxBadRowCount;
+    private final boolean replacesSingleValues;
+    private final ExecutorService executor;
+    private final Semaphore permits;
+    private final AtomicReference<Throwable> failure = new AtomicReference<>();
+    private final long startNanos = System.nanoTime();
+    private final List<BadRow> badRows = new ArrayList<>();
+    private long vertexRowCount;
+    private long edgeRowCount;
+
+    /** A {@code concurrency} of 0 chooses the number of batches in flight from the number of front servers. */
+    public BulkLoader(
+            BatchSender sender,
+            ProgressBar progressBar,
+            int concurrency,
+            int maxBadRowCount,
+            boolean replacesSingleValues) {
+        this.sender = sender;
+        this.progressBar = progressBar;
+        this.concurrency = concurrency > 0 ? concurrency : DEFAULT_BATCHES_PER_SERVER * sender.getServerCount();
+        this.maxBadRowCount = maxBadRowCount;
+        this.replacesSingleValues = replacesSingleValues;
+        this.executor = Executors.newFixedThreadPool(this.concurrency);
+        this.permits = new Semaphore(this.concurrency);
+    }
+
+    /** Starts to load {@code source} once a thread is free. Returns false if the load has stopped. */
+    public boolean submit(BatchSource source) throws InterruptedException {
+        permits.acquire();
+        if (isStopped()) {
+            permits.release();
+            return false;
+        }
+        executor.execute(() -> {
+            try {
+                loadBatch(source);
+            } catch (InterruptedException | RuntimeException | Error error) {
+                failure.compareAndSet(null, error);
+            } finally {
+                permits.release();
+            }
+        });
+        return true;
+    }
+
+    /** Waits for all submitted batches, as is necessary between vertices and their edges. Rethrows a failure. */
+    public Summary awaitBatches() throws InterruptedException {
+        permits.acquire(concurrency);
+        permits.release(concurrency);
+        switch (failure.get()) {
+            case null -> {}
+            case RuntimeException exception -> throw exception;
+            case Throwable error -> throw new IllegalStateException("A loader thread failed", error);
+        }
+        synchronized (this) {
+            double seconds = (System.nanoTime() - startNanos) / 1e9;
+            return new Summary(
+                    vertexRowCount, edgeRowCount, seconds, sender.getResendCount(), isStopped(), List.copyOf(badRows));
+        }
+    }
+
+    private synchronized boolean isStopped() {
+        return failure.get() != null || badRows.size() >= maxBadRowCount;
+    }
+
+    private void loadBatch(BatchSource source) throws InterruptedException {
+        List<IndexedRow> rows = new ArrayList<>(source.getRowCount());
+        for (int index = 0; index < source.getRowCount(); index++) {
+            try {
+                rows.add(new IndexedRow(index, source.buildRow(index)));
+            } catch (StratagraphException exception) {
+                reportBadRow(source.getLocation(index), exception);
+            }
+        }
+        sendRows(source, rows);
+    }
+
+    private void sendRows(BatchSource source, List<IndexedRow> rows) throws InterruptedException {
+        if (rows.isEmpty() || isStopped()) {
+            return;
+        }
+        try {
+            sender.send(new LoadBatch(rows.stream().map(IndexedRow::row).toList(), replacesSingleValues));
+            countRows(source, rows);
+        } catch (StratagraphException exception) {
+            if (rows.size() == 1) {
+                reportBadRow(source.getLocation(rows.getFirst().index()), exception);
+            } else {
+                sendRows(source, rows.subList(0, rows.size() / 2));
+                sendRows(source, rows.subList(rows.size() / 2, rows.size()));
+            }
+        }
+    }
+
+    private synchronized void countRows(BatchSource source, List<IndexedRow> rows) {
+        if (rows.getFirst().row() instanceof LoadRow.VertexRow) {
+            vertexRowCount += rows.size();
+        } else {
+            edgeRowCount += rows.size();
+        }
+        progressBar.update(source.getProgress(), vertexRowCount + edgeRowCount);
+    }
+
+    private synchronized void reportBadRow(String location, StratagraphException exception) {
+        if (badRows.size() < maxBadRowCount) {
+            badRows.add(new BadRow(location, exception.getDetail()));
+            progressBar.printLine(location + ": " + exception.getDetail());
+        }
+    }
+
+    @Override
+    public void close() {
+        executor.shutdownNow();
+    }
+}

@@ -1,0 +1,163 @@
+package io.stratagraph.cli.load;
+
+import static io.stratagraph.model.StratagraphException.invalidRequest;
+
+import io.stratagraph.model.ElementId;
+import io.stratagraph.model.graph.EdgeKey;
+import io.stratagraph.model.graph.EdgeRecord;
+import io.stratagraph.protocol.load.LoadRow;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** The columns of a vertex file or an edge file, and the conversion of its rows. Immutable. */
+final class CsvHeader {
+    private static final String ID = "~id";
+    private static final String LABEL = "~label";
+    private static final String FROM = "~from";
+    private static final String TO = "~to";
+    private static final List<String> SYSTEM_COLUMNS = List.of(ID, LABEL, FROM, TO);
+    private static final String DEFAULT_EDGE_LABEL = "edge";
+
+    private final CsvRow header;
+    private final Map<String, Integer> systemPositions = new HashMap<>();
+    private final List<PropertyColumn> propertyColumns = new ArrayList<>();
+    /** Spreadsheets append columns without a header, which must then stay empty. */
+    private final List<Integer> unnamedPositions = new ArrayList<>();
+
+    /** Throws a {@code StratagraphException} that names the cause if {@code header} is invalid. */
+    CsvHeader(CsvRow header) {
+        this.header = header;
+        List<String> names = header.fields().stream()
+                .map(name -> Objects.requireNonNullElse(name, "").strip())
+                .toList();
+        for (int position = 0; position < names.size(); position++) {
+            if (names.get(position).startsWith("~")) {
+                addSystemColumn(names.get(position), position);
+            }
+        }
+        for (String name : isEdgeFile() ? List.of(ID, FROM, TO) : List.of(ID)) {
+            if (!systemPositions.containsKey(name)) {
+                throw invalidRequest("the header has no %s column".formatted(name));
+            }
+        }
+        for (int position = 0; position < names.size(); position++) {
+            if (names.get(position).isEmpty()) {
+                unnamedPositions.add(position);
+            } else if (!systemPositions.containsValue(position)) {
+                addPropertyColumn(PropertyColumn.parseHeader(position, names.get(position), isEdgeFile()));
+            }
+        }
+    }
+
+    private void addSystemColumn(String name, int position) {
+        String normalizedName = name.toLowerCase(Locale.ROOT);
+        if (!SYSTEM_COLUMNS.contains(normalizedName)) {
+            throw invalidRequest("the column header \"%s\" is not one of %s".formatted(name, SYSTEM_COLUMNS));
+        }
+        if (systemPositions.put(normalizedName, position) != null) {
+            throw invalidRequest("the header has two %s columns".formatted(normalizedName));
+        }
+    }
+
+    private void addPropertyColumn(PropertyColumn column) {
+        if (propertyColumns.stream()
+                .anyMatch(other -> other.key().equals(column.key()) && (other.isSingle() || column.isSingle()))) {
+            throw invalidRequest(
+                    "the header has two columns for the single-valued property \"%s\"".formatted(column.key()));
+        }
+        propertyColumns.add(column);
+    }
+
+    boolean isEdgeFile() {
+        return systemPositions.containsKey(FROM) || systemPositions.containsKey(TO);
+    }
+
+    /** A writer that quotes every field cannot tell an absent value from an empty string, so "" then means absent. */
+    boolean isFullyQuoted() {
+        return header.isFullyQuoted();
+    }
+
+    /** Returns whether {@code row} is the header again, as in files that were concatenated. */
+    boolean isRepeatedIn(CsvRow row) {
+        return row.fields().equals(header.fields());
+    }
+
+    /** Throws a {@code StratagraphException} that names the cause if {@code row} is invalid. */
+    LoadRow convertRow(CsvRow row) {
+        int columnCount = header.fields().size();
+        if (row.fields().size() != columnCount) {
+            throw invalidRequest(
+                    "the row has %d fields, but the header has %d; quote a value that contains the separator"
+                            .formatted(row.fields().size(), columnCount));
+        }
+        for (int position : unnamedPositions) {
+            if (getField(row, position) != null) {
+                throw invalidRequest("column %d has a value but no header".formatted(position + 1));
+            }
+        }
+        return isEdgeFile() ? convertEdge(row) : convertVertex(row);
+    }
+
+    private LoadRow convertVertex(CsvRow row) {
+        List<LoadRow.Property> properties = new ArrayList<>(propertyColumns.size());
+        for (PropertyColumn column : propertyColumns) {
+            List<Object> values = getValues(row, column);
+            if (!values.isEmpty()) {
+                properties.add(new LoadRow.Property(column.key(), values, column.isSingle()));
+            }
+        }
+        return new LoadRow.VertexRow(getId(row, ID), getLabel(row), properties);
+    }
+
+    private LoadRow convertEdge(CsvRow row) {
+        Map<String, Object> properties = new LinkedHashMap<>();
+        for (PropertyColumn column : propertyColumns) {
+            getValues(row, column).forEach(value -> properties.put(column.key(), value));
+        }
+        String label = Objects.requireNonNullElse(getLabel(row), DEFAULT_EDGE_LABEL);
+        EdgeKey key = new EdgeKey(getId(row, FROM), label, getId(row, TO), getId(row, ID), true);
+        return new LoadRow.EdgeRow(new EdgeRecord(key, properties));
+    }
+
+    private List<Object> getValues(CsvRow row, PropertyColumn column) {
+        String field = getField(row, column.position());
+        return field == null ? List.of() : column.parseValues(field);
+    }
+
+    private ElementId getId(CsvRow row, String columnName) {
+        String id = getSystemField(row, columnName);
+        if (id == null) {
+            throw invalidRequest("the %s field is blank".formatted(columnName));
+        }
+        return ElementId.of(id);
+    }
+
+    private @Nullable String getLabel(CsvRow row) {
+        String label = getSystemField(row, LABEL);
+        if (label != null && label.isEmpty()) {
+            throw invalidRequest("the ~label field is an empty string");
+        }
+        if (label != null && label.contains(";")) {
+            throw invalidRequest(
+                    "the ~label field \"%s\" has several labels, but an element has one; keep one, or join them with ::"
+                            .formatted(label));
+        }
+        return label;
+    }
+
+    private @Nullable String getSystemField(CsvRow row, String columnName) {
+        Integer position = systemPositions.get(columnName);
+        return position == null ? null : getField(row, position);
+    }
+
+    private @Nullable String getField(CsvRow row, int position) {
+        String field = row.fields().get(position);
+        return field != null && field.isEmpty() && isFullyQuoted() ? null : field;
+    }
+}

@@ -1,0 +1,94 @@
+package io.stratagraph.cli.load;
+
+import io.stratagraph.cli.EndpointOptions;
+import io.stratagraph.cli.OutputOptions;
+import java.io.IOException;
+import java.nio.charset.Charset;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Locale;
+import java.util.concurrent.Callable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.ParameterException;
+import picocli.CommandLine.Parameters;
+import picocli.CommandLine.Spec;
+
+/** The {@code load} command. */
+@Command(
+        name = "load",
+        description = "Load CSV files in Amazon Neptune's Gremlin format. After an interruption, run it again.")
+@SuppressWarnings("NullAway.Init")
+public final class LoadCommand implements Callable<Integer> {
+    @Parameters(
+            arity = "1..*",
+            paramLabel = "FILE",
+            description = "Vertex files, edge files or directories of them, in any order; plain or gzip.")
+    private List<Path> paths;
+
+    @Option(
+            names = "--update-single",
+            description = "Replace a different value of a single-valued property instead of refusing the row.")
+    private boolean replacesSingleValues;
+
+    @Option(
+            names = "--max-errors",
+            paramLabel = "N",
+            description = "Stop after this many bad rows (default: ${DEFAULT-VALUE}).")
+    private int maxBadRowCount = 100;
+
+    @Option(
+            names = "--encoding",
+            description = "The encoding of files without a byte order mark (default: ${DEFAULT-VALUE}).")
+    private Charset charset = StandardCharsets.UTF_8;
+
+    @Option(names = "--batch-rows", paramLabel = "N", description = "Rows per transaction (default: ${DEFAULT-VALUE}).")
+    private int batchRowCount = 2_000;
+
+    @Option(names = "--concurrency", paramLabel = "N", description = "Batches in flight (default: 8 per front server).")
+    private int concurrency;
+
+    @Mixin
+    private EndpointOptions endpoint;
+
+    @Mixin
+    private OutputOptions output;
+
+    @Spec
+    private CommandSpec command;
+
+    @Override
+    public Integer call() throws IOException, InterruptedException {
+        if (maxBadRowCount < 1 || batchRowCount < 1 || concurrency < 0) {
+            throw new ParameterException(
+                    command.commandLine(), "--max-errors, --batch-rows and --concurrency must be positive");
+        }
+        CsvLoader files = new CsvLoader(paths, charset, batchRowCount, output::printProgress);
+        BatchSender sender = BatchSender.discoverServers(endpoint.createClient());
+        BulkLoader.Summary summary;
+        try (ProgressBar progressBar = new ProgressBar(command.commandLine().getErr());
+                BulkLoader loader =
+                        new BulkLoader(sender, progressBar, concurrency, maxBadRowCount, replacesSingleValues)) {
+            summary = files.loadFiles(loader);
+        }
+        output.printResult(summary, formatSummary(summary));
+        return summary.badRows().isEmpty() ? 0 : 1;
+    }
+
+    private static String formatSummary(BulkLoader.Summary summary) {
+        String text = String.format(
+                Locale.ROOT,
+                "Loaded %,d vertex rows and %,d edge rows in %.1f s.",
+                summary.vertexRowCount(),
+                summary.edgeRowCount(),
+                summary.seconds());
+        if (summary.badRows().isEmpty()) {
+            return text;
+        }
+        return text + (summary.stopped() ? " Stopped at --max-errors=" : " Bad rows skipped: ")
+                + summary.badRows().size() + ". Correct them and run the same command again.";
+    }
+}

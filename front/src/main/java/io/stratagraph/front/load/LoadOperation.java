@@ -1,0 +1,64 @@
+package io.stratagraph.front.load;
+
+import io.stratagraph.front.server.AdminOperation;
+import io.stratagraph.front.server.access.Role;
+import io.stratagraph.front.transaction.GraphTransaction;
+import io.stratagraph.front.transaction.TransactionManager;
+import io.stratagraph.model.graph.EdgeRecord;
+import io.stratagraph.protocol.load.LoadBatch;
+import io.stratagraph.protocol.load.LoadRow;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * Applies one {@link LoadBatch} in one transaction. The commit checks endpoints, unique values and index types, and
+ * replicates and indexes the writes, exactly as for a Gremlin request.
+ */
+public final class LoadOperation implements AdminOperation {
+    private static final Duration TIMEOUT = Duration.ofSeconds(20);
+
+    private final TransactionManager transactions;
+
+    public LoadOperation(TransactionManager transactions) {
+        this.transactions = transactions;
+    }
+
+    @Override
+    public String getName() {
+        return LoadBatch.OPERATION;
+    }
+
+    @Override
+    public Role getRequiredRole() {
+        return Role.WRITE;
+    }
+
+    @Override
+    public CompletableFuture<byte[]> execute(byte[] request) {
+        LoadBatch batch = LoadBatch.fromBytes(request);
+        long deadlineNanos = transactions.getLoop().getNanos() + TIMEOUT.toNanos();
+        return transactions
+                .runWrite(deadlineNanos, transaction -> writeBatch(transaction, batch))
+                .thenApply(_ -> new byte[0]);
+    }
+
+    private static CompletableFuture<Void> writeBatch(GraphTransaction transaction, LoadBatch batch) {
+        List<LoadRow.VertexRow> vertices = new ArrayList<>();
+        List<EdgeRecord> suppliedEdges = new ArrayList<>();
+        List<EdgeRecord> generatedEdges = new ArrayList<>();
+        for (LoadRow row : batch.rows()) {
+            switch (row) {
+                case LoadRow.VertexRow vertex -> vertices.add(vertex);
+                case LoadRow.EdgeRow(EdgeRecord edge) ->
+                    (edge.key().supplied() ? suppliedEdges : generatedEdges).add(edge);
+            }
+        }
+        RowMerger merger = new RowMerger(batch.replacesSingleValues());
+        RowWriter writer = new RowWriter(transaction, merger);
+        return writer.writeVertices(vertices)
+                .thenCompose(_ -> writer.writeSuppliedEdges(suppliedEdges))
+                .thenCompose(_ -> writer.writeGeneratedEdges(generatedEdges));
+    }
+}

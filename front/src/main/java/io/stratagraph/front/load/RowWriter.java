@@ -1,0 +1,91 @@
+package io.stratagraph.front.load;
+
+import io.stratagraph.front.transaction.GraphTransaction;
+import io.stratagraph.model.ElementId;
+import io.stratagraph.model.graph.EdgeRecord;
+import io.stratagraph.model.graph.ReadCondition;
+import io.stratagraph.model.graph.VertexRecord;
+import io.stratagraph.model.query.VertexQuery;
+import io.stratagraph.protocol.load.LoadRow;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/** Reads the elements that rows name, in one round per kind, and writes only what the rows change. */
+record RowWriter(GraphTransaction transaction, RowMerger merger) {
+    CompletableFuture<Void> writeVertices(List<LoadRow.VertexRow> rows) {
+        if (rows.isEmpty()) {
+            return CompletableFuture.completedFuture(null);
+        }
+        List<ElementId> ids = rows.stream().map(LoadRow.VertexRow::id).toList();
+        return transaction
+                .getPrefetchReader()
+                .readVertices(ids, VertexQuery.WHOLE)
+                .thenAccept(storedVertices -> {
+                    Map<ElementId, VertexRecord> merged = LinkedHashMap.newLinkedHashMap(rows.size());
+                    for (int index = 0; index < rows.size(); index++) {
+                        VertexRecord current = merged.getOrDefault(ids.get(index), storedVertices.get(index));
+                        merged.put(ids.get(index), merger.mergeVertex(current, rows.get(index)));
+                    }
+                    for (int index = 0; index < rows.size(); index++) {
+                        VertexRecord vertex = merged.remove(ids.get(index));
+                        if (vertex != null) {
+                            writeVertex(storedVertices.get(index), vertex);
+                        }
+                    }
+                });
+    }
+
+    private void writeVertex(@Nullable VertexRecord stored, VertexRecord vertex) {
+        if (stored == null) {
+            // If another batch creates the vertex first, the transaction must run again and merge, as it does for a
+            // generated id, instead of failing.
+            transaction.addVertex(vertex, true);
+            return;
+        }
+        vertex.properties().forEach((key, values) -> {
+            if (!values.equals(stored.getValues(key))) {
+                transaction.registerRead(new ReadCondition.Property(vertex.id(), key));
+                transaction.setProperty(vertex.id(), key, values);
+            }
+        });
+    }
+
+    CompletableFuture<Void> writeSuppliedEdges(List<EdgeRecord> rows) {
+        List<Object> ids = rows.stream().map(edge -> edge.key().toClientId()).toList();
+        return transaction.getReader().readEdgesById(ids).thenAccept(storedEdges -> {
+            Map<Object, EdgeRecord> merged = LinkedHashMap.newLinkedHashMap(rows.size());
+            for (int index = 0; index < rows.size(); index++) {
+                EdgeRecord current = merged.getOrDefault(ids.get(index), storedEdges.get(index));
+                merged.put(ids.get(index), merger.mergeEdge(current, rows.get(index)));
+            }
+            for (int index = 0; index < rows.size(); index++) {
+                EdgeRecord edge = merged.remove(ids.get(index));
+                EdgeRecord stored = storedEdges.get(index);
+                if (edge != null && stored == null) {
+                    transaction.addEdge(edge);
+                } else if (edge != null && stored != null && !edge.equals(stored)) {
+                    transaction.updateEdge(stored, edge.properties());
+                }
+            }
+        });
+    }
+
+    /** The read of the first edge is validated at the commit, so two copies of a batch cannot both be applied. */
+    CompletableFuture<Void> writeGeneratedEdges(List<EdgeRecord> rows) {
+        if (rows.isEmpty()) {
+            return CompletableFuture.completedFuture(null);
+        }
+        return transaction
+                .getReader()
+                .readEdgesById(List.of(rows.getFirst().key().toClientId()))
+                .thenAccept(storedEdges -> {
+                    if (storedEdges.stream().allMatch(Objects::isNull)) {
+                        rows.forEach(transaction::addEdge);
+                    }
+                });
+    }
+}

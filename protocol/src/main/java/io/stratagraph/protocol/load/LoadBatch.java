@@ -1,0 +1,46 @@
+package io.stratagraph.protocol.load;
+
+import io.stratagraph.model.StratagraphException;
+import io.stratagraph.model.codec.ByteReader;
+import io.stratagraph.model.codec.ByteWriter;
+import io.stratagraph.model.codec.Codec;
+import io.stratagraph.model.codec.Codecs;
+import io.stratagraph.model.codec.MalformedDataException;
+import java.util.List;
+
+/**
+ * Rows that a front server applies in one ordinary transaction. A batch is safe to send again after any failure.
+ *
+ * <p>Edges with generated keys are not looked up one by one. The loader must always send such an edge in the same
+ * batch, and the server takes the existence of the first as proof that all of them exist.
+ *
+ * @param replacesSingleValues whether a row may replace a different value of a single-valued property
+ */
+public record LoadBatch(List<LoadRow> rows, boolean replacesSingleValues) {
+    /** The name of the admin operation that takes a batch and returns an empty body. */
+    public static final String OPERATION = "load";
+
+    private static final int FORMAT_VERSION = 1;
+    private static final Codec<LoadBatch> BODY_CODEC = Codecs.forType(LoadBatch.class);
+
+    public byte[] toBytes() {
+        ByteWriter writer = new ByteWriter();
+        writer.writeByte(FORMAT_VERSION);
+        BODY_CODEC.encode(writer, this);
+        return writer.toByteArray();
+    }
+
+    public static LoadBatch fromBytes(byte[] bytes) {
+        try {
+            ByteReader reader = new ByteReader(bytes);
+            int version = reader.readByte();
+            if (version != FORMAT_VERSION) {
+                throw StratagraphException.invalidRequest(
+                        "The load batch has formatVersion=%d, expected %d".formatted(version, FORMAT_VERSION));
+            }
+            return BODY_CODEC.decode(reader);
+        } catch (MalformedDataException exception) {
+            throw StratagraphException.invalidRequest("The load batch is malformed: " + exception.getMessage());
+        }
+    }
+}

@@ -1,0 +1,18 @@
+package io.stratagraph.protocol.load;
+
+import io.stratagraph.model.ElementId;
+import io.stratagraph.model.graph.EdgeRecord;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Creates an element, or adds properties to it if it exists. Applying a row twice equals applying it once. */
+public sealed interface LoadRow permits LoadRow.VertexRow, LoadRow.EdgeRow {
+    /** Without a {@code label}, an existing vertex keeps its own and a new one gets Gremlin's default. */
+    record VertexRow(ElementId id, @Nullable String label, List<Property> properties) implements LoadRow {}
+
+    /** Values to add to the set of {@code key}, or its only value if {@code isSingle}. */
+    record Property(String key, List<Object> values, boolean isSingle) {}
+
+    /** An edge with a supplied id, or with a generated key that the loader chose; see {@link LoadBatch}. */
+    record EdgeRow(EdgeRecord edge) implements LoadRow {}
+}
