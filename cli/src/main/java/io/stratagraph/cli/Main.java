@@ -3,6 +3,7 @@ package io.stratagraph.cli;
 import io.stratagraph.cli.backup.BackupCommand;
 import io.stratagraph.cli.cluster.ClusterCommand;
 import io.stratagraph.cli.index.IndexCommand;
+import io.stratagraph.cli.load.LoadCommand;
 import io.stratagraph.cli.node.NodeCommand;
 import io.stratagraph.cli.schema.SchemaCommand;
 import io.stratagraph.model.StratagraphException;
@@ -25,6 +26,7 @@ import picocli.CommandLine.Command;
             ClusterCommand.class,
             NodeCommand.class,
             QueryCommand.class,
+            LoadCommand.class,
             SchemaCommand.class,
             IndexCommand.class,
             BackupCommand.class,
