@@ -53,7 +53,7 @@ final class FinalChecks {
 
     private Request createRequest(int index, int checkCount, int generatorIndex) {
         Schedule schedule = writes.getLastSchedule();
-        long writeCount = schedule.getEndWrite() - schedule.firstWrite();
+        long writeCount = (long) schedule.getEndWrite() - schedule.firstWrite();
         if (index % READS_PER_WRITE_LOOKUP == 0 && writeCount > 0) {
             return createWriteLookup(
                     schedule.firstWrite() + (int) ((writeCount * index / checkCount + generatorIndex) % writeCount));
