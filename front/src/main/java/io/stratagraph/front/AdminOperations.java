@@ -1,5 +1,6 @@
 package io.stratagraph.front;
 
+import io.stratagraph.front.admin.DecommissionOperation;
 import io.stratagraph.front.admin.StatusOperation;
 import io.stratagraph.front.admin.index.IndexOperations;
 import io.stratagraph.front.admin.schema.SchemaOperations;
@@ -19,6 +20,7 @@ final class AdminOperations {
     static List<AdminOperation> create(NodeRuntime runtime, ClusterView view, TransactionManager transactions) {
         List<AdminOperation> operations = new ArrayList<>();
         operations.add(new StatusOperation(view));
+        operations.add(new DecommissionOperation(view));
         operations.addAll(SchemaOperations.create(runtime, view, transactions));
         operations.addAll(IndexOperations.create(runtime, view));
         operations.add(new LoadOperation(transactions));

@@ -3,12 +3,14 @@ package io.stratagraph.cli.cluster;
 import io.stratagraph.cli.CommandException;
 import io.stratagraph.cli.Json;
 import io.stratagraph.protocol.cluster.ClusterShape;
+import io.stratagraph.protocol.cluster.NodeRole;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
 import java.util.List;
+import java.util.stream.Stream;
 
 /**
  * The content of {@code cluster.json}.
@@ -57,7 +59,17 @@ record ClusterFile(
         Files.move(temporary, directory.resolve(NAME), StandardCopyOption.ATOMIC_MOVE);
     }
 
+    /** Replaces each metadata voter that is no longer among {@code newNodes} by another storage node. */
     ClusterFile withNodes(List<LocalNode> newNodes) {
-        return new ClusterFile(formatVersion, shape, metadataVoters, memoryBytes, nodeArguments, newNodes);
+        List<String> storageNodes = newNodes.stream()
+                .filter(node -> node.hasRole(NodeRole.STORAGE))
+                .map(node -> node.name() + "=" + node.toAddress())
+                .toList();
+        List<String> voters = Stream.concat(
+                        metadataVoters.stream().filter(storageNodes::contains), storageNodes.stream())
+                .distinct()
+                .limit(metadataVoters.size())
+                .toList();
+        return new ClusterFile(formatVersion, shape, voters, memoryBytes, nodeArguments, newNodes);
     }
 }

@@ -2,11 +2,8 @@ package io.stratagraph.cli.cluster;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.stratagraph.cli.AdminClient;
-import io.stratagraph.cli.CommandException;
 import io.stratagraph.cli.EndpointOptions;
 import io.stratagraph.cli.OutputOptions;
-import io.stratagraph.protocol.cluster.NodeRole;
-import io.stratagraph.runtime.NodeAddress;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Map;
@@ -38,20 +35,11 @@ final class ClusterStatusCommand implements Callable<Integer> {
     public Integer call() throws IOException {
         AdminClient client = endpoint.createClient();
         if (directory != null) {
-            client = client.withEndpoint(findRunningFront(directory));
+            client = client.withEndpoint(LocalCluster.open(directory).findRunningFront(""));
         }
         JsonNode status = client.callJson("status", Map.of());
         output.printResult(status, formatStatus(status));
         return 0;
-    }
-
-    private static NodeAddress findRunningFront(Path directory) throws IOException {
-        return LocalCluster.open(directory).getNodes(NodeRole.FRONT).stream()
-                .filter(node -> node.findProcess().isPresent())
-                .map(LocalNode::toAddress)
-                .findFirst()
-                .orElseThrow(() -> new CommandException(
-                        "No front server is running; start one with: cluster start --directory " + directory));
     }
 
     private static String formatStatus(JsonNode status) {

@@ -12,6 +12,7 @@ import java.nio.file.attribute.PosixFilePermissions;
 import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.function.Predicate;
@@ -92,6 +93,16 @@ public final class LocalCluster implements AutoCloseable {
         return getNodes(NodeRole.FRONT).stream().map(LocalNode::toAddress).toList();
     }
 
+    /** Returns the Gremlin address of a running front server, if possible one other than {@code avoidedName}. */
+    public NodeAddress findRunningFront(String avoidedName) {
+        return getNodes(NodeRole.FRONT).stream()
+                .filter(node -> node.findProcess().isPresent())
+                .min(Comparator.comparing(node -> node.name().equals(avoidedName)))
+                .map(LocalNode::toAddress)
+                .orElseThrow(() -> new CommandException(
+                        "No front server is running; start one with: cluster start --directory " + directory));
+    }
+
     /** Starts the nodes that are down and returns when all nodes serve. */
     public LocalCluster start() throws IOException, InterruptedException {
         launch(node -> true);
@@ -120,6 +131,7 @@ public final class LocalCluster implements AutoCloseable {
                     String newName = IntStream.iterate(1, number -> number + 1)
                             .mapToObj(number -> role.toString() + number)
                             .filter(candidate -> !Files.exists(directory.resolve(candidate))
+                                    && !Files.exists(NodeProcessBuilder.getLogFile(directory, candidate))
                                     && nodes.stream()
                                             .noneMatch(node -> node.name().equals(candidate)))
                             .findFirst()
@@ -137,6 +149,19 @@ public final class LocalCluster implements AutoCloseable {
                 .name();
         startNode(name);
         return getNode(name);
+    }
+
+    /** Stops a decommissioned node, if it is still listed, and removes it from the list. Its files stay. */
+    public void retireNode(String name) throws IOException, InterruptedException {
+        terminate(getNodes().stream().filter(node -> node.name().equals(name)).toList(), false);
+        forgetNode(name);
+    }
+
+    /** Removes a decommissioned node from the list, so that it is not started again. */
+    public void forgetNode(String name) throws IOException {
+        updateNodes(cluster -> cluster.nodes().stream()
+                .filter(node -> !node.name().equals(name))
+                .toList());
     }
 
     /** Sends SIGKILL to the node and returns when its process has ended. */

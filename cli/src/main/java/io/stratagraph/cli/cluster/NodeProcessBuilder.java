@@ -38,8 +38,8 @@ final class NodeProcessBuilder {
         this.cluster = cluster;
     }
 
-    static Path getLogFile(Path directory, LocalNode node) {
-        return directory.resolve("logs").resolve(node.name() + ".log");
+    static Path getLogFile(Path directory, String nodeName) {
+        return directory.resolve("logs").resolve(nodeName + ".log");
     }
 
     /** Unpacks RocksDB's native library once, so that all nodes share its pages and none leaves a temporary copy. */
@@ -64,7 +64,7 @@ final class NodeProcessBuilder {
         ProcessBuilder builder = new ProcessBuilder(command)
                 .redirectErrorStream(true)
                 .redirectOutput(ProcessBuilder.Redirect.appendTo(
-                        getLogFile(directory, node).toFile()));
+                        getLogFile(directory, node.name()).toFile()));
         builder.environment().put("CLASSPATH", System.getProperty("java.class.path"));
         builder.environment().put("MALLOC_ARENA_MAX", "2");
         return builder;
@@ -121,6 +121,7 @@ final class NodeProcessBuilder {
                 "--port=" + node.port(),
                 "--admin-port=" + node.adminPort(),
                 "--data-directory=" + node.dataDirectory(),
+                "--cluster-directory=" + directory,
                 "--secret-file=" + directory.resolve(SECRET_FILE),
                 "--metadata=" + String.join(",", cluster.metadataVoters()),
                 "--storage=" + shape.storageNodeCount(),

@@ -26,7 +26,7 @@ final class ReadinessWaiter {
         long startNanos = System.nanoTime();
         try (HttpClient http = AdminClient.createHttpBuilder().build()) {
             for (LocalNode node : nodes) {
-                while (!isReady(http, node)) {
+                while (!isReady(http, node) && isListed(directory, node)) {
                     Thread.sleep(POLL_INTERVAL);
                     checkRunning(directory, nodes);
                     if (System.nanoTime() - startNanos > TIMEOUT.toNanos()) {
@@ -40,10 +40,16 @@ final class ReadinessWaiter {
 
     private static void checkRunning(Path directory, List<LocalNode> nodes) throws IOException {
         for (LocalNode node : nodes) {
-            if (node.findProcess().isEmpty()) {
+            if (node.findProcess().isEmpty() && isListed(directory, node)) {
                 throw createFailure(directory, node, "exited");
             }
         }
+    }
+
+    /** A decommissioned node removes itself from the list before it exits. */
+    private static boolean isListed(Path directory, LocalNode node) {
+        return ClusterFile.read(directory).nodes().stream()
+                .anyMatch(other -> other.name().equals(node.name()));
     }
 
     private static boolean isReady(HttpClient http, LocalNode node) throws InterruptedException {
@@ -58,7 +64,7 @@ final class ReadinessWaiter {
     }
 
     private static CommandException createFailure(Path directory, LocalNode node, String problem) throws IOException {
-        Path logFile = NodeProcessBuilder.getLogFile(directory, node);
+        Path logFile = NodeProcessBuilder.getLogFile(directory, node.name());
         List<String> lines = Files.readAllLines(logFile);
         return new CommandException("node=%s %s. %s ends with:%n%s"
                 .formatted(

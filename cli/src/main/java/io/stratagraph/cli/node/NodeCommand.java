@@ -6,7 +6,5 @@ import picocli.CommandLine.Command;
 @Command(
         name = "node",
         description = "Run or decommission one node.",
-        subcommands = {
-            NodeRunCommand.class,
-        })
+        subcommands = {NodeRunCommand.class, NodeDecommissionCommand.class})
 public final class NodeCommand {}

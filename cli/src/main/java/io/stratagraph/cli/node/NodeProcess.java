@@ -4,13 +4,17 @@ import io.stratagraph.front.FrontServer;
 import io.stratagraph.front.server.ServerOptions;
 import io.stratagraph.index.IndexNode;
 import io.stratagraph.protocol.cluster.NodeConfig;
+import io.stratagraph.raft.RaftOptions;
+import io.stratagraph.runtime.Futures;
 import io.stratagraph.runtime.NodeAddress;
 import io.stratagraph.runtime.process.NettyRuntime;
 import io.stratagraph.runtime.process.ProcessRuntime;
 import io.stratagraph.runtime.process.RuntimeOptions;
 import io.stratagraph.storage.StorageNode;
+import io.stratagraph.storage.partition.PartitionOptions;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
@@ -42,11 +46,15 @@ final class NodeProcess {
         finishStart(lanes.getFirst(), server::isReady, server::close);
     }
 
-    void startStorage(Path dataDirectory) {
+    void startStorage(Path dataDirectory, Duration rebuildDelay) {
         NettyRuntime runtime = createStatefulRuntime(dataDirectory);
-        StorageNode node = runtime.callAndWait(() -> new StorageNode(runtime, config));
+        StorageNode node = runtime.callAndWait(
+                () -> new StorageNode(runtime, config, RaftOptions.DEFAULT, PartitionOptions.DEFAULT, rebuildDelay));
         listen(runtime, node::start);
-        finishStart(runtime, node::isReady, () -> runOnLoop(runtime, node::close));
+        finishStart(runtime, node::isReady, () -> {
+            Futures.callOnLoop(runtime.getLoop(), node::handOffLeadership).join();
+            runOnLoop(runtime, node::close);
+        });
     }
 
     void startIndex(Path dataDirectory) {

@@ -2,12 +2,15 @@ package io.stratagraph.cli.node;
 
 import io.stratagraph.cli.CommandException;
 import io.stratagraph.cli.Main;
+import io.stratagraph.cli.cluster.LocalCluster;
 import io.stratagraph.front.server.ServerOptions;
+import io.stratagraph.protocol.cluster.Decommission;
 import io.stratagraph.protocol.cluster.NodeConfig;
 import io.stratagraph.protocol.cluster.NodeInfo;
 import io.stratagraph.protocol.cluster.NodeRole;
 import io.stratagraph.runtime.NodeAddress;
 import io.stratagraph.runtime.process.RuntimeOptions;
+import io.stratagraph.storage.StorageNode;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -84,6 +87,19 @@ public final class NodeRunCommand implements Callable<Integer> {
             description = "The longest that a busy node delays a message to batch it (default: ${DEFAULT-VALUE}).")
     private long maxFlushDelayMicros = TimeUnit.MICROSECONDS.convert(RuntimeOptions.DEFAULT_MAX_TICK);
 
+    @Option(
+            names = "--rebuild-delay",
+            paramLabel = "SECONDS",
+            description =
+                    "How long a node may be silent before its replicas are rebuilt elsewhere; the same on every storage node (default: ${DEFAULT-VALUE}).")
+    private long rebuildDelaySeconds = StorageNode.DEFAULT_REBUILD_DELAY.toSeconds();
+
+    @Option(
+            names = "--cluster-directory",
+            paramLabel = "D",
+            description = "The local cluster whose cluster.json this node leaves when it is decommissioned.")
+    private @Nullable Path clusterDirectory;
+
     @Mixin
     private ShapeOptions shape;
 
@@ -106,7 +122,14 @@ public final class NodeRunCommand implements Callable<Integer> {
         } catch (IllegalArgumentException e) {
             throw new ParameterException(command.commandLine(), e.getMessage(), e);
         }
-        throw new CommandException("node=%s is out of service: %s".formatted(name, process.waitForFailure()));
+        String failure = process.waitForFailure();
+        if (!failure.equals(Decommission.describeRefusal(name))) {
+            throw new CommandException("node=%s is out of service: %s".formatted(name, failure));
+        }
+        if (clusterDirectory != null) {
+            LocalCluster.open(clusterDirectory).forgetNode(name);
+        }
+        return 0;
     }
 
     private NodeProcess startNode() throws IOException {
@@ -132,7 +155,7 @@ public final class NodeRunCommand implements Callable<Integer> {
         NodeProcess process = new NodeProcess(options, config, listenHost);
         switch (role) {
             case FRONT -> process.startFront(laneCount, ServerOptions.of(listenHost, port, security.getClientAccess()));
-            case STORAGE -> process.startStorage(requireDataDirectory());
+            case STORAGE -> process.startStorage(requireDataDirectory(), Duration.ofSeconds(rebuildDelaySeconds));
             case INDEX -> process.startIndex(requireDataDirectory());
         }
         return process;

@@ -60,6 +60,10 @@ final class MetadataReplica implements StateMachine {
         return leader;
     }
 
+    ClusterMap getMap() {
+        return state.map();
+    }
+
     void deleteState() {
         snapshots.deleteState();
     }

@@ -33,7 +33,15 @@ public final class MetadataService {
     private static final Codec<Directory> DIRECTORY_CODEC = Codecs.forType(Directory.class);
 
     /** The metadata replicas since {@code mapVersion}, which is 0 on a node that has never seen a placed map. */
-    record Directory(long mapVersion, List<NodeInfo> replicas) {}
+    record Directory(long mapVersion, List<NodeInfo> replicas) {
+        static Directory of(ClusterMap map) {
+            return new Directory(
+                    map.version(),
+                    map.nodes().stream()
+                            .filter(node -> map.metadata().replicas().contains(node.name()))
+                            .toList());
+        }
+    }
 
     private final NodeRuntime runtime;
     private final NodeConfig config;
@@ -98,7 +106,9 @@ public final class MetadataService {
     }
 
     private CompletableFuture<TimestampResponse> answerTimestamp(TimestampRequest request) {
-        List<NodeInfo> hints = request.mapVersion() < directory.mapVersion() ? directory.replicas() : List.of();
+        // A replica that started with an empty disk learns from its log where its own node must ask for a map.
+        Directory known = directory.mapVersion() == 0 && replica != null ? Directory.of(replica.getMap()) : directory;
+        List<NodeInfo> hints = request.mapVersion() < known.mapVersion() ? known.replicas() : List.of();
         if (replica == null) {
             return CompletableFuture.completedFuture(new TimestampResponse(0, false, null, hints));
         }
@@ -126,11 +136,9 @@ public final class MetadataService {
     }
 
     private void applyMap(ClusterMap map) {
-        List<NodeInfo> replicas = map.nodes().stream()
-                .filter(node -> map.metadata().replicas().contains(node.name()))
-                .toList();
-        if (!replicas.equals(directory.replicas())) {
-            directory = new Directory(map.version(), replicas);
+        Directory next = Directory.of(map);
+        if (!next.replicas().equals(directory.replicas())) {
+            directory = next;
             store.write(new WriteBatch().put(directoryKey, DIRECTORY_CODEC.toBytes(directory)));
             store.flush();
         }

@@ -11,6 +11,7 @@ import io.stratagraph.raft.RaftGroup;
 import io.stratagraph.simulation.NetworkConditions;
 import io.stratagraph.simulation.SimulatedNode;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.random.RandomGenerator;
 import java.util.stream.LongStream;
@@ -21,6 +22,7 @@ import org.junit.jupiter.params.provider.MethodSource;
 
 /** The operator's procedures under a write load. Each test ends by reading every acknowledged vertex. */
 class PlacementSimulationTest {
+    private final List<String> drainedNames = new ArrayList<>();
     private ElasticCluster cluster;
 
     @AfterEach
@@ -119,6 +121,17 @@ class PlacementSimulationTest {
     }
 
     @Test
+    void rejoinsLastConfiguredVoterFromEmptyDisk() {
+        cluster = new ElasticCluster(9, 5, 3);
+        cluster.decommission("storage1", "storage2");
+        cluster.waitUntilSettled();
+        cluster.machines.get("storage3").crash();
+        cluster.machines.get("storage3").wipeDisk();
+        cluster.startNode("storage3");
+        cluster.waitUntilReady("storage3");
+    }
+
+    @Test
     void growsMetadataPartitionToFiveVotersAtTenNodes() {
         cluster = new ElasticCluster(8, 9, 3);
         cluster.addNode();
@@ -145,6 +158,7 @@ class PlacementSimulationTest {
             // A node that is configured as a metadata voter must remain, or new nodes cannot find the cluster.
             if (random.nextBoolean() && staying.size() > replicaCount && !drained.equals("storage1")) {
                 cluster.requestDecommission(drained);
+                drainedNames.add(drained);
             } else {
                 cluster.addNode();
             }
@@ -184,7 +198,7 @@ class PlacementSimulationTest {
     private List<String> listStayingNodes() {
         return cluster.getMap().getNodes(NodeRole.STORAGE).stream()
                 .map(NodeInfo::name)
-                .filter(name -> cluster.getMap().findDecommissionState(name) == null)
+                .filter(name -> !drainedNames.contains(name))
                 .toList();
     }
 
