@@ -1,0 +1,36 @@
+package io.stratagraph.front.plan;
+
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+
+/** {@code dedup}: passes the first row of each value in each group. As in TinkerPop, values compare by equals. */
+final class DedupOperator implements Operator {
+    private record GroupValue(int group, Object value) {}
+
+    private final Set<Object> seenValues = new HashSet<>();
+    private final boolean hasOneGroup;
+    private final Operator next;
+
+    DedupOperator(int groupCount, Operator next) {
+        this.hasOneGroup = groupCount == 1;
+        this.next = next;
+    }
+
+    @Override
+    public CompletableFuture<Void> push(List<Row> rows) {
+        return next.push(Transform.retainRows(
+                rows, row -> seenValues.add(hasOneGroup ? row.value() : new GroupValue(row.group(), row.value()))));
+    }
+
+    @Override
+    public CompletableFuture<Void> finish() {
+        return next.finish();
+    }
+
+    @Override
+    public long getDemand(int group) {
+        return next.getDemand(group);
+    }
+}

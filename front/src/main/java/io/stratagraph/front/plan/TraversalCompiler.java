@@ -1,0 +1,377 @@
+package io.stratagraph.front.plan;
+
+import static io.stratagraph.front.plan.DeclinedException.castOrDecline;
+import static io.stratagraph.front.plan.DeclinedException.declineUnless;
+
+import io.stratagraph.model.ElementId;
+import io.stratagraph.model.graph.Direction;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import org.apache.tinkerpop.gremlin.process.traversal.Bytecode;
+import org.apache.tinkerpop.gremlin.process.traversal.Bytecode.Instruction;
+import org.apache.tinkerpop.gremlin.process.traversal.Compare;
+import org.apache.tinkerpop.gremlin.process.traversal.Order;
+import org.apache.tinkerpop.gremlin.process.traversal.P;
+import org.apache.tinkerpop.gremlin.process.traversal.Scope;
+import org.apache.tinkerpop.gremlin.structure.T;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Compiles the bytecode of one query into a {@link Pipeline}, in one pass and without building TinkerPop's steps.
+ *
+ * <p>Every instruction must be consumed by a rule here, so an unknown step or modulator declines the query. Types are
+ * checked at run time: an operator declines when it meets a value that it does not expect.
+ */
+final class TraversalCompiler {
+
+    /** Bounds the work of a compilation and the depth of a pipeline, which unrolled loops multiply. */
+    private static final int MAX_STAGE_COUNT = 200;
+
+    private static final Pipeline ID = new Pipeline(List.of(ValueSteps.ID));
+    private static final Pipeline LABEL = new Pipeline(List.of(PropertySteps.createLabel()));
+
+    private final boolean tracksPaths;
+    private final List<ElementId> literalIds = new ArrayList<>();
+    private int stageCount;
+    private int writeCount;
+    private int barrierCount;
+
+    /** Counts the barriers whose state all rows of the current traversal share, unlike those inside {@code local}. */
+    private int sharedBarrierCount;
+
+    /** Counts the steps that make TinkerPop treat an enclosing {@code where()} as a pattern with variables. */
+    private int variableCount;
+
+    private boolean hasReadEdges;
+    private boolean readsWholePath;
+
+    /** Whether the current value is an edge that was reached from one of its vertices, as {@code otherV} requires. */
+    private boolean isAtIncidentEdge;
+
+    TraversalCompiler(Bytecode root) {
+        this.tracksPaths = readsPaths(root);
+    }
+
+    Pipeline compileRoot(Bytecode bytecode, KeyDemand resultKeys) {
+        StepCursor steps = new StepCursor(bytecode, Operator.UNBOUNDED, resultKeys);
+        switch (steps.peekName()) {
+            case "V", "addV", "addE", "mergeV", "mergeE" -> {}
+            default -> throw new DeclinedException("The start step is not supported");
+        }
+        Pipeline pipeline = compileSteps(steps);
+        declineUnless(writeCount == 0 || !readsWholePath, "A write reads its path");
+        return pipeline;
+    }
+
+    /** Compiles a child traversal that must not write, of which {@code resultLimit} results per input are used. */
+    Pipeline compileReadingChild(@Nullable Object argument, long resultLimit) {
+        int previousCount = sharedBarrierCount;
+        Pipeline child = compileBranch(argument, resultLimit);
+        sharedBarrierCount = previousCount;
+        return child;
+    }
+
+    /** Compiles the body of a loop. TinkerPop shares a barrier's state between iterations, so there must be none. */
+    Pipeline compileLoopBody(Object argument) {
+        int previousCount = sharedBarrierCount;
+        Pipeline body = compileBranch(argument, Operator.UNBOUNDED);
+        declineUnless(sharedBarrierCount == previousCount, "A loop has a barrier");
+        return body;
+    }
+
+    void countStages(int count) {
+        stageCount += count;
+        declineUnless(stageCount <= MAX_STAGE_COUNT, "The query has too many steps");
+    }
+
+    boolean tracksPaths() {
+        return tracksPaths;
+    }
+
+    boolean isMutating() {
+        return writeCount > 0;
+    }
+
+    /** Returns the vertex ids in the query whose existence some step tests. */
+    List<ElementId> getLiteralIds() {
+        return literalIds;
+    }
+
+    void addLiteralIds(List<ElementId> ids) {
+        literalIds.addAll(ids);
+    }
+
+    void markBarrier() {
+        barrierCount++;
+        sharedBarrierCount++;
+    }
+
+    void markEdgesRead() {
+        hasReadEdges = true;
+    }
+
+    boolean hasReadEdges() {
+        return hasReadEdges;
+    }
+
+    /** Compiles a child that must not write and that TinkerPop does not reset between rows. */
+    private Pipeline compileBranch(@Nullable Object argument, long resultLimit) {
+        int previousWriteCount = writeCount;
+        Pipeline child = compileChild(argument, resultLimit);
+        declineUnless(writeCount == previousWriteCount, "A child traversal writes");
+        return child;
+    }
+
+    private Pipeline compileChild(@Nullable Object argument, long resultLimit) {
+        boolean wasAtIncidentEdge = isAtIncidentEdge;
+        Pipeline child =
+                compileSteps(new StepCursor(castOrDecline(argument, Bytecode.class), resultLimit, KeyDemand.NONE));
+        isAtIncidentEdge = wasAtIncidentEdge;
+        return child;
+    }
+
+    private Pipeline compileSteps(StepCursor steps) {
+        List<Stage> stages = new ArrayList<>();
+        GraphStepCompiler graphSteps = new GraphStepCompiler(this, steps, stages);
+        while (steps.hasNext()) {
+            countStages(1);
+            String name = steps.peekName();
+            if (ElementFilter.isFilterStep(name)) {
+                graphSteps.compileFilter();
+            } else if (GraphStepCompiler.isExpansion(name)) {
+                graphSteps.compileExpansion(steps.next());
+            } else if (name.equals("V")) {
+                graphSteps.compileVertexStart(steps.next());
+            } else if (name.equals("repeat") || name.equals("until") || name.equals("emit") || name.equals("times")) {
+                isAtIncidentEdge = false;
+                stages.addAll(new RepeatCompiler(this).compileLoop(steps));
+            } else {
+                int previousWriteCount = writeCount;
+                Stage stage = compileStep(steps.next(), steps);
+                stages.add(writeCount == previousWriteCount ? stage : SingleRowOperator.restrictStage(stage));
+            }
+            isAtIncidentEdge = switch (name) {
+                case "outE", "inE", "bothE" -> true;
+                case "has", "hasLabel", "hasId", "hasNot", "limit", "range", "skip", "dedup", "order", "as", "where" ->
+                    isAtIncidentEdge;
+                case "filter", "not", "and", "or", "simplePath", "identity" -> isAtIncidentEdge;
+                default -> false;
+            };
+        }
+        return new Pipeline(stages);
+    }
+
+    private Stage compileStep(Instruction step, StepCursor steps) {
+        Object[] arguments = step.getArguments();
+        return switch (step.getOperator()) {
+            case "addV", "addE", "property", "mergeV", "mergeE" -> {
+                Stage stage = new WriteCompiler(this, steps).compileStep(step);
+                hasReadEdges |= step.getOperator().equals("addE");
+                writeCount++;
+                yield stage;
+            }
+            case "limit", "range", "skip" -> {
+                StepCursor.Range range = StepCursor.toRange(step);
+                yield asBarrier((context, groups, next) -> new RangeOperator(range.low(), range.high(), groups, next));
+            }
+            case "count" -> compileReduction(Reduction.COUNT, arguments);
+            case "sum" -> compileReduction(Reduction.SUM, arguments);
+            case "min" -> compileReduction(Reduction.MIN, arguments);
+            case "max" -> compileReduction(Reduction.MAX, arguments);
+            case "values" -> PropertySteps.createValues(StepCursor.toKeys(arguments), false);
+            case "elementMap" -> PropertySteps.createElementMap(StepCursor.toKeys(arguments));
+            case "valueMap" -> compileValueMap(arguments);
+            case "is" -> ValueSteps.createIs(ValueSteps.toPredicate(StepCursor.getOnlyArgument(step)));
+            case "constant" -> {
+                Object constant = Results.requireScalar(StepCursor.getOnlyArgument(step));
+                yield Transform.mapRows(row -> constant);
+            }
+            case "as" -> {
+                variableCount++;
+                yield PathSteps.createLabeling(StepCursor.toKeys(arguments));
+            }
+            case "select" -> {
+                isAtIncidentEdge = false;
+                yield PathSteps.createSelect(toNonEmptyKeys(arguments), compileModulators(steps, arguments.length));
+            }
+            case "project" ->
+                ChildSteps.createProject(toNonEmptyKeys(arguments), compileModulators(steps, arguments.length));
+            case "local", "flatMap", "map", "sideEffect", "where", "filter", "not" ->
+                compileUnaryParent(step.getOperator(), StepCursor.getOnlyArgument(step), steps);
+            case "and", "or", "union", "coalesce" -> compileBranches(step.getOperator(), arguments, steps);
+            default -> {
+                StepCursor.requireNoArguments(step);
+                yield compileStepWithoutArguments(step.getOperator(), steps);
+            }
+        };
+    }
+
+    private Stage compileStepWithoutArguments(String name, StepCursor steps) {
+        return switch (name) {
+            case "id" -> ValueSteps.ID;
+            case "label" -> PropertySteps.createLabel();
+            case "outV" -> ValueSteps.createEndpoints(List.of(Direction.OUT));
+            case "inV" -> ValueSteps.createEndpoints(List.of(Direction.IN));
+            case "bothV" -> ValueSteps.createEndpoints(List.of(Direction.OUT, Direction.IN));
+            case "otherV" -> {
+                declineUnless(isAtIncidentEdge, "otherV() does not follow a step to incident edges");
+                yield ValueSteps.OTHER_VERTEX;
+            }
+            case "dedup" -> asBarrier((context, groupCount, next) -> new DedupOperator(groupCount, next));
+            case "order" -> asBarrier(compileSort(steps));
+            case "mean" -> asBarrier(Reduction.MEAN);
+            case "fold" -> asBarrier(Reduction.FOLD);
+            case "groupCount" -> {
+                Stage keys =
+                        ChildSteps.createFlatMap(compileModulators(steps, 1).getFirst(), 1);
+                yield asBarrier((context, groupCount, next) -> keys.createOperator(
+                        context, groupCount, Reduction.GROUP_COUNT.createOperator(context, groupCount, next)));
+            }
+            case "unfold" -> ValueSteps.UNFOLD;
+            case "identity" -> (context, groupCount, next) -> next;
+            case "discard" -> ValueSteps.DISCARD;
+            case "simplePath", "cyclicPath", "path" -> {
+                readsWholePath = true;
+                isAtIncidentEdge &= !name.equals("path");
+                yield name.equals("path")
+                        ? PathSteps.createPath(compileModulators(steps, Integer.MAX_VALUE))
+                        : PathSteps.createPathFilter(name.equals("simplePath"));
+            }
+            default -> throw new DeclinedException("A step is not supported");
+        };
+    }
+
+    private Stage compileUnaryParent(String name, Object argument, StepCursor steps) {
+        return switch (name) {
+            case "local" -> ChildSteps.createLocal(compileReadingChild(argument, steps.peekLimit()), steps.peekLimit());
+            case "flatMap" ->
+                ChildSteps.createFlatMap(compileReadingChild(argument, steps.peekLimit()), steps.peekLimit());
+            case "map" -> ChildSteps.createFlatMap(compileReadingChild(argument, 1), 1);
+            case "sideEffect" -> ChildSteps.createSideEffect(compileChild(argument, Operator.UNBOUNDED));
+            case "not" -> ChildSteps.createFilter(List.of(compileReadingChild(argument, 1)), 0, 0);
+            default -> {
+                if (name.equals("where") && argument instanceof P<?> predicate) {
+                    yield compileLabelComparison(predicate);
+                }
+                int previousVariableCount = variableCount;
+                Pipeline child = compileReadingChild(argument, 1);
+                declineUnless(name.equals("filter") || variableCount == previousVariableCount, "where() has variables");
+                yield ChildSteps.createFilter(List.of(child), 1, 1);
+            }
+        };
+    }
+
+    private Stage compileLabelComparison(P<?> predicate) {
+        Object comparison = predicate.getBiPredicate();
+        declineUnless(
+                tracksPaths
+                        && predicate.getClass() == P.class
+                        && (comparison == Compare.eq || comparison == Compare.neq),
+                "where() has a predicate other than eq or neq of a step label");
+        variableCount++;
+        return PathSteps.createLabelComparison(StepCursor.toKey(predicate.getValue()), comparison == Compare.eq);
+    }
+
+    private Stage compileBranches(String name, Object[] arguments, StepCursor steps) {
+        declineUnless(arguments.length > 0, "A step with branches has none");
+        int previousBarrierCount = barrierCount;
+        List<Pipeline> branches = new ArrayList<>(arguments.length);
+        for (Object argument : arguments) {
+            branches.add(
+                    switch (name) {
+                        case "coalesce" -> compileChild(argument, Operator.UNBOUNDED);
+                        case "union" -> compileBranch(argument, steps.peekLimit());
+                        default -> compileReadingChild(argument, 1);
+                    });
+        }
+        return switch (name) {
+            case "and" -> ChildSteps.createFilter(branches, branches.size(), branches.size());
+            case "or" -> ChildSteps.createFilter(branches, 1, branches.size());
+            case "coalesce" -> ChildSteps.createCoalesce(branches);
+            default ->
+                barrierCount == previousBarrierCount
+                        ? ChildSteps.createUnion(branches)
+                        : ChildSteps.createBarrierUnion(branches);
+        };
+    }
+
+    private Stage compileReduction(Reduction reduction, Object[] arguments) {
+        if (arguments.length == 1 && arguments[0] == Scope.local) {
+            return ValueSteps.createLocalReduction(reduction);
+        }
+        declineUnless(arguments.length == 0, "A reduction has unexpected arguments");
+        return asBarrier(reduction);
+    }
+
+    private static Stage compileValueMap(Object[] arguments) {
+        return arguments.length > 0 && arguments[0] instanceof Boolean includesTokens
+                ? PropertySteps.createValueMap(
+                        StepCursor.toKeys(Arrays.copyOfRange(arguments, 1, arguments.length)), includesTokens)
+                : PropertySteps.createValueMap(StepCursor.toKeys(arguments), false);
+    }
+
+    private Stage compileSort(StepCursor steps) {
+        List<Pipeline> modulators = new ArrayList<>();
+        List<Order> orders = new ArrayList<>();
+        for (Instruction by = steps.nextIf("by"); by != null; by = steps.nextIf("by")) {
+            Object[] arguments = by.getArguments();
+            Order order = arguments.length > 0 && arguments[arguments.length - 1] instanceof Order last ? last : null;
+            declineUnless(order != Order.shuffle, "The order is random");
+            modulators.add(compileModulator(Arrays.copyOf(arguments, arguments.length - (order == null ? 0 : 1))));
+            orders.add(order == null ? Order.asc : order);
+        }
+        return modulators.isEmpty()
+                ? new Sort(List.of(Pipeline.IDENTITY), List.of(Order.asc))
+                : new Sort(modulators, orders);
+    }
+
+    /** Consumes at most {@code maxCount} {@code by} steps. Without any, the modulator is the identity. */
+    private List<Pipeline> compileModulators(StepCursor steps, int maxCount) {
+        List<Pipeline> modulators = new ArrayList<>();
+        while (modulators.size() < maxCount && steps.peekName().equals("by")) {
+            modulators.add(compileModulator(steps.next().getArguments()));
+        }
+        return modulators.isEmpty() ? List.of(Pipeline.IDENTITY) : modulators;
+    }
+
+    private Pipeline compileModulator(Object[] arguments) {
+        declineUnless(arguments.length <= 1, "by() has unexpected arguments");
+        if (arguments.length == 0) {
+            return Pipeline.IDENTITY;
+        }
+        return switch (arguments[0]) {
+            case T.id -> ID;
+            case T.label -> LABEL;
+            case String key -> new Pipeline(List.of(PropertySteps.createValues(List.of(StepCursor.toKey(key)), true)));
+            case null, default -> compileReadingChild(arguments[0], 1);
+        };
+    }
+
+    private Stage asBarrier(Stage stage) {
+        markBarrier();
+        return stage;
+    }
+
+    private static List<String> toNonEmptyKeys(Object[] arguments) {
+        declineUnless(arguments.length > 0, "A step has no key");
+        return StepCursor.toKeys(arguments);
+    }
+
+    private static boolean readsPaths(Bytecode bytecode) {
+        for (Instruction step : bytecode.getStepInstructions()) {
+            switch (step.getOperator()) {
+                case "as", "select", "path", "simplePath", "cyclicPath" -> {
+                    return true;
+                }
+                default -> {}
+            }
+            for (Object argument : step.getArguments()) {
+                if (argument instanceof Bytecode child && readsPaths(child)) {
+                    return true;
+                }
+            }
+        }
+        return false;
+    }
+}

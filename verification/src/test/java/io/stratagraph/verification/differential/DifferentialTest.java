@@ -1,0 +1,122 @@
+package io.stratagraph.verification.differential;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.stratagraph.verification.cluster.TestCluster;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.BiFunction;
+import java.util.stream.LongStream;
+import org.apache.tinkerpop.gremlin.process.traversal.dsl.graph.GraphTraversal;
+import org.apache.tinkerpop.gremlin.process.traversal.dsl.graph.GraphTraversalSource;
+import org.apache.tinkerpop.gremlin.tinkergraph.structure.TinkerGraph;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/**
+ * Runs seeded random writes and reads on a running cluster and on TinkerGraph, and requires equal results.
+ *
+ * <p>Every read runs twice on the cluster: as it is, which takes the fast path where that applies, and with an unused
+ * side effect, which only the general path supports. Writes alternate between the two. To replay or extend a run, set
+ * {@code -Ddifferential.firstSeed} and {@code -Ddifferential.seedCount}.
+ */
+class DifferentialTest {
+    private static final int WRITE_COUNT = 200;
+    private static final int READS_PER_WRITE = 4;
+    private static final int WRITES_PER_GRAPH_COMPARISON = 10;
+    private static final int MAX_DIFFERENCE_COUNT = 5;
+    private static final String FAILED = "the query failed";
+
+    @FunctionalInterface
+    private interface QueryGenerator extends BiFunction<RandomData, GraphTraversalSource, GraphTraversal<?, ?>> {}
+
+    private record Outcome(List<String> results, String errorMessage) {}
+
+    private static TestCluster cluster;
+    private static GraphTraversalSource fastPath;
+    private static GraphTraversalSource generalPath;
+
+    private final List<String> differences = new ArrayList<>();
+
+    @BeforeAll
+    static void startCluster(@TempDir Path directory) throws Exception {
+        cluster = TestCluster.start(directory);
+        cluster.applySchema(RandomData.SCHEMA);
+        fastPath = cluster.connect(0);
+        generalPath = cluster.connect(1).withSideEffect("unused", 0);
+    }
+
+    @AfterAll
+    static void verifyIndexAndStopCluster() throws Exception {
+        try {
+            cluster.runSuccessfully("index", "verify");
+        } finally {
+            cluster.close();
+        }
+    }
+
+    static LongStream getSeeds() {
+        long firstSeed = Long.getLong("differential.firstSeed", 1);
+        return LongStream.range(firstSeed, firstSeed + Long.getLong("differential.seedCount", 2));
+    }
+
+    @ParameterizedTest
+    @MethodSource("getSeeds")
+    void matchesTinkerGraph(long seed) {
+        GraphTraversalSource reference = TinkerGraph.open().traversal();
+        fastPath.V().drop().iterate();
+        long querySeed = seed * 1_000_000;
+        for (int writeIndex = 1; writeIndex <= WRITE_COUNT && differences.size() < MAX_DIFFERENCE_COUNT; writeIndex++) {
+            compareQuery(
+                    querySeed++,
+                    (data, g) -> new WriteGenerator(data).generateWrite(g),
+                    reference,
+                    List.of(writeIndex % 2 == 0 ? fastPath : generalPath));
+            if (writeIndex % WRITES_PER_GRAPH_COMPARISON == 0) {
+                compareQuery(querySeed, (data, g) -> g.V(), reference, List.of(fastPath));
+                compareQuery(querySeed, (data, g) -> g.V().bothE(), reference, List.of(fastPath));
+            }
+            for (int readIndex = 0; readIndex < READS_PER_WRITE; readIndex++) {
+                compareQuery(
+                        querySeed++,
+                        (data, g) -> new ReadGenerator(data).generateRead(g),
+                        reference,
+                        List.of(fastPath, generalPath));
+            }
+        }
+        assertThat(differences).isEmpty();
+    }
+
+    private void compareQuery(
+            long querySeed,
+            QueryGenerator generator,
+            GraphTraversalSource reference,
+            List<GraphTraversalSource> paths) {
+        Outcome expected = runQuery(generator.apply(new RandomData(querySeed), reference));
+        for (GraphTraversalSource path : paths) {
+            GraphTraversal<?, ?> traversal = generator.apply(new RandomData(querySeed), path);
+            String query = traversal.asAdmin().getBytecode().toString();
+            Outcome actual = runQuery(traversal);
+            if (!actual.results.equals(expected.results)) {
+                differences.add("querySeed=%d query=%s%n  actual=%s%n  expected=%s%n"
+                        .formatted(querySeed, query, actual, expected));
+            }
+        }
+    }
+
+    private static Outcome runQuery(GraphTraversal<?, ?> traversal) {
+        String query = traversal.asAdmin().getBytecode().toString();
+        boolean choosesAmongEqualValues = query.contains("order(") || query.contains("min(") || query.contains("max(");
+        List<?> results;
+        try {
+            results = traversal.toList();
+        } catch (RuntimeException e) {
+            return new Outcome(List.of(FAILED), e.toString());
+        }
+        return new Outcome(new CanonicalForm(!choosesAmongEqualValues).formatResults(results), "none");
+    }
+}

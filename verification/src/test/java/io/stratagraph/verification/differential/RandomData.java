@@ -1,0 +1,177 @@
+package io.stratagraph.verification.differential;
+
+import java.math.BigDecimal;
+import java.math.BigInteger;
+import java.time.Duration;
+import java.time.OffsetDateTime;
+import java.time.ZoneOffset;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.Set;
+import java.util.UUID;
+import org.apache.tinkerpop.gremlin.process.traversal.P;
+import org.apache.tinkerpop.gremlin.process.traversal.TextP;
+
+/**
+ * Draws ids, labels, keys, values and predicates from small domains, so that collisions and matches are frequent.
+ *
+ * <p>{@link #SCHEMA} covers the vertex label {@code account} and the edge label {@code paid}. The other labels have the
+ * same keys without an index or an edge order, so one run exercises both access paths.
+ */
+final class RandomData {
+    static final String SCHEMA = """
+            indexes:
+              - {label: account, property: email, type: string, unique: true}
+              - {label: account, property: name, type: string}
+              - {label: account, property: age, type: long}
+              - {label: account, property: score, type: double}
+              - {label: account, property: flagged, type: boolean}
+              - {label: account, property: seen, type: datetime}
+              - {label: account, property: tag, type: string}
+              - {label: account, property: ip, type: ip}
+              - {label: account, property: street, type: text}
+            edge_order:
+              - {label: paid, property: time}
+            """;
+
+    static final String SUPPLIED_EDGE_ID_PREFIX = "edge-";
+    private static final int VERTEX_ID_COUNT = 24;
+
+    private final Random random;
+
+    RandomData(long seed) {
+        this.random = new Random(seed);
+        // The first output of java.util.Random is nearly equal for consecutive seeds.
+        random.nextLong();
+    }
+
+    int nextInt(int bound) {
+        return random.nextInt(bound);
+    }
+
+    boolean nextChance(int percent) {
+        return random.nextInt(100) < percent;
+    }
+
+    @SafeVarargs
+    final <T> T pickOne(T... choices) {
+        return choices[random.nextInt(choices.length)];
+    }
+
+    Object nextVertexId() {
+        int index = random.nextInt(VERTEX_ID_COUNT);
+        return index % 3 == 0 ? "v" + index : (Object) (long) index;
+    }
+
+    String nextEdgeId() {
+        return SUPPLIED_EDGE_ID_PREFIX + random.nextInt(40);
+    }
+
+    String nextVertexLabel() {
+        return pickOne("account", "account", "guest");
+    }
+
+    String nextEdgeLabel() {
+        return pickOne("paid", "paid", "knows", "uses");
+    }
+
+    String[] nextEdgeLabels() {
+        return pickOne(
+                new String[0],
+                new String[] {"paid"},
+                new String[] {"paid"},
+                new String[] {nextEdgeLabel()},
+                new String[] {"knows", "paid"},
+                new String[] {"uses", "knows", "absent"});
+    }
+
+    /** Returns a vertex key that never holds more than one value. */
+    String nextSingleKey() {
+        return pickOne("name", "age", "age", "score", "flagged", "seen", "mixed", "ip", "street");
+    }
+
+    String nextVertexKey() {
+        return nextChance(20) ? pickOne("tag", "email") : nextSingleKey();
+    }
+
+    String nextEdgeKey() {
+        return pickOne("time", "time", "amount", "mixed");
+    }
+
+    /** Returns a value that fits the index type of {@code key}. */
+    Object nextValue(String key) {
+        int index = random.nextInt(8);
+        return switch (key) {
+            case "email" -> "user" + random.nextInt(VERTEX_ID_COUNT) + "@example.com";
+            case "name" -> pickOne("", "a", "ab", "abc", "b", "B", "\u00e9", "\uffee", "\ud83d\ude00", "a\0");
+            case "tag" -> "tag" + index % 4;
+            case "age", "time", "amount" -> nextChance(50) ? (Object) (index - 2) : (Object) (index - 2L);
+            case "score" -> (index - 3) / 2.0;
+            case "flagged" -> index % 2 == 0;
+            case "seen" -> OffsetDateTime.of(2026, 1, 1 + index, 0, 0, 0, 0, ZoneOffset.UTC);
+            case "ip" -> pickOne("192.0.2." + index * 30, "2001:db8::" + index);
+            case "street" -> index + pickOne(" High Street", " Mill Lane");
+            default -> nextMixedValue(index % 3);
+        };
+    }
+
+    /** GraphBinary sends a collection operand as its items, so a set would not arrive as a set. */
+    private Object nextOperand(String key) {
+        Object value = nextValue(key);
+        return value instanceof Set ? "set" : value;
+    }
+
+    P<Object> nextPredicate(String key) {
+        // One operand in ten has a type that the key never holds.
+        Object operand = nextOperand(nextChance(10) ? "mixed" : key);
+        return switch (random.nextInt(14)) {
+            case 0 -> P.neq(operand);
+            case 1 -> P.gt(operand);
+            case 2 -> P.gte(operand);
+            case 3 -> P.lt(operand);
+            case 4 -> P.lte(operand);
+            case 5 -> P.between(operand, nextOperand(key));
+            case 6 -> P.within(List.of(operand, nextValue(key), nextValue(key)));
+            case 7 -> P.without(List.of(operand, nextValue(key)));
+            case 8 -> P.outside(operand, nextOperand(key));
+            case 9 -> P.not(nextPredicate(key));
+            case 10 -> nextTextPredicate(key);
+            default -> P.eq(operand);
+        };
+    }
+
+    @SuppressWarnings("unchecked")
+    private P<Object> nextTextPredicate(String key) {
+        // A text predicate on another type fails, and whether it is reached depends on the evaluation order.
+        if (!key.equals("name") && !key.equals("email") && !key.equals("tag")) {
+            return P.eq(nextOperand(key));
+        }
+        String operand = pickOne("a", "ab", "user1", "tag", "");
+        P<?> predicate = pickOne(TextP.startingWith(operand), TextP.startingWith(operand), TextP.containing(operand));
+        return (P<Object>) predicate;
+    }
+
+    private Object nextMixedValue(int number) {
+        return pickOne(
+                (Object) (byte) number,
+                (short) number,
+                number,
+                (long) number,
+                number / 2.0f,
+                number / 2.0,
+                BigInteger.valueOf(number),
+                BigDecimal.valueOf(number * 5L, 1),
+                pickOne(Double.NaN, Double.POSITIVE_INFINITY, -0.0),
+                Long.MAX_VALUE - number,
+                String.valueOf(number),
+                (char) ('0' + number),
+                number == 0,
+                new UUID(number, number),
+                Duration.ofSeconds(number),
+                OffsetDateTime.of(2026, 1, 1, number, 0, 0, 0, ZoneOffset.ofHours(number)),
+                List.of(number, "x"),
+                Set.of(number),
+                Map.of("k", number));
+    }
+}

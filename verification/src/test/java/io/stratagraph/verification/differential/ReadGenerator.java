@@ -1,0 +1,223 @@
+package io.stratagraph.verification.differential;
+
+import org.apache.tinkerpop.gremlin.process.traversal.Order;
+import org.apache.tinkerpop.gremlin.process.traversal.P;
+import org.apache.tinkerpop.gremlin.process.traversal.dsl.graph.GraphTraversal;
+import org.apache.tinkerpop.gremlin.process.traversal.dsl.graph.GraphTraversalSource;
+import org.apache.tinkerpop.gremlin.process.traversal.dsl.graph.__;
+import org.apache.tinkerpop.gremlin.structure.Direction;
+import org.apache.tinkerpop.gremlin.structure.T;
+import org.apache.tinkerpop.gremlin.structure.Vertex;
+
+/**
+ * Generates one random read whose result, as a multiset, Gremlin defines exactly: a limit follows a total order or
+ * precedes a count, and a list is folded only after a sort.
+ */
+final class ReadGenerator {
+    private static final int MAX_DEPTH = 2;
+
+    private final RandomData data;
+
+    ReadGenerator(RandomData data) {
+        this.data = data;
+    }
+
+    GraphTraversal<?, ?> generateRead(GraphTraversalSource g) {
+        if (data.nextChance(4)) {
+            return endOnEdges(data.nextChance(50) ? g.E() : g.E(data.nextEdgeId(), data.nextEdgeId()));
+        }
+        GraphTraversal<?, ?> traversal = startOnVertices(g);
+        if (data.nextChance(8)) {
+            return endWithPath(traversal);
+        }
+        for (int stepCount = data.nextInt(3); stepCount > 0; stepCount--) {
+            addVertexStep(traversal, 0);
+        }
+        return endOnVertices(traversal, 0);
+    }
+
+    private GraphTraversal<?, ?> startOnVertices(GraphTraversalSource g) {
+        String key = data.nextVertexKey();
+        return switch (data.nextInt(9)) {
+            case 0 -> g.V();
+            case 1 -> g.V().hasLabel(data.nextVertexLabel());
+            case 2 -> g.V().has(data.nextVertexLabel(), key, data.nextPredicate(key));
+            case 3 -> addHas(g.V().has(data.nextVertexLabel(), key, data.nextValue(key)));
+            case 4 -> addHas(g.V());
+            case 5 -> g.V(data.nextVertexId(), data.nextVertexId(), data.nextVertexId());
+            default -> g.V(data.nextVertexId());
+        };
+    }
+
+    private GraphTraversal<?, ?> addHas(GraphTraversal<?, ?> traversal) {
+        String key = data.nextVertexKey();
+        return switch (data.nextInt(8)) {
+            case 0 -> traversal.has(key);
+            case 1 -> traversal.hasNot(key);
+            case 2 -> traversal.hasLabel(data.nextVertexLabel());
+            case 3 -> traversal.hasId(data.nextVertexId(), data.nextVertexId(), data.nextVertexId());
+            default -> traversal.has(key, data.nextPredicate(key));
+        };
+    }
+
+    /** Appends steps that map vertices to vertices. */
+    private GraphTraversal<?, ?> addVertexStep(GraphTraversal<?, ?> traversal, int depth) {
+        return switch (data.nextInt(depth < MAX_DEPTH ? 20 : 9)) {
+            case 0, 1 -> traversal.out(data.nextEdgeLabels());
+            case 2 -> traversal.in(data.nextEdgeLabels());
+            case 3 -> traversal.both(data.nextEdgeLabels());
+            case 4, 5 -> addHas(traversal);
+            case 6 -> filterEdges(traversal.outE(data.nextEdgeLabels())).inV();
+            case 7 -> filterEdges(traversal.bothE(data.nextEdgeLabels())).otherV();
+            case 8 -> filterEdges(traversal.inE(data.nextEdgeLabels())).toV(data.pickOne(Direction.values()));
+            case 9 -> traversal.dedup();
+            case 10 -> traversal.local(addVertexStep(createChild(depth), depth + 1));
+            case 11 -> traversal.where(createChild(depth));
+            case 12 -> traversal.not(createChild(depth));
+            case 13 -> traversal.filter(createChild(depth).count().is(P.gte(data.nextInt(4))));
+            case 14 -> traversal.union(createStatelessChild(), createStatelessChild());
+            case 15 -> traversal.coalesce(createChild(depth), createChild(depth));
+            case 16 -> traversal.repeat(createStatelessChild()).times(1 + data.nextInt(2));
+            case 17 ->
+                data.nextChance(50)
+                        ? traversal.or(createChild(depth), createChild(depth))
+                        : traversal.and(createChild(depth), createChild(depth));
+            case 18 ->
+                traversal.local(__.out(data.nextEdgeLabels()).order().by(T.id).limit(data.nextInt(3)));
+            // The filter separates two ranges: TinkerPop merges an empty pair into a step that also discards count().
+            default ->
+                traversal
+                        .order()
+                        .by("age", nextOrder())
+                        .by(T.id)
+                        .range(data.nextInt(2), 2 + data.nextInt(4))
+                        .has("age");
+        };
+    }
+
+    @SuppressWarnings("unchecked")
+    private GraphTraversal<?, Object> createChild(int depth) {
+        return (GraphTraversal<?, Object>) addVertexStep(__.start(), depth + 1);
+    }
+
+    @SuppressWarnings({"unchecked", "TypeParameterUnusedInFormals"})
+    private <E> GraphTraversal<?, E> createStatelessChild() {
+        return (GraphTraversal<?, E>) addVertexStep(__.start(), MAX_DEPTH);
+    }
+
+    private GraphTraversal<?, ?> filterEdges(GraphTraversal<?, ?> traversal) {
+        for (int filterCount = data.nextInt(3); filterCount > 0; filterCount--) {
+            String key = data.nextEdgeKey();
+            traversal.has(key, data.nextPredicate(key));
+        }
+        return traversal;
+    }
+
+    private GraphTraversal<?, ?> endOnVertices(GraphTraversal<?, ?> traversal, int depth) {
+        String key = data.pickOne("age", "name", "score", "seen");
+        return switch (data.nextInt(depth < MAX_DEPTH ? 19 : 16)) {
+            case 0 -> traversal;
+            case 1 -> traversal.id();
+            case 2 -> traversal.label();
+            case 3 -> traversal.count();
+            case 4 -> traversal.values(data.nextVertexKey());
+            case 5 -> traversal.valueMap();
+            case 6 -> traversal.valueMap(true, "name", "tag");
+            case 7 -> data.nextChance(50) ? traversal.elementMap() : traversal.elementMap("age", "mixed");
+            case 8 -> reduceNumbers(traversal.values(data.pickOne("age", "score")));
+            case 9 -> traversal.limit(data.nextInt(5)).count();
+            case 10 ->
+                traversal
+                        .order()
+                        .by(key, nextOrder())
+                        .limit(1 + data.nextInt(4))
+                        .values(key)
+                        .fold();
+            case 11 ->
+                traversal.values(data.pickOne("name", "tag")).dedup().order().fold();
+            case 12 -> traversal.groupCount().by(data.pickOne("name", "flagged"));
+            case 13, 14, 15 -> endOnEdges(traversal.toE(data.pickOne(Direction.values()), data.nextEdgeLabels()));
+            case 16 -> traversal.local(endOnVertices(createChild(depth), depth + 1));
+            case 17 ->
+                traversal
+                        .local(__.out(data.nextEdgeLabels()).limit(data.nextInt(4)))
+                        .count();
+            default ->
+                traversal
+                        .project("id", "value", "degree")
+                        .by(T.id)
+                        .by(data.nextSingleKey())
+                        .by(createChild(depth).count());
+        };
+    }
+
+    private GraphTraversal<?, ?> endOnEdges(GraphTraversal<?, ?> traversal) {
+        filterEdges(traversal);
+        return switch (data.nextInt(11)) {
+            case 0 -> traversal;
+            case 1 -> traversal.elementMap();
+            case 2 -> traversal.valueMap();
+            case 3 -> traversal.count();
+            case 4 -> traversal.dedup().label();
+            case 5 -> traversal.limit(data.nextInt(5)).count();
+            case 6 -> reduceNumbers(traversal.values("amount"));
+            case 7 ->
+                traversal
+                        .values("amount")
+                        .fold()
+                        .project("n", "sum")
+                        .by(__.unfold().count())
+                        .by(__.unfold().sum());
+            case 8 ->
+                traversal.values("amount").union(__.count(), __.<Object>start().<Long>sum());
+            default ->
+                traversal
+                        .order()
+                        .by("time", nextOrder())
+                        .limit(1 + data.nextInt(4))
+                        .values("time")
+                        .fold();
+        };
+    }
+
+    @SuppressWarnings("unchecked")
+    private GraphTraversal<?, ?> endWithPath(GraphTraversal<?, ?> vertices) {
+        GraphTraversal<?, Vertex> traversal = (GraphTraversal<?, Vertex>) vertices.as("start");
+        return switch (data.nextInt(5)) {
+            case 0 ->
+                traversal
+                        .repeat(__.both(data.nextEdgeLabels()).simplePath())
+                        .times(2)
+                        .path()
+                        .by(T.id);
+            case 1 -> traversal.outE(data.nextEdgeLabels()).inV().path();
+            case 2 -> traversal.out().in().where(P.neq("start")).id();
+            case 3 ->
+                traversal
+                        .repeat(__.out(data.nextEdgeLabel()))
+                        .emit()
+                        .times(3)
+                        .cyclicPath()
+                        .count();
+            default ->
+                traversal
+                        .out(data.nextEdgeLabels())
+                        .as("end")
+                        .select("start", "end")
+                        .by(data.nextSingleKey());
+        };
+    }
+
+    private GraphTraversal<?, ?> reduceNumbers(GraphTraversal<?, ?> traversal) {
+        return switch (data.nextInt(4)) {
+            case 0 -> traversal.sum();
+            case 1 -> traversal.min();
+            case 2 -> traversal.max();
+            default -> traversal.mean();
+        };
+    }
+
+    private Order nextOrder() {
+        return data.pickOne(Order.asc, Order.desc);
+    }
+}

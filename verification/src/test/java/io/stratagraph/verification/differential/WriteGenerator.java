@@ -1,0 +1,196 @@
+package io.stratagraph.verification.differential;
+
+import java.util.LinkedHashMap;
+import java.util.Map;
+import org.apache.tinkerpop.gremlin.process.traversal.Merge;
+import org.apache.tinkerpop.gremlin.process.traversal.dsl.graph.GraphTraversal;
+import org.apache.tinkerpop.gremlin.process.traversal.dsl.graph.GraphTraversalSource;
+import org.apache.tinkerpop.gremlin.process.traversal.dsl.graph.__;
+import org.apache.tinkerpop.gremlin.structure.Direction;
+import org.apache.tinkerpop.gremlin.structure.T;
+import org.apache.tinkerpop.gremlin.structure.VertexProperty.Cardinality;
+
+/**
+ * Generates one random write. TinkerGraph has neither rollback nor unique constraints, so a generated write fails only
+ * before its first mutation, and an email is written only when no vertex holds it.
+ */
+final class WriteGenerator {
+    private final RandomData data;
+
+    WriteGenerator(RandomData data) {
+        this.data = data;
+    }
+
+    GraphTraversal<?, ?> generateWrite(GraphTraversalSource g) {
+        int choice = data.nextInt(100);
+        if (choice < 15) {
+            return readVertexBack(addProperties(g.addV(data.nextVertexLabel()).property(T.id, data.nextVertexId())));
+        } else if (choice < 50) {
+            return addEdge(g);
+        } else if (choice < 68) {
+            return readVertexBack(setVertexProperty(g));
+        } else if (choice < 76) {
+            return readVertexBack(upsertVertex(g));
+        } else if (choice < 84) {
+            return upsertEdge(g);
+        } else if (choice < 91) {
+            return updateEdges(g);
+        } else if (choice < 95) {
+            return searchOwnWrite(g);
+        }
+        return dropElement(g);
+    }
+
+    private GraphTraversal<?, ?> addProperties(GraphTraversal<?, ?> traversal) {
+        for (String key : new String[] {"name", "age", "score", "flagged", "seen", "mixed", "ip", "street"}) {
+            if (data.nextChance(60)) {
+                traversal.property(key, data.nextValue(key));
+            }
+        }
+        return traversal;
+    }
+
+    private GraphTraversal<?, ?> addEdgeProperties(GraphTraversal<?, ?> traversal) {
+        if (data.nextChance(25)) {
+            traversal.property(T.id, data.nextEdgeId());
+        }
+        for (String key : new String[] {"time", "amount", "mixed"}) {
+            if (data.nextChance(80)) {
+                traversal.property(key, data.nextValue(key));
+            }
+        }
+        return traversal;
+    }
+
+    private GraphTraversal<?, ?> readVertexBack(GraphTraversal<?, ?> traversal) {
+        return switch (data.nextInt(5)) {
+            case 0 -> traversal.discard();
+            case 1 -> traversal.valueMap();
+            case 2 -> traversal.values(data.nextVertexKey());
+            case 3 -> traversal.id();
+            default -> traversal;
+        };
+    }
+
+    private GraphTraversal<?, ?> addEdge(GraphTraversalSource g) {
+        Object source = data.nextVertexId();
+        Object target = data.nextVertexId();
+        String label = data.nextEdgeLabel();
+        GraphTraversal<?, ?> traversal = addEdgeProperties(
+                switch (data.nextInt(4)) {
+                    case 0 -> g.V(source).addE(label).to(__.V(target));
+                    case 1 -> g.V(target).addE(label).from(__.V(source));
+                    case 2 -> g.addE(label).from(__.V(source)).to(__.V(target));
+                    default -> g.V(source).as("a").V(target).addE(label).from("a");
+                });
+        return switch (data.nextInt(6)) {
+            case 0 -> traversal.outV().property("age", data.nextValue("age")).discard();
+            case 1 -> traversal.outV().outE(data.nextEdgeLabels());
+            case 2 -> traversal.inV().in(data.nextEdgeLabels()).count();
+            case 3 -> traversal.elementMap();
+            default -> traversal;
+        };
+    }
+
+    private GraphTraversal<?, ?> setVertexProperty(GraphTraversalSource g) {
+        String key = data.nextSingleKey();
+        GraphTraversal<?, ?> vertices = g.V(data.nextVertexId());
+        return switch (data.nextInt(8)) {
+            case 0 -> vertices.property(Cardinality.list, "tag", data.nextValue("tag"));
+            case 1 -> vertices.property(Cardinality.set, "tag", data.nextValue("tag"));
+            case 2 -> vertices.property(Cardinality.single, "tag", data.nextValue("tag"), "origin", data.nextInt(3));
+            case 3 -> vertices.out().dedup().property(key, data.nextValue(key));
+            case 4 ->
+                vertices.has("amount_total")
+                        .property(
+                                "amount_total",
+                                __.union(__.values("amount_total"), __.constant(1))
+                                        .sum());
+            case 5 -> vertices.property("amount_total", data.nextInt(5)).property(key, data.nextValue(key));
+            default -> vertices.property(key, data.nextValue(key));
+        };
+    }
+
+    private GraphTraversal<?, ?> upsertVertex(GraphTraversalSource g) {
+        Object email = data.nextValue("email");
+        Object id = data.nextVertexId();
+        String label = data.nextVertexLabel();
+        Map<Object, Object> onMatch = createMap("age", data.nextValue("age"));
+        return switch (data.nextInt(3)) {
+            case 0 ->
+                g.mergeV(createMap(T.label, label, "email", email))
+                        .option(Merge.onCreate, createMap(T.id, id, "name", data.nextValue("name")))
+                        .option(Merge.onMatch, onMatch);
+            case 1 ->
+                g.mergeV(createMap(T.id, id))
+                        .option(Merge.onCreate, createMap(T.label, label))
+                        .option(Merge.onMatch, onMatch);
+            default ->
+                g.V().has(label, "email", email)
+                        .fold()
+                        .coalesce(__.unfold(), __.addV(label).property(T.id, id).property("email", email));
+        };
+    }
+
+    private GraphTraversal<?, ?> upsertEdge(GraphTraversalSource g) {
+        Object source = data.nextVertexId();
+        Object target = data.nextVertexId();
+        String label = data.nextEdgeLabel();
+        Map<Object, Object> search = createMap(T.label, label, Direction.OUT, source, Direction.IN, target);
+        return switch (data.nextInt(4)) {
+            case 0 -> g.mergeE(search);
+            case 1 ->
+                g.mergeE(search)
+                        .option(Merge.onCreate, createMap("time", data.nextValue("time")))
+                        .option(Merge.onMatch, createMap("time", data.nextValue("time")));
+            case 2 -> {
+                search.put(Direction.IN, Merge.inV);
+                yield g.V(source).V(target).as("t").mergeE(search).option(Merge.inV, __.select("t"));
+            }
+            default ->
+                g.V(source)
+                        .coalesce(
+                                __.outE(label).where(__.inV().hasId(target)),
+                                __.addE(label).to(__.V(target)));
+        };
+    }
+
+    private GraphTraversal<?, ?> updateEdges(GraphTraversalSource g) {
+        String key = data.nextEdgeKey();
+        GraphTraversal<?, ?> edges = data.nextChance(30)
+                ? g.E(data.nextEdgeId())
+                : g.V(data.nextVertexId()).outE(data.nextEdgeLabel());
+        return data.nextChance(25) ? edges.properties(key).drop() : edges.property(key, data.nextValue(key));
+    }
+
+    private GraphTraversal<?, ?> searchOwnWrite(GraphTraversalSource g) {
+        String key = data.pickOne("age", "name", "flagged");
+        return g.V(data.nextVertexId())
+                .property(key, data.nextValue(key))
+                .V()
+                .has(data.nextVertexLabel(), key, data.nextPredicate(key))
+                .id();
+    }
+
+    private GraphTraversal<?, ?> dropElement(GraphTraversalSource g) {
+        return switch (data.nextInt(5)) {
+            case 0 -> g.V(data.nextVertexId()).drop();
+            case 1 -> g.V(data.nextVertexId()).inE(data.nextEdgeLabel()).drop();
+            case 2 -> g.E(data.nextEdgeId()).drop();
+            case 3 ->
+                g.V(data.nextVertexId())
+                        .properties("tag")
+                        .hasValue(data.nextValue("tag"))
+                        .drop();
+            default -> g.V(data.nextVertexId()).properties(data.nextVertexKey()).drop();
+        };
+    }
+
+    private static Map<Object, Object> createMap(Object... keysAndValues) {
+        Map<Object, Object> map = new LinkedHashMap<>();
+        for (int index = 0; index < keysAndValues.length; index += 2) {
+            map.put(keysAndValues[index], keysAndValues[index + 1]);
+        }
+        return map;
+    }
+}
