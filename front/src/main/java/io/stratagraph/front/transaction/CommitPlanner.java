@@ -182,9 +182,10 @@ final class CommitPlanner {
             mutations.add(new Mutation.DropVertex(change.id));
             reads.addCondition(new ReadCondition.AllProperties(change.id, List.of()));
             stored.properties().forEach((key, values) -> {
-                IndexDefinition index = snapshot.getSchema().findIndex(stored.label(), key);
-                if (index != null && index.unique()) {
-                    claims.releaseValues(index, change.id, values);
+                for (IndexDefinition index : snapshot.getSchema().findIndexes(stored.label(), key)) {
+                    if (index.unique()) {
+                        claims.releaseValues(index, change.id, values);
+                    }
                 }
             });
         }
@@ -208,16 +209,16 @@ final class CommitPlanner {
     /** Checks the types of {@code newValues} and moves the claims. Returns whether {@code key} has a unique index. */
     private boolean checkIndex(
             ElementId vertex, String label, String key, List<PropertyValue> oldValues, List<PropertyValue> newValues) {
-        IndexDefinition index = snapshot.getSchema().findIndex(label, key);
-        if (index == null) {
-            return false;
+        boolean isUnique = false;
+        for (IndexDefinition index : snapshot.getSchema().findIndexes(label, key)) {
+            newValues.forEach(value -> index.checkValue(value.value()));
+            if (index.unique()) {
+                claims.releaseValues(index, vertex, oldValues);
+                claims.acquireValues(index, vertex, newValues);
+                isUnique = true;
+            }
         }
-        newValues.forEach(value -> index.checkValue(value.value()));
-        if (index.unique()) {
-            claims.releaseValues(index, vertex, oldValues);
-            claims.acquireValues(index, vertex, newValues);
-        }
-        return index.unique();
+        return isUnique;
     }
 
     private CompletableFuture<List<Mutation>> planClaims() {

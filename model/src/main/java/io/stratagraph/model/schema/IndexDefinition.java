@@ -20,6 +20,10 @@ public record IndexDefinition(
         int id, String label, String property, IndexType type, boolean unique, long readyTimestamp) {
     public static final long BUILDING = Long.MAX_VALUE;
 
+    public boolean covers(String otherLabel, String otherProperty) {
+        return property.equals(otherProperty) && label.equals(otherLabel);
+    }
+
     public boolean isBuilding() {
         return readyTimestamp == BUILDING;
     }

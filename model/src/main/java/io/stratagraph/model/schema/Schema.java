@@ -12,14 +12,21 @@ import org.jspecify.annotations.Nullable;
 public record Schema(long version, int nextIndexId, List<IndexDefinition> indexes, List<EdgeOrder> edgeOrders) {
     public static final Schema EMPTY = new Schema(0, 0, List.of(), List.of());
 
-    /** Returns the index on {@code property} of {@code label}; there is at most one. */
+    /** Returns the index on {@code property} of {@code label} that reads use, once it is ready. */
     public @Nullable IndexDefinition findIndex(String label, String property) {
+        List<IndexDefinition> found = findIndexes(label, property);
+        return found.isEmpty() ? null : found.getFirst();
+    }
+
+    /** Returns the indexes that a write must maintain: at most one, or a ready one and its building replacement. */
+    public List<IndexDefinition> findIndexes(String label, String property) {
+        List<IndexDefinition> found = List.of();
         for (IndexDefinition index : indexes) {
-            if (index.property().equals(property) && index.label().equals(label)) {
-                return index;
+            if (index.covers(label, property)) {
+                found = found.isEmpty() ? List.of(index) : List.of(found.getFirst(), index);
             }
         }
-        return null;
+        return found;
     }
 
     public @Nullable EdgeOrder findEdgeOrder(String label) {

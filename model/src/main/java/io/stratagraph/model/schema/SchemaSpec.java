@@ -41,9 +41,9 @@ public record SchemaSpec(List<Index> indexes, List<EdgeOrder> edgeOrders) {
     /** Returns this specification plus the entries of {@code schema} that it does not replace. */
     public SchemaSpec addExisting(Schema schema) {
         List<Index> allIndexes = new ArrayList<>(indexes);
-        for (IndexDefinition existing : schema.indexes()) {
-            if (indexes.stream()
-                    .noneMatch(index -> existing.equals(schema.findIndex(index.label(), index.property())))) {
+        // A replacement follows the index that it replaces, and takes precedence.
+        for (IndexDefinition existing : schema.indexes().reversed()) {
+            if (allIndexes.stream().noneMatch(index -> existing.covers(index.label(), index.property()))) {
                 allIndexes.add(Index.of(existing));
             }
         }
@@ -57,12 +57,12 @@ public record SchemaSpec(List<Index> indexes, List<EdgeOrder> edgeOrders) {
     }
 
     /**
-     * Returns the successor of {@code schema} that has exactly these entries, with each new or changed index building
-     * under a new id; or {@code schema} itself if it has them already.
+     * Returns the successor of {@code schema} that has these entries, or {@code schema} itself if it has them already.
+     * A new or changed index is building under a new id, and a ready index stays until its replacement is ready.
      */
     public Schema applyTo(Schema schema) {
         List<IndexDefinition> definitions = new ArrayList<>(schema.indexes());
-        definitions.removeIf(existing -> !indexes.contains(Index.of(existing)));
+        definitions.removeIf(existing -> !indexes.contains(Index.of(existing)) && !isBeingReplaced(existing));
         int nextIndexId = schema.nextIndexId();
         for (Index index : indexes) {
             if (definitions.stream().map(Index::of).noneMatch(index::equals)) {
@@ -78,5 +78,10 @@ public record SchemaSpec(List<Index> indexes, List<EdgeOrder> edgeOrders) {
         boolean unchanged = definitions.equals(schema.indexes())
                 && new HashSet<>(edgeOrders).equals(new HashSet<>(schema.edgeOrders()));
         return unchanged ? schema : new Schema(schema.version() + 1, nextIndexId, definitions, edgeOrders);
+    }
+
+    private boolean isBeingReplaced(IndexDefinition existing) {
+        return !existing.isBuilding()
+                && indexes.stream().anyMatch(index -> existing.covers(index.label(), index.property()));
     }
 }

@@ -60,8 +60,7 @@ final class VertexTable {
         }
         byte[] before = row.toByteArray();
         byte[] name = names.intern(write.key());
-        IndexDefinition index = schema.findIndex(names.read(new ByteReader(before)), write.key());
-        if (index != null) {
+        for (IndexDefinition index : schema.findIndexes(names.read(new ByteReader(before)), write.key())) {
             VertexRow stored = VertexRow.open(Slice.of(before));
             boolean found = stored.findField(name);
             List<Object> storedValues = found ? unwrapValues(stored.decodeValues()) : List.of();
@@ -91,8 +90,8 @@ final class VertexTable {
                     Slice row = getNewestRow(write.vertex());
                     label = row.isEmpty() ? null : names.read(row.newReader());
                 }
-                IndexDefinition index = label == null ? null : schema.findIndex(label, write.key());
-                if (index != null) {
+                List<IndexDefinition> indexes = label == null ? List.of() : schema.findIndexes(label, write.key());
+                for (IndexDefinition index : indexes) {
                     index.deriveIntents(write.vertex(), List.of(), unwrapValues(write.values()), 0, postings);
                 }
             }

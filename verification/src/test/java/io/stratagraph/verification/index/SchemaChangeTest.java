@@ -4,6 +4,7 @@ import static io.stratagraph.verification.index.Front.KEY;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.stratagraph.front.admin.schema.SchemaStore;
 import io.stratagraph.model.schema.IndexDefinition;
 import io.stratagraph.model.schema.IndexType;
 import io.stratagraph.model.schema.SchemaSpec;
@@ -75,6 +76,24 @@ class SchemaChangeTest {
         front.set(1, "value1");
         front.set(2, "value2");
         assertThat(front.applySchema(UNIQUE_INDEX)).isEmpty();
+    }
+
+    @Test
+    void indexServesUntilItsReplacementIsReadyAndSurvivesItsFailure() {
+        front.applySchema(Front.STRING_INDEX);
+        front.set(1, "value10");
+        front.run(() -> new SchemaStore(front.view).apply(new SchemaSpec(List.of(UNIQUE_INDEX), List.of()), false));
+        front.set(2, "changed");
+        assertThat(listIndexes()).containsExactly(Front.STRING_INDEX, UNIQUE_INDEX);
+        assertThat(front.find("changed")).containsExactly(2L);
+
+        assertThat(front.applySchema(UNIQUE_INDEX)).hasSize(1);
+        assertThat(listIndexes()).containsExactly(Front.STRING_INDEX);
+        front.assertAllReplicasExact();
+
+        front.set(1, "value1");
+        assertThat(front.applySchema(UNIQUE_INDEX)).isEmpty();
+        assertThat(listIndexes()).containsExactly(UNIQUE_INDEX);
     }
 
     @Test

@@ -18,13 +18,13 @@ import io.stratagraph.protocol.index.ReplicaStatus;
 import io.stratagraph.runtime.EventLoop;
 import io.stratagraph.runtime.Futures;
 import io.stratagraph.runtime.NodeRuntime;
+import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
-import java.util.function.UnaryOperator;
-import java.util.stream.Stream;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -36,7 +36,8 @@ import org.jspecify.annotations.Nullable;
  *   <li>An existing value that does not fit the type fails the index.
  *   <li>For a unique index, transactions walk the postings in key order and claim each existing value. A value that
  *       another vertex has claimed is a duplicate, and duplicates fail the index.
- *   <li>The index becomes ready for snapshots after all of that. A failed index is dropped.
+ *   <li>The index becomes ready for snapshots after all of that, and replaces its predecessor. A failed index is
+ *       dropped, and its predecessor stays.
  * </ol>
  */
 public final class IndexActivator {
@@ -180,21 +181,27 @@ public final class IndexActivator {
     private CompletableFuture<BuildProgress> markReady(List<IndexDefinition> finished) {
         List<String> names = finished.stream().map(IndexDefinition::getName).toList();
         return view.getTimestamp()
-                .thenCompose(timestamp -> updateIndexes(indexes ->
-                        indexes.map(index -> finished.contains(index) ? index.withReadyTimestamp(timestamp) : index)))
+                .thenCompose(timestamp -> updateIndexes(indexes -> {
+                    for (IndexDefinition index : finished) {
+                        if (indexes.contains(index)) {
+                            indexes.removeIf(replaced -> replaced.covers(index.label(), index.property()));
+                            indexes.add(index.withReadyTimestamp(timestamp));
+                        }
+                    }
+                }))
                 .thenApply(change -> BuildProgress.of(false, "Ready: " + String.join(", ", names)));
     }
 
     private CompletableFuture<BuildProgress> dropFailedIndex(IndexDefinition failed, StratagraphException error) {
-        return updateIndexes(indexes -> indexes.filter(index -> !index.equals(failed)))
+        return updateIndexes(indexes -> indexes.remove(failed))
                 .thenApply(change -> new BuildProgress(
                         false, "Failed: " + failed.getName(), List.of(error.getMessage()), new byte[0]));
     }
 
-    private CompletableFuture<SchemaChange> updateIndexes(UnaryOperator<Stream<IndexDefinition>> change) {
+    private CompletableFuture<SchemaChange> updateIndexes(Consumer<List<IndexDefinition>> change) {
         return schemas.update(schema -> {
-            List<IndexDefinition> indexes =
-                    change.apply(schema.indexes().stream()).toList();
+            List<IndexDefinition> indexes = new ArrayList<>(schema.indexes());
+            change.accept(indexes);
             return indexes.equals(schema.indexes()) ? schema : schema.withIndexes(indexes);
         });
     }

@@ -1,0 +1,59 @@
+package io.stratagraph.verification.cluster;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.stratagraph.verification.cluster.TestCluster.CommandResult;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** The {@code schema} and {@code index} commands against real processes. */
+class IndexCommandsTest {
+    private static final String SCHEMA = """
+            indexes:
+              - {label: device, property: ip, type: ip}
+              - {label: device, property: name, type: text}
+            edge_order:
+              - {label: paid, property: created_at}
+            """;
+
+    @Test
+    void buildsAndVerifiesIndexes(@TempDir Path directory) throws Exception {
+        try (TestCluster cluster = TestCluster.start(directory)) {
+            cluster.runSuccessfully(
+                    "query",
+                    "g.addV('device').property(id, 'a').property('ip', '192.0.2.1').property('name', 'Old Phone')"
+                            + ".addV('device').property(id, 'b').property('ip', '192.0.2.1').property('name', 'Tablet')"
+                            + ".addV('device').property(id, 'c').property('ip', '192.0.2.200')");
+            cluster.applySchema(SCHEMA);
+            assertThat(cluster.runSuccessfully("schema", "show")).isEqualToNormalizingNewlines(SCHEMA);
+            assertThat(search(cluster, "'property': 'ip', 'cidr': '192.0.2.128/25'"))
+                    .isEqualTo("c");
+            assertThat(search(cluster, "'property': 'name', 'fuzzy': 'fone phon'"))
+                    .isEmpty();
+            assertThat(search(cluster, "'property': 'name', 'fuzzy': 'phoen'")).isEqualTo("a");
+
+            Path unique = Files.writeString(
+                    directory.resolve("unique.yaml"), SCHEMA.replace("type: ip", "type: ip, unique: true"));
+            CommandResult refused = cluster.runCommand("schema", "apply", unique.toString());
+            assertThat(refused.exitStatus()).isOne();
+            assertThat(refused.errorOutput()).contains("CONSTRAINT_VIOLATION", "'192.0.2.1' on vertices a and b");
+            assertThat(cluster.runSuccessfully("schema", "show")).isEqualToNormalizingNewlines(SCHEMA);
+
+            assertThat(cluster.runSuccessfully("index", "verify", "--json")).contains("\"clean\":true");
+            String indexNodeName = cluster.getCluster().getNodes().getLast().name();
+            cluster.getCluster().killNode(indexNodeName);
+            CommandResult incomplete = cluster.runCommand("index", "verify");
+            assertThat(incomplete.exitStatus()).isOne();
+            assertThat(incomplete.output()).contains(indexNodeName + ": unreachable");
+            cluster.getCluster().startNode(indexNodeName);
+            assertThat(cluster.runSuccessfully("index", "repair")).contains("Clean: 2 replicas");
+        }
+    }
+
+    private static String search(TestCluster cluster, String parameters) {
+        return cluster.runSuccessfully("query", "g.call('search', ['label': 'device', %s]).id()".formatted(parameters))
+                .strip();
+    }
+}
