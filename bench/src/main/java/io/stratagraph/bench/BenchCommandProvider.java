@@ -9,7 +9,7 @@ public final class BenchCommandProvider implements CommandProvider {
     @Command(
             name = "bench",
             description = "Load and run the fraud-check benchmark.",
-            subcommands = {BenchLoadCommand.class, BenchRunCommand.class})
+            subcommands = {BenchLoadCommand.class, BenchRunCommand.class, BenchHotKeysCommand.class})
     private static final class BenchCommand {}
 
     @Override

@@ -1,6 +1,7 @@
 package io.stratagraph.front;
 
 import io.stratagraph.front.admin.DecommissionOperation;
+import io.stratagraph.front.admin.BackupOperations;
 import io.stratagraph.front.admin.StatusOperation;
 import io.stratagraph.front.admin.index.IndexOperations;
 import io.stratagraph.front.admin.schema.SchemaOperations;
@@ -24,6 +25,7 @@ final class AdminOperations {
         operations.addAll(SchemaOperations.create(runtime, view, transactions));
         operations.addAll(IndexOperations.create(runtime, view));
         operations.add(new LoadOperation(transactions));
+        operations.addAll(BackupOperations.create(runtime, view));
         return operations;
     }
 }

@@ -6,5 +6,5 @@ import picocli.CommandLine.Command;
 @Command(
         name = "backup",
         description = "Save, check and restore a consistent snapshot.",
-        subcommands = {BackupCreateCommand.class, BackupVerifyCommand.class})
+        subcommands = {BackupCreateCommand.class, BackupVerifyCommand.class, BackupRestoreCommand.class})
 public final class BackupCommand {}

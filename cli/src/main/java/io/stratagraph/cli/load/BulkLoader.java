@@ -131,7 +131,7 @@ public final class BulkLoader implements AutoCloseable {
     }
 
     private synchronized void countRows(BatchSource source, List<IndexedRow> rows) {
-        if (rows.getFirst().row() instanceof LoadRow.VertexRow) {
+        if (!(rows.getFirst().row() instanceof LoadRow.EdgeRow)) {
             vertexRowCount += rows.size();
         } else {
             edgeRowCount += rows.size();

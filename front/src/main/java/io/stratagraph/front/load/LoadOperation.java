@@ -5,6 +5,7 @@ import io.stratagraph.front.server.access.Role;
 import io.stratagraph.front.transaction.GraphTransaction;
 import io.stratagraph.front.transaction.TransactionManager;
 import io.stratagraph.model.graph.EdgeRecord;
+import io.stratagraph.model.graph.VertexRecord;
 import io.stratagraph.protocol.load.LoadBatch;
 import io.stratagraph.protocol.load.LoadRow;
 import java.time.Duration;
@@ -46,11 +47,13 @@ public final class LoadOperation implements AdminOperation {
 
     private static CompletableFuture<Void> writeBatch(GraphTransaction transaction, LoadBatch batch) {
         List<LoadRow.VertexRow> vertices = new ArrayList<>();
+        List<VertexRecord> wholeVertices = new ArrayList<>();
         List<EdgeRecord> suppliedEdges = new ArrayList<>();
         List<EdgeRecord> generatedEdges = new ArrayList<>();
         for (LoadRow row : batch.rows()) {
             switch (row) {
                 case LoadRow.VertexRow vertex -> vertices.add(vertex);
+                case LoadRow.WholeVertexRow(VertexRecord vertex) -> wholeVertices.add(vertex);
                 case LoadRow.EdgeRow(EdgeRecord edge) ->
                     (edge.key().supplied() ? suppliedEdges : generatedEdges).add(edge);
             }
@@ -58,6 +61,7 @@ public final class LoadOperation implements AdminOperation {
         RowMerger merger = new RowMerger(batch.replacesSingleValues());
         RowWriter writer = new RowWriter(transaction, merger);
         return writer.writeVertices(vertices)
+                .thenCompose(_ -> writer.addAbsentVertices(wholeVertices))
                 .thenCompose(_ -> writer.writeSuppliedEdges(suppliedEdges))
                 .thenCompose(_ -> writer.writeGeneratedEdges(generatedEdges));
     }

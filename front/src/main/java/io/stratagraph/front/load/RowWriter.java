@@ -39,6 +39,20 @@ record RowWriter(GraphTransaction transaction, RowMerger merger) {
                 });
     }
 
+    CompletableFuture<Void> addAbsentVertices(List<VertexRecord> vertices) {
+        List<ElementId> ids = vertices.stream().map(VertexRecord::id).toList();
+        return transaction
+                .getPrefetchReader()
+                .readVertices(ids, VertexQuery.LABEL)
+                .thenAccept(storedVertices -> {
+                    for (int index = 0; index < vertices.size(); index++) {
+                        if (storedVertices.get(index) == null) {
+                            writeVertex(null, vertices.get(index));
+                        }
+                    }
+                });
+    }
+
     private void writeVertex(@Nullable VertexRecord stored, VertexRecord vertex) {
         if (stored == null) {
             // If another batch creates the vertex first, the transaction must run again and merge, as it does for a

@@ -2,11 +2,12 @@ package io.stratagraph.protocol.load;
 
 import io.stratagraph.model.ElementId;
 import io.stratagraph.model.graph.EdgeRecord;
+import io.stratagraph.model.graph.VertexRecord;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Creates an element, or adds properties to it if it exists. Applying a row twice equals applying it once. */
-public sealed interface LoadRow permits LoadRow.VertexRow, LoadRow.EdgeRow {
+public sealed interface LoadRow permits LoadRow.VertexRow, LoadRow.EdgeRow, LoadRow.WholeVertexRow {
     /** Without a {@code label}, an existing vertex keeps its own and a new one gets Gremlin's default. */
     record VertexRow(ElementId id, @Nullable String label, List<Property> properties) implements LoadRow {}
 
@@ -15,4 +16,7 @@ public sealed interface LoadRow permits LoadRow.VertexRow, LoadRow.EdgeRow {
 
     /** An edge with a supplied id, or with a generated key that the loader chose; see {@link LoadBatch}. */
     record EdgeRow(EdgeRecord edge) implements LoadRow {}
+
+    /** A vertex exactly as a backup saved it. It changes nothing if the id exists. */
+    record WholeVertexRow(VertexRecord vertex) implements LoadRow {}
 }
