@@ -23,8 +23,9 @@ public final class GremlinBatches {
             traversal.sideEffect(
                     switch (row) {
                         case LoadRow.VertexRow vertex -> buildVertex(vertex);
-                        case LoadRow.WholeVertexRow _ -> throw new IllegalArgumentException("A generated data set has no WholeVertexRow");
- case LoadRow.EdgeRow(EdgeRecord edge) -> buildEdge(edge);
+                        case LoadRow.WholeVertexRow _ ->
+                            throw new IllegalArgumentException("A generated data set has no WholeVertexRow");
+                        case LoadRow.EdgeRow(EdgeRecord edge) -> buildEdge(edge);
                     });
         }
         return traversal.count();
