@@ -1,7 +1,7 @@
 package io.stratagraph.front;
 
-import io.stratagraph.front.admin.DecommissionOperation;
 import io.stratagraph.front.admin.BackupOperations;
+import io.stratagraph.front.admin.DecommissionOperation;
 import io.stratagraph.front.admin.StatusOperation;
 import io.stratagraph.front.admin.index.IndexOperations;
 import io.stratagraph.front.admin.schema.SchemaOperations;
