@@ -11,6 +11,7 @@ import io.stratagraph.protocol.transaction.TransactionMethods.ResolveRequest;
 import io.stratagraph.runtime.EventLoop;
 import io.stratagraph.runtime.Futures;
 import io.stratagraph.runtime.NodeRuntime;
+import io.stratagraph.runtime.Rpc;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -39,15 +40,17 @@ public final class CommitCoordinator {
     private static final CompletableFuture<List<IntentBatch>> NO_INTENTS = CompletableFuture.completedFuture(List.of());
 
     private final EventLoop loop;
+    private final Rpc rpc;
     private final ClusterView view;
     private final PartitionRouter router;
     private final TransactionRecovery recovery;
 
     public CommitCoordinator(NodeRuntime runtime, ClusterView view) {
         this.loop = runtime.getLoop();
+        this.rpc = runtime.getRpc();
         this.view = view;
         this.router = view.getRouter();
-        this.recovery = new TransactionRecovery(runtime, view);
+        this.recovery = new TransactionRecovery(view);
     }
 
     /**
@@ -101,6 +104,12 @@ public final class CommitCoordinator {
         return shares;
     }
 
+    /**
+     * A participant and the node that answered for it, which gets the decision. By then the router's guess may have moved
+     * to a follower because a read timed out, and a decision lost there would block further reads.
+     */
+    private record Voter(int partition, String nodeName) {}
+
     private final class Attempt {
         private final CommitRequest request;
         private final TransactionKey key;
@@ -108,7 +117,7 @@ public final class CommitCoordinator {
         private final CompletableFuture<CommitResult> result = new CompletableFuture<>();
 
         /** The participants that have reported a prepare record and have not been sent the decision. */
-        private final List<Integer> prepared = new ArrayList<>();
+        private final List<Voter> prepared = new ArrayList<>();
 
         private int unansweredCount;
         private String unknownCause = "a participant no longer has a record of it";
@@ -172,7 +181,7 @@ public final class CommitCoordinator {
                 tally.add(status);
             }
             if (status instanceof TransactionStatus.Prepared) {
-                prepared.add(partition);
+                prepared.add(new Voter(partition, router.getLeader(partition)));
             }
             if (tally.getDecision() instanceof TransactionStatus.Committed committed) {
                 result.complete(new CommitResult.Committed(committed.commitTimestamp(), sendCommit(committed)));
@@ -193,7 +202,8 @@ public final class CommitCoordinator {
             }
             List<CompletableFuture<TransactionStatus>> answers = new ArrayList<>();
             answers.add(CompletableFuture.completedFuture(decision));
-            for (int partition : prepared) {
+            for (Voter voter : prepared) {
+                int partition = voter.partition;
                 answers.add(router.callLeader(
                                 partition,
                                 TransactionMethods.RESOLVE_WITH_INTENTS,
@@ -207,8 +217,11 @@ public final class CommitCoordinator {
         }
 
         private void sendDecision(long commitTimestamp) {
-            for (int partition : prepared) {
-                recovery.sendDecision(new ResolveRequest(partition, key.id(), commitTimestamp));
+            for (Voter voter : prepared) {
+                rpc.send(
+                        router.getAddress(voter.nodeName),
+                        TransactionMethods.RESOLVE,
+                        new ResolveRequest(voter.partition, key.id(), commitTimestamp));
             }
             prepared.clear();
         }

@@ -4,8 +4,6 @@ import io.stratagraph.protocol.cluster.ClusterView;
 import io.stratagraph.protocol.cluster.PartitionRouter;
 import io.stratagraph.protocol.transaction.TransactionMethods.FenceRequest;
 import io.stratagraph.protocol.transaction.TransactionMethods.ResolveRequest;
-import io.stratagraph.runtime.NodeRuntime;
-import io.stratagraph.runtime.Rpc;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 
@@ -14,11 +12,9 @@ import java.util.concurrent.CompletableFuture;
  * Any number of servers may do so at once.
  */
 public final class TransactionRecovery {
-    private final Rpc rpc;
     private final PartitionRouter router;
 
-    public TransactionRecovery(NodeRuntime runtime, ClusterView view) {
-        this.rpc = runtime.getRpc();
+    public TransactionRecovery(ClusterView view) {
         this.router = view.getRouter();
     }
 
@@ -64,11 +60,5 @@ public final class TransactionRecovery {
                 new FenceRequest(partition, key),
                 deadlineNanos,
                 TransactionStatus::toRedirect);
-    }
-
-    /** Sends a final decision to the presumed leader of a participant, without waiting for it. */
-    void sendDecision(ResolveRequest decision) {
-        String leader = router.getLeader(decision.partition());
-        rpc.send(router.getAddress(leader), TransactionMethods.RESOLVE, decision);
     }
 }

@@ -10,6 +10,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -20,11 +21,12 @@ import org.jspecify.annotations.Nullable;
  */
 final class Footprint {
     /** Whether the vertex exists, or the whole claim. */
-    private static final int EXISTENCE = 1;
+    static final int EXISTENCE = 1;
 
     private static final int PROPERTIES = 2;
     private static final int OUT_EDGES = 4;
     private static final int IN_EDGES = 8;
+    static final int KIND_COUNT = 4;
 
     /** Above this many pairs of a read and a write of the same kind, a conflict is assumed instead of searched for. */
     private static final long MAX_COMPARISON_COUNT = 1 << 20;
@@ -32,17 +34,18 @@ final class Footprint {
     /** An {@code ElementId} or a {@code ClaimKey}. */
     final Object key;
 
-    /** The holder of the locks and the other footprints of {@code key}, while this one is in a {@link LockTable}. */
+    /** The neighbors in {@link KeyLocks}. */
     @Nullable
-    PendingTransaction owner;
+    Footprint older;
 
     @Nullable
-    Footprint next;
+    Footprint newer;
 
-    @Nullable
-    Footprint previous;
+    private @Nullable PendingTransaction owner;
 
-    private int readKinds;
+    /** Every read and write depends on existence, so a write of existence conflicts with every other footprint. */
+    private int readKinds = EXISTENCE;
+
     private int writeKinds;
     private List<ReadCondition> reads = List.of();
     private List<Mutation> writes = List.of();
@@ -121,8 +124,6 @@ final class Footprint {
             case Mutation.RemoveEdge remove -> getEdgeKind(remove.half());
         };
         writeKinds |= kind;
-        // Every write depends on existence, which makes a write of existence exclusive.
-        readKinds |= EXISTENCE;
         if (kind != EXISTENCE) {
             writes = append(writes, mutation);
         }
@@ -134,8 +135,32 @@ final class Footprint {
         return result;
     }
 
-    boolean hasWrites() {
-        return writeKinds != 0;
+    int getReadKinds() {
+        return readKinds;
+    }
+
+    int getWriteKinds() {
+        return writeKinds;
+    }
+
+    /** Returns the transaction, which must have been added to a {@link LockTable}. */
+    PendingTransaction getOwner() {
+        return Objects.requireNonNull(owner);
+    }
+
+    void setOwner(PendingTransaction transaction) {
+        owner = transaction;
+    }
+
+    /** Returns the kinds of writes that can change the answer to {@code query}. */
+    static int getKinds(VertexQuery query) {
+        boolean returnsProperties = query.returnsRecord()
+                && (query.propertyKeys() == null || !query.propertyKeys().isEmpty());
+        return returnsProperties || !query.filters().isEmpty() ? EXISTENCE | PROPERTIES : EXISTENCE;
+    }
+
+    static int getKinds(AdjacencyQuery query) {
+        return getEdgeKind(query.direction());
     }
 
     boolean conflictsWith(Footprint other) {

@@ -7,13 +7,14 @@ import io.stratagraph.raft.RaftGroup;
 import io.stratagraph.runtime.Cancellable;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The volatile state that the parts of a leader share. All of it is discarded when the leader steps down.
  *
- * <p>Every waiting request is resumed at least once per poll period and when the term ends, so that it can check its own
- * deadline. The poll timer runs only while something is pending or waiting.
+ * <p>A waiting request is also resumed by the first poll after its deadline, and when the term ends.
+ * The poll timer runs only while something is pending or waiting.
  */
 final class LeaderTerm {
     private static final long POLL_PERIOD_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
@@ -87,14 +88,14 @@ final class LeaderTerm {
         transaction.waiters.resumeAll();
     }
 
-    void waitForTransaction(PendingTransaction blocker, Runnable request) {
+    void waitForTransaction(PendingTransaction blocker, WaitList.Waiter request) {
         blocker.waiters.add(request);
         if (blocker.phase == PendingTransaction.Phase.RESOLVING) {
             batcher.expedite();
         }
     }
 
-    void waitForClock(Runnable request) {
+    void waitForClock(WaitList.Waiter request) {
         clock.getWaiters().add(request);
         schedulePoll();
     }
@@ -106,7 +107,7 @@ final class LeaderTerm {
         if (pollTimer != null) {
             pollTimer.cancel();
         }
-        resumeAllWaiters();
+        forEachWaitList(WaitList::resumeAll);
     }
 
     private void schedulePoll() {
@@ -118,16 +119,17 @@ final class LeaderTerm {
     private void poll() {
         pollTimer = null;
         pollListener.run();
-        resumeAllWaiters();
-        if (!locks.getAll().isEmpty()) {
+        long nowNanos = getNanos();
+        forEachWaitList(waiters -> waiters.resumeExpired(nowNanos));
+        if (!locks.getAll().isEmpty() || !clock.getWaiters().isEmpty()) {
             schedulePoll();
         }
     }
 
-    private void resumeAllWaiters() {
-        clock.getWaiters().resumeAll();
+    private void forEachWaitList(Consumer<WaitList> action) {
+        action.accept(clock.getWaiters());
         for (PendingTransaction transaction : List.copyOf(locks.getAll())) {
-            transaction.waiters.resumeAll();
+            action.accept(transaction.waiters);
         }
     }
 }

@@ -18,32 +18,24 @@ import org.jspecify.annotations.Nullable;
 final class LockTable {
     private final Long2ObjectMap<PendingTransaction> transactions = new Long2ObjectLinkedOpenHashMap<>();
 
-    /** The newest footprint of each key, which links to the others. */
-    private final Map<Object, Footprint> footprints = new HashMap<>();
+    private final Map<Object, KeyLocks> locksByKey = new HashMap<>();
 
+    /** Transactions are added in the order of their {@code minCommitTimestamp}. */
     void add(PendingTransaction transaction) {
         transactions.put(transaction.prepared.getId(), transaction);
         for (Footprint footprint : transaction.footprints) {
-            footprint.owner = transaction;
-            footprint.next = footprints.put(footprint.key, footprint);
-            if (footprint.next != null) {
-                footprint.next.previous = footprint;
-            }
+            footprint.setOwner(transaction);
+            locksByKey.computeIfAbsent(footprint.key, _ -> new KeyLocks()).add(footprint);
         }
     }
 
     void remove(PendingTransaction transaction) {
         transactions.remove(transaction.prepared.getId());
         for (Footprint footprint : transaction.footprints) {
-            if (footprint.next != null) {
-                footprint.next.previous = footprint.previous;
-            }
-            if (footprint.previous != null) {
-                footprint.previous.next = footprint.next;
-            } else if (footprint.next != null) {
-                footprints.put(footprint.key, footprint.next);
-            } else {
-                footprints.remove(footprint.key);
+            KeyLocks locks = Objects.requireNonNull(locksByKey.get(footprint.key));
+            locks.remove(footprint);
+            if (locks.isEmpty()) {
+                locksByKey.remove(footprint.key);
             }
         }
     }
@@ -62,10 +54,10 @@ final class LockTable {
     @Nullable
     Footprint findConflict(List<Footprint> requested) {
         for (Footprint footprint : requested) {
-            for (Footprint held = footprints.get(footprint.key); held != null; held = held.next) {
-                if (held.conflictsWith(footprint)) {
-                    return held;
-                }
+            KeyLocks locks = locksByKey.get(footprint.key);
+            Footprint conflict = locks == null ? null : locks.findConflict(footprint);
+            if (conflict != null) {
+                return conflict;
             }
         }
         return null;
@@ -79,10 +71,19 @@ final class LockTable {
         }
         return switch (operation) {
             case ReadOperation.Vertices read ->
-                findWriter(read.ids(), readTimestamp, held -> held.changes(read.query()));
+                findWriter(
+                        read.ids(),
+                        Footprint.getKinds(read.query()),
+                        readTimestamp,
+                        held -> held.changes(read.query()));
             case ReadOperation.Adjacency read ->
-                findWriter(read.ids(), readTimestamp, held -> held.changes(read.query()));
-            case ReadOperation.Claims read -> findWriter(read.keys(), readTimestamp, Footprint::hasWrites);
+                findWriter(
+                        read.ids(),
+                        Footprint.getKinds(read.query()),
+                        readTimestamp,
+                        held -> held.changes(read.query()));
+            case ReadOperation.Claims read ->
+                findWriter(read.keys(), Footprint.EXISTENCE, readTimestamp, held -> held.getWriteKinds() != 0);
             case ReadOperation.VertexScan _, ReadOperation.EdgeScan _ -> findAnyWriter(readTimestamp);
         };
     }
@@ -100,12 +101,12 @@ final class LockTable {
     }
 
     private @Nullable PendingTransaction findWriter(
-            List<?> keys, long readTimestamp, Predicate<Footprint> changesResult) {
+            List<?> keys, int readKinds, long readTimestamp, Predicate<Footprint> changesResult) {
         for (Object key : keys) {
-            for (Footprint held = footprints.get(key); held != null; held = held.next) {
-                if (Objects.requireNonNull(held.owner).mayBeVisibleAt(readTimestamp) && changesResult.test(held)) {
-                    return held.owner;
-                }
+            KeyLocks locks = locksByKey.get(key);
+            Footprint writer = locks == null ? null : locks.findWriter(readKinds, readTimestamp, changesResult);
+            if (writer != null) {
+                return writer.getOwner();
             }
         }
         return null;

@@ -132,6 +132,7 @@ final class PrepareService {
         boolean isLarge = record.getByteCount() >= LARGE_TRANSACTION_BYTES;
         int share = isLarge ? 2 : 1;
         return openVotes.size() >= MAX_OPEN_VOTE_COUNT
+                || term.locks.getAll().size() >= MAX_OPEN_VOTE_COUNT
                 || term.batcher.getQueuedByteCount() > MAX_QUEUED_BYTES / share
                 || term.state.getGraph().getDirtyBytes() > MAX_DIRTY_BYTES / share
                 || (isLarge && term.context.store().isOverloaded());
@@ -151,7 +152,7 @@ final class PrepareService {
     }
 
     /** One prepare on its way to the log. Each run either proposes its command or waits. */
-    private final class Admission implements Runnable {
+    private final class Admission implements WaitList.Waiter {
         private final Vote vote;
         private final RpcPeer coordinator;
         private final PrepareRecord record;
@@ -207,8 +208,13 @@ final class PrepareService {
         }
 
         /** Waiting ends well before the other participants start recovery, since they hold their locks meanwhile. */
+        @Override
+        public long getDeadlineNanos() {
+            return arrivalNanos + TimeUnit.MILLISECONDS.toNanos(record.recoveryDelayMillis()) / 3;
+        }
+
         private boolean canWait() {
-            return term.getNanos() - arrivalNanos < TimeUnit.MILLISECONDS.toNanos(record.recoveryDelayMillis()) / 3;
+            return term.getNanos() - getDeadlineNanos() < 0;
         }
 
         private void waitForMetadata() {
@@ -222,7 +228,7 @@ final class PrepareService {
 
         /** Wait-die: a transaction that may hold locks elsewhere waits only where that cannot close a cycle. */
         private void waitOrReject(Footprint conflict) {
-            PendingTransaction holder = Objects.requireNonNull(conflict.owner);
+            PendingTransaction holder = conflict.getOwner();
             PrepareRecord held = holder.prepared.getRecord();
             boolean isDeadlockFree = record.hasSingleParticipant()
                     || held.hasSingleParticipant()

@@ -61,11 +61,11 @@ final class ReadService {
         return read.result;
     }
 
-    private final class BlockedRead implements Runnable {
+    private final class BlockedRead implements WaitList.Waiter {
         final CompletableFuture<@Nullable ReadResult> result = new CompletableFuture<>();
         private final long readTimestamp;
         private final Supplier<@Nullable PendingTransaction> blockerFinder;
-        private final long startNanos = term.getNanos();
+        private final long deadlineNanos = term.getNanos() + MAX_BLOCKED_NANOS;
 
         BlockedRead(long readTimestamp, Supplier<@Nullable PendingTransaction> blockerFinder) {
             this.readTimestamp = readTimestamp;
@@ -82,13 +82,18 @@ final class ReadService {
             PendingTransaction blocker = blockerFinder.get();
             if (isLeased && blocker == null) {
                 finish(null);
-            } else if (term.getNanos() - startNanos > MAX_BLOCKED_NANOS) {
+            } else if (term.getNanos() - deadlineNanos >= 0) {
                 finish(refuse(isLeased ? "has an unresolved write to the same keys" : "cannot renew its lease"));
             } else if (blocker != null) {
                 term.waitForTransaction(blocker, this);
             } else {
                 term.waitForClock(this);
             }
+        }
+
+        @Override
+        public long getDeadlineNanos() {
+            return deadlineNanos;
         }
 
         void finish(@Nullable ReadResult refusal) {

@@ -7,6 +7,8 @@ import io.stratagraph.protocol.transaction.TransactionStatus;
 import io.stratagraph.storage.partition.PendingTransaction.Phase;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
+import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -28,12 +30,14 @@ final class ResolveService {
 
     ResolveService(LeaderTerm term) {
         this.term = term;
-        this.recovery = new TransactionRecovery(term.context.runtime(), term.context.view());
+        this.recovery = new TransactionRecovery(term.context.view());
     }
 
     /** Locks the keys of the prepare records from earlier terms, and starts their recovery. */
     void adoptPreparedTransactions() {
-        for (PreparedTransaction prepared : term.state.getPreparedTransactions()) {
+        List<PreparedTransaction> adopted = new ArrayList<>(term.state.getPreparedTransactions());
+        adopted.sort(Comparator.comparingLong(PreparedTransaction::getMinCommitTimestamp));
+        for (PreparedTransaction prepared : adopted) {
             List<Footprint> footprints =
                     Footprint.createAll(prepared.getRecord().decodeConditions(), prepared.getMutations());
             term.lock(new PendingTransaction(prepared, footprints, term.getNanos(), null, Phase.PREPARED));
