@@ -1,6 +1,8 @@
 package io.stratagraph.verification.cluster;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
+
 import io.stratagraph.cli.AdminClient;
 import io.stratagraph.cli.cluster.LocalNode;
 import java.net.URI;
@@ -12,12 +14,10 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Set;
-import java.util.stream.Collectors;
-import org.junit.jupiter.api.Test;
-import static org.junit.jupiter.api.Assumptions.assumeTrue;
-
 import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 class MonitoringTest {
@@ -36,12 +36,14 @@ class MonitoringTest {
             String insert = "g.addV('account').property('email', '" + value + "')";
             cluster.runSuccessfully("query", insert);
             assertThat(cluster.runCommand("query", insert).errorOutput()).startsWith("CONSTRAINT_VIOLATION:");
-            assertThat(cluster.runCommand("query", "g.V().has('" + value).errorOutput()).startsWith("INVALID_REQUEST:");
+            assertThat(cluster.runCommand("query", "g.V().has('" + value).errorOutput())
+                    .startsWith("INVALID_REQUEST:");
             Path root = cluster.getCluster().getDirectory();
             secret = Files.readString(root.resolve("secret")).strip();
             for (LocalNode node : cluster.getCluster().getNodes()) {
                 URI uri = URI.create("http://" + node.toAdminAddress() + "/metrics");
-                metrics.append(http.send(HttpRequest.newBuilder(uri).build(), HttpResponse.BodyHandlers.ofString()).body());
+                metrics.append(http.send(HttpRequest.newBuilder(uri).build(), HttpResponse.BodyHandlers.ofString())
+                        .body());
                 logs.append(Files.readString(root.resolve("logs").resolve(node.name() + ".log")));
             }
         }
@@ -57,7 +59,8 @@ class MonitoringTest {
 
     @Test
     void promtoolAcceptsTheConfigurationAndPassesTheRuleTests() throws Exception {
-        boolean installed = new ProcessBuilder("sh", "-c", "command -v promtool").start().waitFor() == 0;
+        boolean installed =
+                new ProcessBuilder("sh", "-c", "command -v promtool").start().waitFor() == 0;
         assumeTrue(installed || System.getenv("CI") != null, "promtool is not installed");
 
         runPromtool("check", "config", "prometheus.yml");
