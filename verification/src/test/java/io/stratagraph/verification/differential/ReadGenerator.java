@@ -1,5 +1,6 @@
 package io.stratagraph.verification.differential;
 
+import java.util.stream.Stream;
 import org.apache.tinkerpop.gremlin.process.traversal.Order;
 import org.apache.tinkerpop.gremlin.process.traversal.P;
 import org.apache.tinkerpop.gremlin.process.traversal.dsl.graph.GraphTraversal;
@@ -55,7 +56,8 @@ final class ReadGenerator {
             case 0 -> traversal.has(key);
             case 1 -> traversal.hasNot(key);
             case 2 -> traversal.hasLabel(data.nextVertexLabel());
-            case 3 -> traversal.hasId(data.nextVertexId(), data.nextVertexId(), data.nextVertexId());
+            // After V(), TinkerGraph returns a vertex once per occurrence of its id, so the ids are distinct.
+case 3 -> traversal.hasId(Stream.generate(data::nextVertexId).distinct().limit(3).toList());
             default -> traversal.has(key, data.nextPredicate(key));
         };
     }
