@@ -1,5 +1,6 @@
 package io.stratagraph.front.server;
 
+import io.stratagraph.front.plan.QueryPlan;
 import io.stratagraph.front.query.Query;
 import io.stratagraph.front.query.TransactionControl;
 import io.stratagraph.front.server.wire.ResultListCodec;
@@ -9,8 +10,11 @@ import io.stratagraph.front.transaction.TransactionManager;
 import io.stratagraph.model.StratagraphException;
 import io.stratagraph.runtime.Cancellable;
 import io.stratagraph.runtime.EventLoop;
+import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiFunction;
+import org.apache.tinkerpop.gremlin.process.traversal.Bytecode;
 
 /**
  * Runs admitted requests and sends their results. A returned future fails if the caller has yet to send an error.
@@ -42,18 +46,37 @@ final class QueryExecutor {
             sendResults(request, query.getTransactionEnd() == null ? List.of("") : List.of());
             return CompletableFuture.completedFuture(null);
         }
-        String idempotencyKey = request.options().idempotencyKey();
-        if (query.isMutating() && idempotencyKey != null) {
-            return runOnce(request, idempotencyKey);
+        Bytecode bytecode = query.getPlainTraversal();
+        QueryPlan plan = bytecode == null
+                ? null
+                : QueryPlan.tryCompile(bytecode, request.options().materializesProperties());
+        if (plan == null) {
+            return runGeneralPath(request);
         }
-        return runGeneralPath(request);
+        return runFastPath(request, plan)
+                .exceptionallyCompose(error ->
+                        QueryPlan.isDeclined(error) ? runGeneralPath(request) : CompletableFuture.failedFuture(error));
+    }
+
+    /** Sends nothing before {@code plan} has all results, so that a declined plan leaves no trace. */
+    private CompletableFuture<Void> runFastPath(QueryRequest request, QueryPlan plan) {
+        if (!request.query().isMutating()) {
+            return transactions
+                    .runRead(request.deadlineNanos(), transaction -> plan.execute(transaction, loop.getRandom()))
+                    .thenAccept(results -> sendResults(request, results));
+        }
+        return runWrite(
+                request,
+                (transaction, stream) -> plan.execute(transaction, loop.getRandom())
+                        .thenApply(results -> {
+                            stream.acceptResults(Collections.unmodifiableList(results), true);
+                            return stream;
+                        }));
     }
 
     private CompletableFuture<Void> runGeneralPath(QueryRequest request) {
         if (request.query().isMutating()) {
-            return transactions
-                    .runWrite(request.deadlineNanos(), transaction -> runInTransaction(request, transaction, false))
-                    .thenAccept(ResultStream::sendHeldMessages);
+            return runWrite(request, (transaction, stream) -> runTask(request, transaction, stream));
         }
         return transactions
                 .runRead(request.deadlineNanos(), transaction -> {
@@ -66,11 +89,22 @@ final class QueryExecutor {
                 .thenAccept(ResultStream::sendHeldMessages);
     }
 
-    private CompletableFuture<Void> runOnce(QueryRequest request, String idempotencyKey) {
+    /** Commits the writes of {@code body}, which passes its results to the stream that it is given and returns. */
+    private CompletableFuture<Void> runWrite(
+            QueryRequest request, BiFunction<GraphTransaction, ResultStream, CompletableFuture<ResultStream>> body) {
+        String idempotencyKey = request.options().idempotencyKey();
+        if (idempotencyKey == null) {
+            return transactions
+                    .runWrite(
+                            request.deadlineNanos(),
+                            transaction ->
+                                    body.apply(transaction, new ResultStream(request, ResultStream.Mode.HOLDING)))
+                    .thenAccept(ResultStream::sendHeldMessages);
+        }
         return transactions
                 .runWriteOnce(request.deadlineNanos(), idempotencyKey, ResultListCodec.INSTANCE, transaction -> {
                     ResultStream stream = new ResultStream(request, ResultStream.Mode.RETAINING);
-                    return runTask(request, transaction, stream).thenApply(ResultStream::getRetainedResults);
+                    return body.apply(transaction, stream).thenApply(ResultStream::getRetainedResults);
                 })
                 .thenAccept(results -> sendResults(request, results));
     }

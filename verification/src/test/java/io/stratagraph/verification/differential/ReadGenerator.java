@@ -57,7 +57,9 @@ final class ReadGenerator {
             case 1 -> traversal.hasNot(key);
             case 2 -> traversal.hasLabel(data.nextVertexLabel());
             // After V(), TinkerGraph returns a vertex once per occurrence of its id, so the ids are distinct.
-case 3 -> traversal.hasId(Stream.generate(data::nextVertexId).distinct().limit(3).toList());
+            case 3 ->
+                traversal.hasId(
+                        Stream.generate(data::nextVertexId).distinct().limit(3).toList());
             default -> traversal.has(key, data.nextPredicate(key));
         };
     }
