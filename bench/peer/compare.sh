@@ -4,7 +4,7 @@
 # alternately at those rates. JanusGraph's peak allows a p99 of 2 s and wrong answers; ours allows neither.
 # Environment: EDGES, ROUNDS, DURATION and WARM_UP (seconds), BASE_PORT (ours), those of peer.sh, and
 #   PEER_RATE and OWN_RATE, which skip the search for that system's peak.
-# Needs a JDK 17 beside the JDK 25, Maven, python3 and about 50 GiB of memory.
+# Needs a Java 17 runtime beside the JDK 25, Maven, python3 and about 50 GiB of memory.
 set -euo pipefail
 source_directory=$(cd "$(dirname "$0")" && pwd)
 work_directory=${1:?WORK_DIRECTORY is required}

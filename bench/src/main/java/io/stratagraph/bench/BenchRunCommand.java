@@ -107,6 +107,11 @@ final class BenchRunCommand implements Callable<Integer> {
             description = "Measure these local processes instead of reading /metrics, for other servers.")
     private @Nullable Map<String, Long> pidsByName;
 
+    @Option(
+            names = "--ignore-wrong-answers",
+            description = "Only count wrong answers, for a server that promises less.")
+    private boolean ignoresWrongAnswers;
+
     @Mixin
     private ServerOptions serverOptions;
 
@@ -139,7 +144,7 @@ final class BenchRunCommand implements Callable<Integer> {
             }
             RunReport report = runOnce(benchmark, rate);
             output.printResult(report, ReportFormatter.formatReport(report));
-            return report.wrongAnswerCount() == 0 ? 0 : 1;
+            return isFailed(report) ? 1 : 0;
         }
     }
 
@@ -173,7 +178,12 @@ final class BenchRunCommand implements Callable<Integer> {
         Integer limitMillis = latencyLimitMillis;
         return RunReport.create(
                 benchmark.run(runRate),
+                ignoresWrongAnswers,
                 category -> limitMillis == null ? category.getLatencyLimitMillis() : limitMillis);
+    }
+
+    private boolean isFailed(RunReport report) {
+        return report.wrongAnswerCount() > 0 && !ignoresWrongAnswers;
     }
 
     private int findMaxRate(Benchmark benchmark) throws InterruptedException {
@@ -184,7 +194,7 @@ final class BenchRunCommand implements Callable<Integer> {
             RunReport report = runOnce(benchmark, nextRate.getAsInt());
             runs.add(report);
             output.printProgress(ReportFormatter.formatHeadline(report));
-            if (report.wrongAnswerCount() > 0) {
+            if (isFailed(report)) {
                 output.printResult(new SearchReport(null, runs), ReportFormatter.formatReport(report));
                 return 1;
             }

@@ -125,7 +125,7 @@ final class DemoCommand implements Callable<Integer> {
                 false);
         ClusterMonitor monitor = new ClusterMonitor(new AdminClient(endpoints.getFirst()));
         try (Benchmark benchmark = new Benchmark(settings, monitor, line -> printLine("   " + line))) {
-            RunReport report = RunReport.create(benchmark.run(RATE), Category::getLatencyLimitMillis);
+            RunReport report = RunReport.create(benchmark.run(RATE), false, Category::getLatencyLimitMillis);
             printLine("\n" + ReportFormatter.formatReport(report).indent(3).stripTrailing());
             printLine(
                     "   These servers started seconds ago; docs/performance.md has figures for warm ones at full load.");

@@ -3,7 +3,6 @@ package io.stratagraph.bench;
 import io.stratagraph.cli.CommandException;
 import io.stratagraph.cli.cluster.ClusterLayout;
 import io.stratagraph.cli.cluster.LocalCluster;
-import io.stratagraph.protocol.cluster.ClusterShape;
 import io.stratagraph.runtime.NodeAddress;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -17,9 +16,9 @@ import org.apache.commons.io.file.PathUtils;
 /** A running cluster of seven small nodes in a temporary directory. It is removed on close, and when the JVM exits. */
 final class TemporaryCluster implements AutoCloseable {
     private static final int FRONT_COUNT = 2;
-    private static final ClusterShape SHAPE = new ClusterShape(3, 2, 6, 3, 2);
-    private static final long MEMORY_BYTES = 5L << 30;
-    private static final int PORT_COUNT = 2 * (FRONT_COUNT + SHAPE.storageNodeCount() + SHAPE.indexNodeCount());
+    private static final int STORAGE_COUNT = 3;
+    private static final int INDEX_COUNT = 2;
+    private static final int PORT_COUNT = 2 * (FRONT_COUNT + STORAGE_COUNT + INDEX_COUNT);
     private static final int MAX_PORT_RANGE_COUNT = 50;
 
     private final LocalCluster cluster;
@@ -27,7 +26,8 @@ final class TemporaryCluster implements AutoCloseable {
 
     /** Starts the cluster on the first free range of ports from {@code firstPort}. */
     TemporaryCluster(int firstPort) throws IOException, InterruptedException {
-        ClusterLayout layout = new ClusterLayout(FRONT_COUNT, SHAPE, findFreePorts(firstPort), MEMORY_BYTES, List.of());
+        ClusterLayout layout = ClusterLayout.createSmall(
+                FRONT_COUNT, STORAGE_COUNT, INDEX_COUNT, STORAGE_COUNT, findFreePorts(firstPort));
         this.cluster = LocalCluster.create(Files.createTempDirectory("stratagraph-"), layout);
         Runtime.getRuntime().addShutdownHook(new Thread(this::close));
         try {

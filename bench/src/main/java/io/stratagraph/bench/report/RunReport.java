@@ -44,7 +44,8 @@ public record RunReport(
         List<Map<String, Summary>> windows) {
     private static final double MAX_FAILURE_RATIO = 0.001;
 
-    public static RunReport create(RunResult result, ToIntFunction<Category> latencyLimitMillis) {
+    public static RunReport create(
+            RunResult result, boolean ignoresWrongAnswers, ToIntFunction<Category> latencyLimitMillis) {
         Measurements measurements = result.measurements();
         Map<String, Summary> operations = new LinkedHashMap<>();
         Map<String, Summary> categories = new LinkedHashMap<>();
@@ -63,7 +64,7 @@ public record RunReport(
         if (failureCount > count * MAX_FAILURE_RATIO) {
             violations.add("more than 0.1% of the requests failed");
         }
-        if (measurements.getWrongAnswerCount() > 0) {
+        if (measurements.getWrongAnswerCount() > 0 && !ignoresWrongAnswers) {
             violations.add("answers were wrong");
         }
         double operationsPerSecond = (double) (count - failureCount) / result.durationSeconds();

@@ -1,0 +1,14 @@
+package io.stratagraph.bench;
+
+import picocli.CommandLine.Command;
+
+@Command(
+        name = "bench",
+        description = "Load and run the fraud-check benchmark, or measure contended keys.",
+        subcommands = {
+            BenchLoadCommand.class,
+            BenchRunCommand.class,
+            ContentionCommand.HotKey.class,
+            ContentionCommand.Counter.class
+        })
+final class BenchCommand {}

@@ -1,0 +1,159 @@
+package io.stratagraph.verification.cluster;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.stratagraph.bench.data.Dataset;
+import io.stratagraph.bench.data.DatasetSpec;
+import io.stratagraph.bench.data.IdFormat;
+import io.stratagraph.bench.load.DatasetBatches;
+import io.stratagraph.cli.AdminClient;
+import io.stratagraph.cli.Json;
+import io.stratagraph.cli.load.BatchSender;
+import io.stratagraph.cli.load.BulkLoader;
+import io.stratagraph.cli.load.ProgressBar;
+import io.stratagraph.protocol.load.LoadBatch;
+import io.stratagraph.verification.cluster.TestCluster.CommandResult;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.io.Writer;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executors;
+import java.util.stream.Stream;
+import org.apache.tinkerpop.gremlin.process.traversal.dsl.graph.GraphTraversalSource;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.MethodOrderer;
+import org.junit.jupiter.api.Order;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestMethodOrder;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Runs the loader and the benchmarks against one cluster. The order keeps the generated graph intact until it is checked. */
+@TestMethodOrder(MethodOrderer.OrderAnnotation.class)
+class LoadAndBenchmarkTest {
+    private static final DatasetSpec SPEC = new DatasetSpec(20_000, 1, IdFormat.INTEGER);
+
+    @TempDir
+    private static Path directory;
+
+    private static TestCluster cluster;
+    private static GraphTraversalSource g;
+
+    @BeforeAll
+    static void startCluster() throws Exception {
+        cluster = TestCluster.start(directory.resolve("cluster"));
+        g = cluster.connect(1);
+        cluster.runSuccessfully("bench", "load", "--edges=" + SPEC.edgeCount(), "--batch-rows=1000");
+    }
+
+    @AfterAll
+    static void stopCluster() throws InterruptedException {
+        cluster.close();
+    }
+
+    @Test
+    @Order(1)
+    void resentBatchesAddNothing() throws InterruptedException {
+        AdminClient client = new AdminClient(cluster.getEndpoint(1));
+        BatchSender sender = new BatchSender(List.of(batch -> client.call(LoadBatch.OPERATION, batch.toBytes())));
+        try (BulkLoader loader =
+                new BulkLoader(sender, new ProgressBar(new PrintWriter(Writer.nullWriter())), 2, 1, false)) {
+            assertThat(new DatasetBatches(new Dataset(SPEC), 1000)
+                            .loadGraph(loader)
+                            .badRows())
+                    .isEmpty();
+        }
+        assertThat(g.E().count().next()).isEqualTo(SPEC.edgeCount());
+        assertThat(cluster.runCommand("bench", "load", "--edges=30000").errorOutput())
+                .contains("already holds");
+    }
+
+    @Test
+    @Order(2)
+    void benchmarkStaysRightAcrossRunsAndGenerators() throws IOException {
+        assertThat(runBenchmark("--driver=stock").exitStatus()).isZero();
+        try (var executor = Executors.newSingleThreadExecutor()) {
+            CompletableFuture<CommandResult> second = CompletableFuture.supplyAsync(
+                    () -> runBenchmark("--generator-count=2", "--generator-index=1"), executor);
+            JsonNode report =
+                    Json.MAPPER.readTree(runBenchmark("--generator-count=2").output());
+            assertThat(report.path("wrong_answer_examples")).isEmpty();
+            assertThat(report.at("/categories/write/count").asInt()).isEqualTo(60);
+            assertThat(report.path("server_cores").asDouble()).isPositive();
+            assertThat(second.join().exitStatus()).isZero();
+        }
+        cluster.runSuccessfully("index", "verify");
+    }
+
+    @Test
+    @Order(3)
+    void benchmarkFailsOnAChangedGraph() {
+        g.V().hasLabel("address").property("postal_code", "changed").iterate();
+        CommandResult result = runBenchmark();
+        assertThat(result.exitStatus()).isOne();
+        assertThat(result.output()).contains("has stale or wrong properties");
+    }
+
+    @Test
+    void contendedKeysGiveNoWrongAnswer() {
+        cluster.runSuccessfully("bench", "hot-key", "--rate=100", "--read-rate=100", "--warm-up=0", "--duration=1");
+        cluster.runSuccessfully("bench", "counter", "--rate=50", "--warm-up=0", "--duration=1");
+    }
+
+    @Test
+    void loadSkipsBadRowsAndCanBeRepeated() throws IOException {
+        Path vertices = Files.writeString(directory.resolve("vertices.csv"), """
+                ~id,~label,email:String(single),tags:String[]
+                a,account,a@example.test,x;y
+                b,account,b@example.test,
+                c,account,a@example.test,
+                a,account,,y;z
+                """);
+        Path edges = Files.writeString(directory.resolve("edges.csv"), """
+                ~id,~from,~to,~label,weight:Double
+                e1,a,b,knows,0.5
+                e2,a,c,knows,
+                e1,b,a,knows,
+                """);
+        for (int attempt = 0; attempt < 2; attempt++) {
+            CommandResult result = cluster.runCommand("load", edges.toString(), vertices.toString());
+            assertThat(result.exitStatus()).isOne();
+            assertThat(result.errorOutput().lines())
+                    .satisfiesExactly(
+                            line -> assertThat(line).contains("vertices.csv:4: ", "unique"),
+                            line -> assertThat(line).contains("edges.csv:3: ", "id=c"),
+                            line -> assertThat(line).contains("edges.csv:4: ", "already exists"));
+            assertThat(g.V("a").values("tags").toList()).containsExactly("x", "y", "z");
+            assertThat(g.V("a", "b").outE().values("weight").toList()).containsExactly(0.5);
+        }
+    }
+
+    @Test
+    void concurrentBatchesMergeIntoOneVertex() throws IOException {
+        StringBuilder text = new StringBuilder("~id,number:Int\n");
+        for (int number = 0; number < 20; number++) {
+            text.append("shared,").append(number).append('\n');
+        }
+        Path file = Files.writeString(directory.resolve("shared.csv"), text);
+        cluster.runSuccessfully("load", "--batch-rows=1", file.toString());
+        assertThat(g.V("shared").values("number").toSet()).hasSize(20);
+    }
+
+    private static CommandResult runBenchmark(String... options) {
+        Stream<String> common = Stream.of(
+                "bench",
+                "run",
+                "--json",
+                "--rate=118",
+                "--warm-up=0",
+                "--duration=2",
+                "--final-checks=300",
+                "--timeout-ms=30000",
+                "--endpoints=" + cluster.getEndpoint(1));
+        return cluster.runCommand(Stream.concat(common, Stream.of(options)).toArray(String[]::new));
+    }
+}
