@@ -94,7 +94,7 @@ final class SimulatedConnection implements RpcPeer {
     <Q, R> void send(RpcMethod<Q, R> method, Q request, @Nullable CompletableFuture<R> future) {
         byte[] payload = method.requestCodec().toBytes(request);
         Runnable delivery = () -> receiveRequest(method, payload, future);
-        requests.add(new SimulatedMessage(client.getNode(), target, method, true, payload, delivery));
+        requests.add(new SimulatedMessage(client.getNode(), target, method, true, payload, payload, delivery));
     }
 
     /** Closes both ends; each end learns of it unless its link is blocked. */
@@ -119,9 +119,9 @@ final class SimulatedConnection implements RpcPeer {
         bound.getLoop().execute(() -> {
             CompletableFuture<R> result = bound.invokeHandler(this, method, payload);
             if (future != null && result != null) {
-                result.whenComplete((response, error) -> respond(bound, method, future, response, error));
+                result.whenComplete((response, error) -> respond(bound, method, payload, future, response, error));
             } else if (future != null) {
-                respond(bound, method, future, null, RpcException.createNoHandler(method.id()));
+                respond(bound, method, payload, future, null, RpcException.createNoHandler(method.id()));
             }
         });
     }
@@ -138,6 +138,7 @@ final class SimulatedConnection implements RpcPeer {
     private <R> void respond(
             SimulatedRpc sender,
             RpcMethod<?, R> method,
+            byte[] requestPayload,
             CompletableFuture<R> future,
             @Nullable R response,
             @Nullable Throwable error) {
@@ -156,7 +157,7 @@ final class SimulatedConnection implements RpcPeer {
             }
         };
         Objects.requireNonNull(responses)
-                .add(new SimulatedMessage(target, client.getNode(), method, false, payload, delivery));
+                .add(new SimulatedMessage(target, client.getNode(), method, false, requestPayload, payload, delivery));
     }
 
     /** Keeps only what the wire format carries: the code and the message, but not the subclass. */

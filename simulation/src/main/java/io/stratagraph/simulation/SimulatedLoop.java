@@ -109,8 +109,15 @@ final class SimulatedLoop implements EventLoop {
         }
         if (isPaused) {
             deferredEvents.add(event);
-        } else {
+            return;
+        }
+        try {
             event.run();
+        } catch (RuntimeException e) {
+            // A task that took its node out of service may go on to throw.
+            if (!isStopped) {
+                throw e;
+            }
         }
     }
 

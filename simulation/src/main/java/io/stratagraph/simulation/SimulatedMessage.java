@@ -12,6 +12,7 @@ public final class SimulatedMessage {
     private final SimulatedNode target;
     private final RpcMethod<?, ?> method;
     private final boolean isRequest;
+    private final byte[] requestPayload;
     private final byte @Nullable [] payload;
     private final Runnable delivery;
 
@@ -20,12 +21,14 @@ public final class SimulatedMessage {
             SimulatedNode target,
             RpcMethod<?, ?> method,
             boolean isRequest,
+            byte[] requestPayload,
             byte @Nullable [] payload,
             Runnable delivery) {
         this.source = source;
         this.target = target;
         this.method = method;
         this.isRequest = isRequest;
+        this.requestPayload = requestPayload;
         this.payload = payload;
         this.delivery = delivery;
     }
@@ -50,6 +53,11 @@ public final class SimulatedMessage {
     public Optional<Object> decodeBody() {
         Codec<?> codec = isRequest ? method.requestCodec() : method.responseCodec();
         return Optional.ofNullable(payload == null ? null : codec.fromBytes(payload));
+    }
+
+    /** Returns this request, or the request that this response answers; empty for {@code Void}. */
+    public Optional<Object> decodeRequest() {
+        return Optional.ofNullable(method.requestCodec().fromBytes(requestPayload));
     }
 
     /** Delivers a copy now, whatever the network conditions. May be called at any later time, and repeatedly. */

@@ -131,6 +131,15 @@ public final class SimulatedNode {
         volume.openFile(name).invertByte(position);
     }
 
+    /** Inverts a random byte in the written part of a random file, if there is one. */
+    public void corruptRandomByte() {
+        List<SimulatedInode> files = List.copyOf(volume.getDirectory().getCurrent().values());
+        if (!files.isEmpty()) {
+            SimulatedInode file = files.get(random.nextInt(files.size()));
+            file.invertByte(random.nextLong(file.getContent().getAllocatedSize() + 1));
+        }
+    }
+
     /** While {@code isFull}, every write fails and takes the node out of service. */
     public void setDiskFull(boolean isFull) {
         isDiskFull = isFull;
@@ -144,6 +153,11 @@ public final class SimulatedNode {
     /** Makes {@link NodeRuntime#failNode} kill only this node, where it would otherwise fail the simulation. */
     public void expectFailure() {
         isFailureExpected = true;
+    }
+
+    /** Reverts {@link #expectFailure}. */
+    public void forbidFailure() {
+        isFailureExpected = false;
     }
 
     /** Returns the message with which the last process took itself out of service, if it did. */

@@ -15,6 +15,10 @@ final class SparseBytes {
         return size;
     }
 
+    long getAllocatedSize() {
+        return Math.min(size, (long) pages.size() * PAGE_BYTES);
+    }
+
     void setSize(long newSize) {
         if (newSize < size) {
             pages.keySet().removeIf(pageIndex -> pageIndex * PAGE_BYTES >= newSize);

@@ -1,0 +1,93 @@
+package io.stratagraph.verification.simulator.cluster;
+
+import io.stratagraph.index.IndexNode;
+import io.stratagraph.protocol.cluster.ClusterView;
+import io.stratagraph.protocol.cluster.NodeConfig;
+import io.stratagraph.protocol.cluster.NodeRole;
+import io.stratagraph.protocol.cluster.NodeStatus;
+import io.stratagraph.runtime.NodeRuntime;
+import io.stratagraph.simulation.SimulatedNode;
+import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
+
+/** A simulated machine and the production node that runs on it. */
+public final class ClusterNode {
+    private final SimulatedNode machine;
+    private final NodeConfig config;
+    private final ClusterLayout layout;
+    private BooleanSupplier readiness = () -> false;
+    private @Nullable FrontProcess front;
+    private boolean hasLostData;
+
+    ClusterNode(SimulatedNode machine, NodeConfig config, ClusterLayout layout) {
+        this.machine = machine;
+        this.config = config;
+        this.layout = layout;
+    }
+
+    /** Starts a process unless one is running. */
+    public void start() {
+        if (machine.isRunning()) {
+            return;
+        }
+        readiness = () -> false;
+        front = null;
+        NodeRuntime runtime = machine.start();
+        runtime.getLoop().execute(() -> readiness = switch (config.node().role()) {
+            case STORAGE -> startStorage(runtime);
+            case INDEX -> startIndex(runtime);
+            case FRONT -> startFront(runtime);
+        });
+    }
+
+    public boolean isReady() {
+        return machine.isRunning() && readiness.getAsBoolean();
+    }
+
+    /** Returns the running process of a front server that has a cluster map, or null. */
+    public @Nullable FrontProcess findFront() {
+        return isReady() ? front : null;
+    }
+
+    /** Records that the node's disk lost data, so that it counts as a lost replica until it is ready again. */
+    public void markDataLost() {
+        hasLostData = true;
+    }
+
+    public boolean hasLostData() {
+        hasLostData &= !isReady();
+        return hasLostData;
+    }
+
+    public SimulatedNode getMachine() {
+        return machine;
+    }
+
+    public NodeRole getRole() {
+        return config.node().role();
+    }
+
+    @Override
+    public String toString() {
+        return config.name();
+    }
+
+    private BooleanSupplier startStorage(NodeRuntime runtime) {
+        StorageNode node = new StorageNode(runtime, config, layout.raftOptions(), layout.partitionOptions());
+        node.start();
+        return node::isReady;
+    }
+
+    private BooleanSupplier startIndex(NodeRuntime runtime) {
+        IndexNode node = new IndexNode(runtime, config);
+        node.start();
+        return node::isReady;
+    }
+
+    private BooleanSupplier startFront(NodeRuntime runtime) {
+        ClusterView view = new ClusterView(runtime, config);
+        front = new FrontProcess(runtime, view, new TransactionManager(runtime, view, layout.forwardsIntents()));
+        view.start(() -> NodeStatus.of(view.isReady()));
+        return view::isReady;
+    }
+}

@@ -1,0 +1,94 @@
+package io.stratagraph.verification.simulator.cluster;
+
+import io.stratagraph.protocol.cluster.NodeConfig;
+import io.stratagraph.protocol.cluster.NodeInfo;
+import io.stratagraph.protocol.cluster.NodeRole;
+import io.stratagraph.runtime.NodeAddress;
+import io.stratagraph.simulation.SimulatedNode;
+import io.stratagraph.simulation.Simulation;
+import io.stratagraph.verification.simulator.history.Violation;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+
+/** The production classes of all three tiers on the machines of one {@link Simulation}. */
+public final class SimulatedCluster {
+    private static final Duration POLL_INTERVAL = Duration.ofMillis(20);
+
+    private final Simulation simulation;
+    private final ClusterLayout layout;
+    private final Map<String, NodeAddress> metadataVoters = new LinkedHashMap<>();
+    private final List<ClusterNode> nodes = new ArrayList<>();
+
+    /** Creates and starts the nodes {@code storage1}, {@code index1}, {@code front1} and so on. */
+    public SimulatedCluster(Simulation simulation, ClusterLayout layout) {
+        this.simulation = simulation;
+        this.layout = layout;
+        for (int index = 0; index < layout.shape().storageNodeCount(); index++) {
+            SimulatedNode machine = addNode(NodeRole.STORAGE).getMachine();
+            if (index < layout.shape().replicaCount()) {
+                metadataVoters.put(machine.getName(), machine.getAddress());
+            }
+        }
+        IntStream.range(0, layout.shape().indexNodeCount()).forEach(index -> addNode(NodeRole.INDEX));
+        IntStream.range(0, layout.frontCount()).forEach(index -> addNode(NodeRole.FRONT));
+    }
+
+    /** Adds a node with an empty disk, whose process starts with the next event. */
+    public ClusterNode addNode(NodeRole role) {
+        SimulatedNode machine = simulation.addNode(role.toString() + (getNodes(role).size() + 1));
+        NodeInfo info = new NodeInfo(machine.getName(), role, machine.getAddress(), machine.getAddress(), "");
+        ClusterNode node =
+                new ClusterNode(machine, new NodeConfig(info, metadataVoters, layout.shape(), layout.cacheBytes()), layout);
+        nodes.add(node);
+        node.start();
+        return node;
+    }
+
+    public Simulation getSimulation() {
+        return simulation;
+    }
+
+    public ClusterLayout getLayout() {
+        return layout;
+    }
+
+    public List<ClusterNode> getNodes() {
+        return List.copyOf(nodes);
+    }
+
+    public List<ClusterNode> getNodes(NodeRole role) {
+        return nodes.stream().filter(node -> node.getRole() == role).toList();
+    }
+
+    public ClusterNode getNode(String name) {
+        return nodes.stream().filter(node -> node.toString().equals(name)).findFirst().orElseThrow();
+    }
+
+    /** Returns the front servers that a load balancer would send requests to. */
+    public List<FrontProcess> getReadyFronts() {
+        return getNodes(NodeRole.FRONT).stream().map(ClusterNode::findFront).filter(Objects::nonNull).toList();
+    }
+
+    /** Runs until every node is ready. */
+    public void waitUntilReady(Duration timeout) {
+        waitUntilEmpty(
+                "these nodes are not ready", timeout, () -> nodes.stream().filter(node -> !node.isReady()).toList());
+    }
+
+    /** Runs until {@code problems} is empty, and throws a {@link Violation} that lists them after {@code timeout}. */
+    public void waitUntilEmpty(String description, Duration timeout, Supplier<List<?>> problems) {
+        long deadlineNanos = simulation.getNanos() + timeout.toNanos();
+        for (List<?> remaining = problems.get(); !remaining.isEmpty(); remaining = problems.get()) {
+            if (simulation.getNanos() >= deadlineNanos) {
+                throw new Violation("Progress: after timeout=%s, %s: %s".formatted(timeout, description, remaining));
+            }
+            simulation.runFor(POLL_INTERVAL);
+        }
+    }
+}

@@ -1,0 +1,125 @@
+package io.stratagraph.verification.simulator.fault;
+
+import io.stratagraph.protocol.cluster.NodeRole;
+import io.stratagraph.simulation.SimulatedNode;
+import io.stratagraph.verification.simulator.cluster.ClusterNode;
+import io.stratagraph.verification.simulator.cluster.SimulatedCluster;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Old, empty, corrupt, full and slow disks.
+ *
+ * <p>Invariant: the storage nodes that have lost data and are not ready again are fewer than half of the replica count,
+ * which is the limit of P1. Index nodes may all lose their data at once.
+ */
+final class DiskFaults {
+    private final SimulatedCluster cluster;
+    private final RandomGenerator random;
+    private final Map<String, List<SimulatedNode.DiskImage>> images = new HashMap<>();
+
+    /** Nodes with a corrupt or full disk that has not been repaired yet. */
+    private final List<ClusterNode> brokenNodes = new ArrayList<>();
+
+    DiskFaults(SimulatedCluster cluster, RandomGenerator random) {
+        this.cluster = cluster;
+        this.random = random;
+    }
+
+    Map<String, Fault> getFaults() {
+        return Map.of(
+                "empty disk", victim -> replaceDisk(victim, SimulatedNode::wipeDisk),
+                "old disk", this::restoreOldDisk,
+                "corrupt disk", this::corrupt,
+                "full disk", this::fill,
+                "slow disk", this::slowDown);
+    }
+
+    /** Saves the disk of every node, for a later "old disk". */
+    void captureDisks() {
+        for (ClusterNode node : cluster.getNodes()) {
+            if (!brokenNodes.contains(node)) {
+                images.computeIfAbsent(node.toString(), name -> new ArrayList<>()).add(node.getMachine().captureDisk());
+            }
+        }
+    }
+
+    private @Nullable Runnable restoreOldDisk(ClusterNode victim) {
+        List<SimulatedNode.DiskImage> saved = images.get(victim.toString());
+        return saved == null
+                ? null
+                : replaceDisk(victim, machine -> machine.restoreDisk(saved.get(random.nextInt(saved.size()))));
+    }
+
+    private @Nullable Runnable replaceDisk(ClusterNode victim, Consumer<SimulatedNode> replacement) {
+        if (!canLoseData(victim)) {
+            return null;
+        }
+        victim.getMachine().crash();
+        victim.markDataLost();
+        replacement.accept(victim.getMachine());
+        return victim::start;
+    }
+
+    /** The node may stop or go on, but must give no wrong answer. In the end the operator empties its disk. */
+    private @Nullable Runnable corrupt(ClusterNode victim) {
+        if (victim.getRole() != NodeRole.STORAGE || !canLoseData(victim)) {
+            return null;
+        }
+        SimulatedNode machine = victim.getMachine();
+        Runnable repair = breakDisk(victim, () -> {
+            machine.kill();
+            victim.markDataLost();
+            machine.wipeDisk();
+        });
+        machine.corruptRandomByte();
+        if (random.nextBoolean()) {
+            machine.kill();
+            victim.start();
+        }
+        return repair;
+    }
+
+    private @Nullable Runnable fill(ClusterNode victim) {
+        if (victim.getRole() == NodeRole.FRONT || brokenNodes.contains(victim)) {
+            return null;
+        }
+        victim.getMachine().setDiskFull(true);
+        return breakDisk(victim, () -> victim.getMachine().setDiskFull(false));
+    }
+
+    private Runnable breakDisk(ClusterNode victim, Runnable repair) {
+        brokenNodes.add(victim);
+        victim.getMachine().expectFailure();
+        return () -> {
+            repair.run();
+            brokenNodes.remove(victim);
+            victim.getMachine().forbidFailure();
+            victim.start();
+        };
+    }
+
+    private @Nullable Runnable slowDown(ClusterNode victim) {
+        if (victim.getRole() == NodeRole.FRONT) {
+            return null;
+        }
+        victim.getMachine().setSyncLatency(Duration.ofMillis(1), Duration.ofMillis(1L << random.nextInt(3, 10)));
+        return () -> victim.getMachine().setSyncLatency(Duration.ofNanos(100_000), Duration.ofMillis(2));
+    }
+
+    private boolean canLoseData(ClusterNode victim) {
+        if (victim.getRole() == NodeRole.FRONT || brokenNodes.contains(victim)) {
+            return false;
+        }
+        long otherLostCount = cluster.getNodes(NodeRole.STORAGE).stream()
+                .filter(node -> !node.equals(victim) && (node.hasLostData() || brokenNodes.contains(node)))
+                .count();
+        return victim.getRole() == NodeRole.INDEX || otherLostCount < cluster.getLayout().shape().replicaCount() / 2;
+    }
+}

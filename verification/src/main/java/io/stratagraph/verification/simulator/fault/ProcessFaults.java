@@ -1,0 +1,52 @@
+package io.stratagraph.verification.simulator.fault;
+
+import io.stratagraph.simulation.SimulatedNode;
+import io.stratagraph.verification.simulator.cluster.ClusterNode;
+import io.stratagraph.verification.simulator.cluster.SimulatedCluster;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import java.util.random.RandomGenerator;
+
+/** Kills, power losses, pauses and clock errors. */
+record ProcessFaults(SimulatedCluster cluster, RandomGenerator random) {
+    Map<String, Fault> getFaults() {
+        return Map.of(
+                "kill", victim -> stop(List.of(victim), SimulatedNode::kill),
+                "power loss", victim -> stop(List.of(victim), SimulatedNode::crash),
+                "power loss of several nodes", victim -> stop(drawGroup(victim), SimulatedNode::crash),
+                "pause", this::pause,
+                "clock error", this::skewClock);
+    }
+
+    /** Returns a majority of the victim's tier, all of that tier, or the whole cluster. */
+    private List<ClusterNode> drawGroup(ClusterNode victim) {
+        List<ClusterNode> tier = new ArrayList<>(cluster.getNodes(victim.getRole()));
+        Collections.shuffle(tier, random);
+        return switch (random.nextInt(3)) {
+            case 0 -> tier.subList(0, tier.size() / 2 + 1);
+            case 1 -> tier;
+            default -> cluster.getNodes();
+        };
+    }
+
+    private static Runnable stop(List<ClusterNode> nodes, Consumer<SimulatedNode> action) {
+        nodes.forEach(node -> action.accept(node.getMachine()));
+        return () -> nodes.forEach(ClusterNode::start);
+    }
+
+    private Runnable pause(ClusterNode victim) {
+        victim.getMachine().pause();
+        return victim.getMachine()::resume;
+    }
+
+    /** Jumps by up to about two minutes, and runs between four times too slow and four times too fast. */
+    private Runnable skewClock(ClusterNode victim) {
+        Duration jump = Duration.ofMillis(random.nextLong(1L << random.nextInt(18)));
+        victim.getMachine().adjustClock(jump, random.nextDouble(1, 4) / random.nextDouble(1, 4));
+        return () -> victim.getMachine().adjustClock(Duration.ZERO, 1);
+    }
+}

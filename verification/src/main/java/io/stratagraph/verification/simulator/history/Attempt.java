@@ -1,0 +1,108 @@
+package io.stratagraph.verification.simulator.history;
+
+import io.stratagraph.model.ElementId;
+import io.stratagraph.model.Slots;
+import io.stratagraph.model.graph.VertexRecord;
+import io.stratagraph.model.schema.Schema;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import java.util.function.Function;
+
+/**
+ * One execution of a request's body at one snapshot.
+ *
+ * <p>An attempt that writes also creates a <em>receipt</em>: a vertex whose id holds the attempt's number, in a
+ * partition that it writes anyway. The receipts at the end of a run tell exactly which attempts committed.
+ */
+public final class Attempt {
+    static final String RECEIPT_LABEL = "receipt";
+
+    private final int number;
+    private final Request request;
+    private final long snapshotTimestamp;
+    private final Schema schema;
+    private final List<Step> steps = new ArrayList<>();
+    private boolean hasReceipt;
+    private boolean createsVertex;
+
+    Attempt(int number, Request request, long snapshotTimestamp, Schema schema) {
+        this.number = number;
+        this.request = request;
+        this.snapshotTimestamp = snapshotTimestamp;
+        this.schema = schema;
+    }
+
+    /** Returns the attempt number in the id of a receipt. */
+    static int parseReceipt(VertexRecord receipt) {
+        String id = receipt.id().toString();
+        return Integer.parseInt(id, 1, id.indexOf('-'), 10);
+    }
+
+    VertexRecord createReceipt(ElementId neighbor, int partitionCount) {
+        hasReceipt = true;
+        int partition = Slots.getPartition(neighbor.getSlot(), partitionCount);
+        for (int suffix = 0; ; suffix++) {
+            ElementId id = ElementId.of("r" + number + "-" + suffix);
+            if (Slots.getPartition(id.getSlot(), partitionCount) == partition) {
+                return new VertexRecord(id, RECEIPT_LABEL, Map.of());
+            }
+        }
+    }
+
+    void addStep(Step step) {
+        steps.add(step);
+    }
+
+    void markCreatesVertex() {
+        createsVertex = true;
+    }
+
+    /** Replays the steps up to the first write that must be refused, and returns the resulting state. */
+    GraphModel replay(GraphModel state, Function<Step, Consumer<GraphModel>> replaySelector) {
+        GraphModel result = hasReceipt ? state.copy() : state;
+        for (Step step : steps) {
+            try {
+                replaySelector.apply(step).accept(result);
+            } catch (Violation e) {
+                throw new Violation("%s: %s".formatted(step.description().get(), e.getMessage()));
+            }
+            if (result.getRejection() != null) {
+                break;
+            }
+        }
+        return result;
+    }
+
+    public int getNumber() {
+        return number;
+    }
+
+    Request getRequest() {
+        return request;
+    }
+
+    long getSnapshotTimestamp() {
+        return snapshotTimestamp;
+    }
+
+    Schema getSchema() {
+        return schema;
+    }
+
+    boolean hasReceipt() {
+        return hasReceipt;
+    }
+
+    boolean createsVertex() {
+        return createsVertex;
+    }
+
+    @Override
+    public String toString() {
+        StringBuilder text = new StringBuilder("attempt=%d at snapshot=%d of %s".formatted(number, snapshotTimestamp, request));
+        steps.forEach(step -> text.append("\n    ").append(step.description().get()));
+        return text.toString();
+    }
+}

@@ -1,0 +1,110 @@
+package io.stratagraph.verification.simulator.history;
+
+import io.stratagraph.model.Version;
+import io.stratagraph.model.graph.Mutation;
+import io.stratagraph.model.graph.VertexRecord;
+import io.stratagraph.protocol.transaction.PrepareRecord;
+import io.stratagraph.protocol.transaction.TransactionMethods;
+import io.stratagraph.protocol.transaction.TransactionStatus;
+import io.stratagraph.simulation.SimulatedMessage;
+import io.stratagraph.simulation.SimulatedNetwork;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Learns the commit version of each attempt from the messages of the commit protocol.
+ *
+ * <p>The versions only propose a serial order: {@link SerialReplay} accepts it if it explains what the clients saw. In
+ * addition, all participants of a transaction must report the same decision.
+ */
+public final class CommitObserver implements SimulatedNetwork.Interceptor {
+    private static final class Transaction {
+        private final Map<Integer, Long> minCommitTimestamps = new HashMap<>();
+        private int participantCount;
+        private long commitTimestamp;
+        private boolean isAborted;
+    }
+
+    private final Map<Long, Transaction> transactions = new HashMap<>();
+    private final Map<Integer, Long> transactionIds = new HashMap<>();
+
+    @Override
+    public boolean intercept(SimulatedMessage message) {
+        int methodId = message.getMethod().id();
+        if (methodId < TransactionMethods.PREPARE.id() || methodId > TransactionMethods.FENCE.id()) {
+            return false;
+        }
+        Object response = message.isRequest() ? null : message.decodeBody().orElse(null);
+        switch (message.decodeRequest().orElseThrow()) {
+            case TransactionMethods.PrepareRequest prepare -> {
+                if (message.isRequest()) {
+                    observePrepare(prepare.record());
+                }
+                observeStatus(prepare.record().key().id(), prepare.partition(), response);
+            }
+            case TransactionMethods.FenceRequest fence -> observeStatus(fence.key().id(), fence.partition(), response);
+            case TransactionMethods.ResolveRequest resolve -> {
+                if (resolve.commitTimestamp() != TransactionMethods.ResolveRequest.ABORTED) {
+                    observeCommit(resolve.transactionId(), resolve.commitTimestamp());
+                }
+            }
+            default -> {}
+        }
+        return false;
+    }
+
+    /** Returns null if no message has carried the version, as after a leader died before it answered. */
+    @Nullable Version findVersion(Attempt attempt) {
+        Long transactionId = transactionIds.get(attempt.getNumber());
+        if (transactionId == null) {
+            return null;
+        }
+        long commitTimestamp = getTransaction(transactionId).commitTimestamp;
+        return commitTimestamp == 0 ? null : new Version(commitTimestamp, transactionId);
+    }
+
+    private void observePrepare(PrepareRecord record) {
+        getTransaction(record.key().id()).participantCount = record.participants().length;
+        for (Mutation mutation : record.decodeMutations()) {
+            if (mutation instanceof Mutation.CreateVertex(VertexRecord vertex)
+                    && vertex.label().equals(Attempt.RECEIPT_LABEL)) {
+                transactionIds.put(Attempt.parseReceipt(vertex), record.key().id());
+            }
+        }
+    }
+
+    private void observeStatus(long transactionId, int partition, @Nullable Object status) {
+        Transaction transaction = getTransaction(transactionId);
+        if (status instanceof TransactionStatus.Committed committed) {
+            observeCommit(transactionId, committed.commitTimestamp());
+        } else if (status instanceof TransactionStatus.Aborted) {
+            transaction.isAborted = true;
+            checkAgreement(transactionId, transaction, transaction.commitTimestamp);
+        } else if (status instanceof TransactionStatus.Prepared prepared) {
+            transaction.minCommitTimestamps.put(partition, prepared.minCommitTimestamp());
+            if (transaction.minCommitTimestamps.size() == transaction.participantCount) {
+                observeCommit(transactionId, Collections.max(transaction.minCommitTimestamps.values()));
+            }
+        }
+    }
+
+    private void observeCommit(long transactionId, long commitTimestamp) {
+        Transaction transaction = getTransaction(transactionId);
+        checkAgreement(transactionId, transaction, commitTimestamp);
+        transaction.commitTimestamp = commitTimestamp;
+    }
+
+    private static void checkAgreement(long transactionId, Transaction transaction, long commitTimestamp) {
+        if ((commitTimestamp != 0 && transaction.isAborted)
+                || (transaction.commitTimestamp != 0 && transaction.commitTimestamp != commitTimestamp)) {
+            throw new Violation("P5: transaction=%d has two decisions: commitTimestamp=%d, and %s"
+                    .formatted(transactionId, commitTimestamp, transaction.isAborted ? "abort" : transaction.commitTimestamp));
+        }
+    }
+
+    private Transaction getTransaction(long transactionId) {
+        return transactions.computeIfAbsent(transactionId, ignored -> new Transaction());
+    }
+}

@@ -1,0 +1,142 @@
+package io.stratagraph.verification.simulator.history;
+
+import io.stratagraph.model.ElementId;
+import io.stratagraph.model.ErrorCode;
+import io.stratagraph.model.graph.EdgeKey;
+import io.stratagraph.model.graph.EdgeRecord;
+import io.stratagraph.model.graph.PropertyValue;
+import io.stratagraph.model.graph.VertexRecord;
+import io.stratagraph.model.schema.IndexDefinition;
+import io.stratagraph.model.schema.Schema;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The reference graph: plain maps that one transaction at a time changes.
+ *
+ * <p>A write that the database must refuse sets {@link #getRejection} instead of taking effect.
+ */
+public final class GraphModel {
+    private final Map<ElementId, VertexRecord> vertices;
+    private final Map<EdgeKey, EdgeRecord> edges;
+    private final Set<String> idempotencyKeys;
+    private @Nullable ErrorCode rejection;
+
+    GraphModel() {
+        this(Map.of(), Map.of(), Set.of());
+    }
+
+    private GraphModel(
+            Map<ElementId, VertexRecord> vertices, Map<EdgeKey, EdgeRecord> edges, Set<String> idempotencyKeys) {
+        this.vertices = new TreeMap<>(vertices);
+        this.edges = new HashMap<>(edges);
+        this.idempotencyKeys = new HashSet<>(idempotencyKeys);
+    }
+
+    GraphModel copy() {
+        return new GraphModel(vertices, edges, idempotencyKeys);
+    }
+
+    public Collection<VertexRecord> getVertices() {
+        return vertices.values();
+    }
+
+    Collection<EdgeRecord> getEdges() {
+        return edges.values();
+    }
+
+    @Nullable VertexRecord findVertex(ElementId id) {
+        return vertices.get(id);
+    }
+
+    @Nullable ErrorCode getRejection() {
+        return rejection;
+    }
+
+    void addVertex(VertexRecord vertex) {
+        if (vertices.putIfAbsent(vertex.id(), vertex) != null) {
+            rejection = ErrorCode.CONSTRAINT_VIOLATION;
+        }
+    }
+
+    void setProperty(ElementId id, String key, List<PropertyValue> values) {
+        VertexRecord vertex = vertices.get(id);
+        if (vertex == null) {
+            rejection = ErrorCode.INVALID_REQUEST;
+            return;
+        }
+        Map<String, List<PropertyValue>> properties = new TreeMap<>(vertex.properties());
+        properties.compute(key, (ignored, oldValues) -> values.isEmpty() ? null : values);
+        vertices.put(id, new VertexRecord(id, vertex.label(), properties));
+    }
+
+    void dropVertex(ElementId id) {
+        vertices.remove(id);
+        edges.keySet().removeIf(key -> key.outVertex().equals(id) || key.inVertex().equals(id));
+    }
+
+    void addEdge(EdgeRecord edge) {
+        EdgeKey key = edge.key();
+        if (!vertices.containsKey(key.outVertex()) || !vertices.containsKey(key.inVertex())) {
+            rejection = ErrorCode.INVALID_REQUEST;
+        } else if (edges.keySet().stream().anyMatch(other -> other.localId().equals(key.localId()))) {
+            rejection = ErrorCode.CONSTRAINT_VIOLATION;
+        } else {
+            edges.put(key, edge);
+        }
+    }
+
+    /** Replaces the properties of an edge, or removes it if {@code properties} is null. */
+    void replaceEdge(EdgeKey key, @Nullable Map<String, Object> properties) {
+        edges.computeIfPresent(key, (ignored, edge) -> properties == null ? null : new EdgeRecord(key, properties));
+    }
+
+    void claimIdempotencyKey(String key) {
+        if (!idempotencyKeys.add(key)) {
+            throw new Violation("idempotencyKey=%s was applied twice".formatted(key));
+        }
+    }
+
+    /** Sets the rejection if two vertices share a value of a unique index that {@code isEnforced}. */
+    void checkUniqueness(Schema schema, Predicate<IndexDefinition> isEnforced) {
+        for (IndexDefinition index : schema.indexes()) {
+            if (rejection == null && index.unique() && isEnforced.test(index) && hasDuplicate(index)) {
+                rejection = ErrorCode.CONSTRAINT_VIOLATION;
+            }
+        }
+    }
+
+    private boolean hasDuplicate(IndexDefinition index) {
+        Map<Object, ElementId> owners = new HashMap<>();
+        for (VertexRecord vertex : vertices.values()) {
+            for (PropertyValue property : vertex.getValues(index.property())) {
+                if (vertex.label().equals(index.label())
+                        && !owners.computeIfAbsent(property.value(), value -> vertex.id()).equals(vertex.id())) {
+                    return true;
+                }
+            }
+        }
+        return false;
+    }
+
+    @Override
+    public boolean equals(@Nullable Object other) {
+        return other instanceof GraphModel model
+                && vertices.equals(model.vertices)
+                && edges.equals(model.edges)
+                && idempotencyKeys.equals(model.idempotencyKeys);
+    }
+
+    @Override
+    public int hashCode() {
+        return Objects.hash(vertices, edges);
+    }
+}

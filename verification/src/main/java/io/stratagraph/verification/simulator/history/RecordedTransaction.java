@@ -1,0 +1,227 @@
+package io.stratagraph.verification.simulator.history;
+
+import io.stratagraph.model.ElementId;
+import io.stratagraph.model.graph.EdgeRecord;
+import io.stratagraph.model.graph.PropertyValue;
+import io.stratagraph.model.graph.VertexRecord;
+import io.stratagraph.model.query.AdjacencyQuery;
+import io.stratagraph.model.query.PropertyOrder;
+import io.stratagraph.model.query.VertexQuery;
+import io.stratagraph.model.schema.Schema;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** A {@link GraphTransaction} that records each read with its result, and each write, as a {@link Step}. */
+public final class RecordedTransaction {
+    private final GraphTransaction transaction;
+    private final Attempt attempt;
+    private final int partitionCount;
+    private final Supplier<CompletableFuture<Void>> thinkTime;
+
+    /** @param thinkTime is awaited before each read, so that a snapshot may grow old */
+    public RecordedTransaction(
+            GraphTransaction transaction,
+            Attempt attempt,
+            int partitionCount,
+            Supplier<CompletableFuture<Void>> thinkTime) {
+        this.transaction = transaction;
+        this.attempt = attempt;
+        this.partitionCount = partitionCount;
+        this.thinkTime = thinkTime;
+    }
+
+    public Schema getSchema() {
+        return transaction.getSchema();
+    }
+
+    public long getTimestamp() {
+        return transaction.getTimestamp();
+    }
+
+    /** Returns those of {@code ids} that exist and match, in the order of {@code ids}. */
+    public CompletableFuture<List<VertexRecord>> readVertices(List<ElementId> ids, VertexQuery query) {
+        return read(reader -> reader.readVertices(ids, query)).thenApply(records -> {
+            List<VertexRecord> actual = select(records.stream(), ignored -> true, query);
+            addRead("readVertices", List.of(ids, query), actual, model -> {
+                Results.checkEqual(select(ids.stream().map(model::findVertex), query::matches, query), actual);
+            });
+            return actual;
+        });
+    }
+
+    /** Reads whole edges; the output of {@code query} must be {@code EDGES}. */
+    public CompletableFuture<List<EdgeRecord>> readEdges(ElementId vertex, AdjacencyQuery query) {
+        return read(reader -> reader.readEdges(List.of(vertex), query))
+                .thenCompose(pages -> pages.getFirst().collectItems(query.limit()))
+                .thenApply(actual -> {
+                    Comparator<EdgeRecord> order =
+                            Results.createOrder(query.order(), (edge, key) -> edge.properties().get(key));
+                    addRead("readEdges", List.of(vertex, query), actual, model -> {
+                        Results.checkSelection(selectEdges(model, vertex, query), actual, query.limit(), order);
+                    });
+                    return actual;
+                });
+    }
+
+    /** The output of {@code query} must be {@code NEIGHBORS}, and it must have no order. */
+    public CompletableFuture<List<ElementId>> readNeighbors(ElementId vertex, AdjacencyQuery query) {
+        return read(reader -> reader.readNeighbors(List.of(vertex), query))
+                .thenCompose(pages -> pages.getFirst().collectItems(query.limit()))
+                .thenApply(actual -> {
+                    addRead("readNeighbors", List.of(vertex, query), actual, model -> {
+                        List<ElementId> matches = selectEdges(model, vertex, query).stream()
+                                .map(edge -> edge.key().getVertex(query.direction().getOpposite()))
+                                .toList();
+                        Results.checkSelection(matches, actual, query.limit(), null);
+                    });
+                    return actual;
+                });
+    }
+
+    /** The output of {@code query} must be {@code COUNT}. */
+    public CompletableFuture<Long> countEdges(ElementId vertex, AdjacencyQuery query) {
+        return read(reader -> reader.countEdges(List.of(vertex), query)).thenApply(counts -> {
+            addRead("countEdges", List.of(vertex, query), counts[0], model -> {
+                Results.checkEqual((long) Math.min(query.limit(), selectEdges(model, vertex, query).size()), counts[0]);
+            });
+            return counts[0];
+        });
+    }
+
+    /** Returns the edge with the supplied id, or an empty list. */
+    public CompletableFuture<List<EdgeRecord>> readEdgeById(ElementId suppliedId) {
+        return read(reader -> reader.readEdgesById(List.of(suppliedId.toValue()))).thenApply(records -> {
+            List<EdgeRecord> actual = records.stream().filter(Objects::nonNull).toList();
+            addRead("readEdgeById", suppliedId, actual, model -> Results.checkEqual(
+                    model.getEdges().stream().filter(edge -> edge.key().localId().equals(suppliedId)).toList(), actual));
+            return actual;
+        });
+    }
+
+    /** Looks up a unique value. In a write transaction, the result must still hold at the commit. */
+    public CompletableFuture<List<VertexRecord>> findUnique(VertexQuery query) {
+        return search(query, reader -> reader.planSearch(query), query::matches, Integer.MAX_VALUE, null, true);
+    }
+
+    /** Searches by index or scan. If no index gives {@code order}, the result is unordered. */
+    public CompletableFuture<List<VertexRecord>> findVertices(VertexQuery query, @Nullable PropertyOrder order, int limit) {
+        VertexSearch ordered = order == null ? null : transaction.getReader().planOrderedSearch(query, order, true);
+        if (order == null || ordered == null) {
+            return search(query, reader -> reader.planSearch(query), query::matches, limit, null, false);
+        }
+        Predicate<VertexRecord> matches = vertex -> query.matches(vertex) && !vertex.getValues(order.key()).isEmpty();
+        return search(query, reader -> ordered, matches, limit, order, false);
+    }
+
+    /** Runs {@code g.call('search', parameters)}, whose meaning the caller states in {@code matches}. */
+    public CompletableFuture<List<VertexRecord>> findByTerm(Map<String, String> parameters, Predicate<VertexRecord> matches) {
+        return search(VertexQuery.WHOLE, reader -> reader.planTermSearch(parameters), matches, Integer.MAX_VALUE, null, false);
+    }
+
+    public void addVertex(VertexRecord vertex) {
+        attempt.markCreatesVertex();
+        addWrite(vertex.id(), "addVertex", vertex, model -> model.addVertex(vertex));
+        transaction.addVertex(vertex, false);
+    }
+
+    public void setProperty(ElementId vertex, String key, List<PropertyValue> values) {
+        addWrite(vertex, "setProperty", List.of(vertex, key, values), model -> model.setProperty(vertex, key, values));
+        transaction.setProperty(vertex, key, values);
+    }
+
+    public void dropVertex(ElementId vertex) {
+        addWrite(vertex, "dropVertex", vertex, model -> model.dropVertex(vertex));
+        transaction.dropVertex(vertex);
+    }
+
+    public void addEdge(EdgeRecord edge) {
+        addWrite(edge.key().outVertex(), "addEdge", edge, model -> model.addEdge(edge));
+        transaction.addEdge(edge);
+    }
+
+    public void updateEdge(EdgeRecord edge, Map<String, Object> properties) {
+        addWrite(edge.key().outVertex(), "updateEdge", List.of(edge, properties), model -> model.replaceEdge(edge.key(), properties));
+        transaction.updateEdge(edge, properties);
+    }
+
+    public void removeEdge(EdgeRecord edge) {
+        addWrite(edge.key().outVertex(), "removeEdge", edge, model -> model.replaceEdge(edge.key(), null));
+        transaction.removeEdge(edge);
+    }
+
+    /** Records that the attempt claims its request's idempotency key, which is a write even if the body has none. */
+    public void recordIdempotencyKey(String key) {
+        addWrite(ElementId.of(key), "claimIdempotencyKey", key, model -> model.claimIdempotencyKey(key));
+    }
+
+    /** Returns the numbers of the attempts that have committed. Not recorded. */
+    public CompletableFuture<Set<Integer>> readReceipts() {
+        VertexQuery query = new VertexQuery(List.of(Attempt.RECEIPT_LABEL), List.of(), true, List.of());
+        return read(reader -> reader.findVertices(query, Integer.MAX_VALUE))
+                .thenCompose(page -> page.collectItems(Integer.MAX_VALUE))
+                .thenApply(receipts -> receipts.stream().map(Attempt::parseReceipt).collect(Collectors.toSet()));
+    }
+
+    /** Without {@code excludesPhantoms}, only the hits must still match at the commit. */
+    private CompletableFuture<List<VertexRecord>> search(
+            VertexQuery query,
+            Function<GraphReader, VertexSearch> planner,
+            Predicate<VertexRecord> matches,
+            int limit,
+            @Nullable PropertyOrder order,
+            boolean excludesPhantoms) {
+        Comparator<VertexRecord> comparator =
+                Results.createOrder(order, (vertex, key) -> vertex.getValues(key).getFirst().value());
+        return read(reader -> reader.findVertices(planner.apply(reader), Math.min(limit, 1 + attempt.getNumber() % 8)))
+                .thenCompose(page -> page.collectItems(limit))
+                .thenApply(records -> {
+                    List<VertexRecord> actual = select(records.stream(), ignored -> true, query);
+                    Consumer<GraphModel> checkExact = model -> Results.checkSelection(
+                            select(model.getVertices().stream(), matches, query), actual, limit, comparator);
+                    Consumer<GraphModel> checkHits = model -> Results.checkEqual(
+                            select(actual.stream().map(hit -> model.findVertex(hit.id())), matches, query), actual);
+                    attempt.addStep(new Step(
+                            () -> "search %s %s limit=%d -> %s".formatted(query, order, limit, actual),
+                            checkExact,
+                            excludesPhantoms ? checkExact : checkHits));
+                    return actual;
+                });
+    }
+
+    private <T> CompletableFuture<T> read(Function<GraphReader, CompletableFuture<T>> operation) {
+        return thinkTime.get().thenCompose(ignored -> operation.apply(transaction.getReader()));
+    }
+
+    private void addRead(String name, Object arguments, Object result, Consumer<GraphModel> check) {
+        attempt.addStep(new Step(() -> name + " " + arguments + " -> " + result, check));
+    }
+
+    private void addWrite(ElementId vertex, String name, Object arguments, Consumer<GraphModel> effect) {
+        if (!attempt.hasReceipt()) {
+            transaction.addVertex(attempt.createReceipt(vertex, partitionCount), false);
+        }
+        attempt.addStep(new Step(() -> name + " " + arguments, effect));
+    }
+
+    private static List<VertexRecord> select(
+            Stream<@Nullable VertexRecord> vertices, Predicate<VertexRecord> matches, VertexQuery query) {
+        return vertices.filter(Objects::nonNull).filter(matches).map(vertex -> Results.project(vertex, query)).toList();
+    }
+
+    private static List<EdgeRecord> selectEdges(GraphModel model, ElementId vertex, AdjacencyQuery query) {
+        return model.getEdges().stream()
+                .filter(edge -> edge.key().getVertex(query.direction()).equals(vertex) && query.matches(edge))
+                .toList();
+    }
+}

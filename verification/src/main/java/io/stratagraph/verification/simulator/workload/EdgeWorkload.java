@@ -1,0 +1,120 @@
+package io.stratagraph.verification.simulator.workload;
+
+import io.stratagraph.model.ElementId;
+import io.stratagraph.model.graph.Direction;
+import io.stratagraph.model.graph.EdgeKey;
+import io.stratagraph.model.graph.EdgeRecord;
+import io.stratagraph.model.query.AdjacencyQuery;
+import io.stratagraph.model.query.Operator;
+import io.stratagraph.model.query.PropertyFilter;
+import io.stratagraph.model.query.PropertyOrder;
+import io.stratagraph.runtime.Futures;
+import io.stratagraph.verification.simulator.history.RecordedTransaction;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import java.util.random.RandomGenerator;
+import java.util.stream.Stream;
+
+/** Adds, merges, changes and removes edges, and reads both of their halves. */
+record EdgeWorkload(Accounts accounts) implements Workload {
+    private static final List<String> LABELS = List.of(Accounts.PAID, Accounts.KNOWS);
+
+    @Override
+    public List<Supplier<Operation>> getGenerators() {
+        return List.of(this::add, this::add, this::merge, this::change, this::changeById, this::readAdjacency, this::readAdjacency);
+    }
+
+    /** Reads every half of every edge. */
+    static Operation readAllHalves(List<ElementId> ids) {
+        return Operation.read("readAllHalves", transaction -> Futures.collectAll(ids.stream()
+                .flatMap(id -> Stream.of(Direction.OUT, Direction.IN).map(direction -> transaction.readEdges(
+                        id, AdjacencyQuery.of(direction, List.of(), AdjacencyQuery.NO_LIMIT, AdjacencyQuery.Output.EDGES))))
+                .toList()));
+    }
+
+    private Operation add() {
+        EdgeRecord edge = drawEdge();
+        return Operation.blindWrite("addEdge", transaction -> transaction.addEdge(edge))
+                .withFollowUp(readAllHalves(List.of(edge.key().outVertex(), edge.key().inVertex())));
+    }
+
+    private Operation merge() {
+        EdgeRecord edge = drawEdge();
+        EdgeKey key = edge.key();
+        AdjacencyQuery query = new AdjacencyQuery(
+                Direction.OUT, List.of(key.label()), key.inVertex(), List.of(), null, 1, AdjacencyQuery.Output.EDGES, null);
+        return Operation.write("mergeEdge", transaction -> transaction.readEdges(key.outVertex(), query).thenAccept(found -> {
+            if (found.isEmpty()) {
+                transaction.addEdge(edge);
+            }
+        }));
+    }
+
+    private Operation change() {
+        ElementId id = accounts.drawId();
+        AdjacencyQuery query = drawQuery(AdjacencyQuery.Output.EDGES);
+        return change("changeEdges", transaction -> transaction.readEdges(id, query));
+    }
+
+    private Operation changeById() {
+        ElementId suppliedId = drawSuppliedId();
+        return change("changeEdgeById", transaction -> transaction.readEdgeById(suppliedId));
+    }
+
+    private Operation change(String name, Function<RecordedTransaction, CompletableFuture<List<EdgeRecord>>> finder) {
+        Map<String, Object> properties = drawProperties();
+        boolean removes = accounts.getRandom().nextBoolean();
+        return Operation.write(name, transaction -> finder.apply(transaction).thenAccept(found -> found.stream()
+                .limit(2)
+                .forEach(edge -> {
+                    if (removes) {
+                        transaction.removeEdge(edge);
+                    } else {
+                        transaction.updateEdge(edge, properties);
+                    }
+                })));
+    }
+
+    private Operation readAdjacency() {
+        ElementId id = accounts.drawId();
+        AdjacencyQuery query = drawQuery(accounts.drawFrom(List.of(AdjacencyQuery.Output.values())));
+        return Operation.read("readAdjacency", transaction -> switch (query.output()) {
+            case EDGES -> transaction.readEdges(id, query);
+            case NEIGHBORS -> transaction.readNeighbors(id, query);
+            case COUNT -> transaction.countEdges(id, query);
+        });
+    }
+
+    private AdjacencyQuery drawQuery(AdjacencyQuery.Output output) {
+        RandomGenerator random = accounts.getRandom();
+        boolean isOrdered = output == AdjacencyQuery.Output.EDGES && random.nextBoolean();
+        return new AdjacencyQuery(
+                random.nextBoolean() ? Direction.OUT : Direction.IN,
+                accounts.drawFrom(List.of(List.of(), List.of(Accounts.PAID), List.of(Accounts.KNOWS), LABELS)),
+                null,
+                random.nextInt(3) == 0 ? List.of(PropertyFilter.of(Accounts.CREATED_AT, Operator.GTE, accounts.drawScore())) : List.of(),
+                isOrdered ? new PropertyOrder(Accounts.CREATED_AT, random.nextBoolean()) : null,
+                accounts.drawLimit(),
+                output,
+                null);
+    }
+
+    private EdgeRecord drawEdge() {
+        boolean isSupplied = accounts.getRandom().nextInt(4) == 0;
+        ElementId localId = isSupplied ? drawSuppliedId() : ElementId.of(accounts.getNextSerialNumber());
+        return new EdgeRecord(
+                new EdgeKey(accounts.drawId(), accounts.drawFrom(LABELS), accounts.drawId(), localId, isSupplied),
+                drawProperties());
+    }
+
+    private ElementId drawSuppliedId() {
+        return ElementId.of("e" + accounts.drawScore());
+    }
+
+    private Map<String, Object> drawProperties() {
+        return accounts.getRandom().nextInt(8) == 0 ? Map.of() : Map.of(Accounts.CREATED_AT, accounts.drawScore());
+    }
+}
