@@ -15,6 +15,9 @@ import java.util.function.Function;
  *
  * <p>An attempt that writes also creates a <em>receipt</em>: a vertex whose id holds the attempt's number, in a
  * partition that it writes anyway. The receipts at the end of a run tell exactly which attempts committed.
+ *
+ * <p>A front server may run several contended requests in one transaction. Each then sees the writes of its
+ * predecessor, and all commit under one version, in order.
  */
 public final class Attempt {
     static final String RECEIPT_LABEL = "receipt";
@@ -23,11 +26,13 @@ public final class Attempt {
     private final Request request;
     private final long snapshotTimestamp;
     private final Schema schema;
+private final @Nullable Attempt predecessor;
     private final List<Step> steps = new ArrayList<>();
     private boolean hasReceipt;
     private boolean createsVertex;
 
-    Attempt(int number, Request request, long snapshotTimestamp, Schema schema) {
+    Attempt(int number, Request request, long snapshotTimestamp, Schema schema, @Nullable Attempt predecessor) {
+this.predecessor = predecessor;
         this.number = number;
         this.request = request;
         this.snapshotTimestamp = snapshotTimestamp;
@@ -75,7 +80,17 @@ public final class Attempt {
         return result;
     }
 
-    public int getNumber() {
+    /** Replays the attempt on its snapshot, after its predecessors. */
+GraphModel replayAtSnapshot(GraphModel snapshot) {
+return replay(predecessor == null ? snapshot : predecessor.replayAtSnapshot(snapshot), Step::atSnapshot);
+}
+
+/** Returns the last attempt up to this one in its transaction that wrote, or null. */
+@Nullable Attempt findLastWriter() {
+return hasReceipt ? this : predecessor == null ? null : predecessor.findLastWriter();
+}
+
+public int getNumber() {
         return number;
     }
 

@@ -24,7 +24,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A write that the database must refuse sets {@link #getRejection} instead of taking effect.
  */
-public final class GraphModel {
+final class GraphModel {
     private final Map<ElementId, VertexRecord> vertices;
     private final Map<EdgeKey, EdgeRecord> edges;
     private final Set<String> idempotencyKeys;
@@ -45,7 +45,7 @@ public final class GraphModel {
         return new GraphModel(vertices, edges, idempotencyKeys);
     }
 
-    public Collection<VertexRecord> getVertices() {
+    Collection<VertexRecord> getVertices() {
         return vertices.values();
     }
 
@@ -105,14 +105,10 @@ public final class GraphModel {
         }
     }
 
-    /** Sets the rejection if two vertices share a value of a unique index that {@code isEnforced}. */
-    void checkUniqueness(Schema schema, Predicate<IndexDefinition> isEnforced) {
-        for (IndexDefinition index : schema.indexes()) {
-            if (rejection == null && index.unique() && isEnforced.test(index) && hasDuplicate(index)) {
-                rejection = ErrorCode.CONSTRAINT_VIOLATION;
-            }
-        }
-    }
+    /** Returns whether two vertices share a value of a unique index that {@code isEnforced}. */
+boolean hasDuplicate(Schema schema, Predicate<IndexDefinition> isEnforced) {
+return schema.indexes().stream().anyMatch(index -> index.unique() && isEnforced.test(index) && hasDuplicate(index));
+}
 
     private boolean hasDuplicate(IndexDefinition index) {
         Map<Object, ElementId> owners = new HashMap<>();

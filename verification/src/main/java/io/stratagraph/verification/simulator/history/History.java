@@ -11,7 +11,8 @@ public final class History {
     private final LongSupplier clock;
     private final List<Request> requests = new ArrayList<>();
     private final List<Attempt> attempts = new ArrayList<>();
-    private int successCount;
+    private final IdentityHashMap<GraphTransaction, Attempt> lastAttempts = new IdentityHashMap<>();
+private int successCount;
 
     /** @param clock gives the true time in nanoseconds */
     public History(LongSupplier clock) {
@@ -25,7 +26,8 @@ public final class History {
     }
 
     public Attempt startAttempt(Request request, GraphTransaction transaction) {
-        Attempt attempt = new Attempt(attempts.size(), request, transaction.getTimestamp(), transaction.getSchema());
+        Attempt attempt = new Attempt(attempts.size(), request, transaction.getTimestamp(), transaction.getSchema(), lastAttempts.get(transaction));
+lastAttempts.put(transaction, attempt);
         attempts.add(attempt);
         return attempt;
     }

@@ -54,8 +54,9 @@ public final class HistoryChecker {
         }
         for (Request request : history.getRequests()) {
             Attempt attempt = request.getAcknowledgedAttempt();
-            if (attempt != null && attempt.hasReceipt() && !isCommitted(attempt)) {
-                throw new Violation("P1: an acknowledged write is lost: " + attempt);
+            Attempt writer = attempt == null ? null : attempt.findLastWriter();
+if (writer != null && !isCommitted(writer)) {
+                throw new Violation("P1: an acknowledged write is lost: " + writer);
             }
         }
     }

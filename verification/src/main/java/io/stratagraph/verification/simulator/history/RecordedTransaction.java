@@ -41,13 +41,7 @@ public final class RecordedTransaction {
         this.thinkTime = thinkTime;
     }
 
-    public Schema getSchema() {
-        return transaction.getSchema();
-    }
-
-    public long getTimestamp() {
-        return transaction.getTimestamp();
-    }
+    
 
     /** Returns those of {@code ids} that exist and match, in the order of {@code ids}. */
     public CompletableFuture<List<VertexRecord>> readVertices(List<ElementId> ids, VertexQuery query) {
@@ -109,9 +103,11 @@ public final class RecordedTransaction {
         });
     }
 
-    /** Looks up a unique value. In a write transaction, the result must still hold at the commit. */
+    /** Looks up one value. If its unique index is ready, the result must still hold at the commit. */
     public CompletableFuture<List<VertexRecord>> findUnique(VertexQuery query) {
-        return search(query, reader -> reader.planSearch(query), query::matches, Integer.MAX_VALUE, null, true);
+        IndexDefinition index = transaction.getSchema().findIndex(query.labels().getFirst(), query.filters().getFirst().key());
+boolean isUnique = index != null && index.unique() && index.isReadyAt(transaction.getTimestamp());
+return search(query, reader -> reader.planSearch(query), query::matches, Integer.MAX_VALUE, null, isUnique);
     }
 
     /** Searches by index or scan. If no index gives {@code order}, the result is unordered. */

@@ -89,7 +89,10 @@ final class SerialReplay {
             }
             return new Candidate(commit(attempt, candidate.state()), candidate.unplaced());
         }
-        checkRefusal(attempt, attempt.replay(candidate.state(), Step::atSnapshot));
+        if (candidate.state().hasDuplicate(attempt.getSchema(), index -> index.isReadyAt(event.timestamp()))) {
+throw new Violation("a ready unique index has a duplicate");
+}
+checkRefusal(attempt, attempt.replayAtSnapshot(candidate.state()));
         if (!unknownVersions.contains(attempt)) {
             return candidate;
         }
@@ -101,9 +104,8 @@ final class SerialReplay {
         ErrorCode code = attempt.getRequest().getErrorCode();
         boolean isConstraintViolation = code == ErrorCode.CONSTRAINT_VIOLATION;
         if (lastAttempts.contains(attempt) && (isConstraintViolation || code == ErrorCode.INVALID_REQUEST)) {
-            GraphModel state = result.getRejection() == null ? result.copy() : result;
-            state.checkUniqueness(attempt.getSchema(), index -> true);
-            if (state.getRejection() == null && !(isConstraintViolation && attempt.createsVertex())) {
+            boolean mayBeTaken = attempt.createsVertex() || result.hasDuplicate(attempt.getSchema(), index -> true);
+if (result.getRejection() == null && !(isConstraintViolation && mayBeTaken)) {
                 throw new Violation("a valid request was refused");
             }
         }
@@ -111,7 +113,9 @@ final class SerialReplay {
 
     private static GraphModel commit(Attempt attempt, GraphModel state) {
         GraphModel result = attempt.replay(state, Step::atCommit);
-        result.checkUniqueness(attempt.getSchema(), index -> !index.isBuilding());
+        if (result.hasDuplicate(attempt.getSchema(), index -> !index.isBuilding())) {
+throw new Violation("the commit duplicates a unique value");
+}
         if (result.getRejection() != null) {
             throw new Violation("the commit should have been refused as " + result.getRejection());
         }

@@ -78,7 +78,7 @@ public final class Clients {
         String name = "%s (%s) on %s".formatted(operation.name(), style, front.view().getConfig().name());
         Request request = history.startRequest(name, key);
         runningRequests.put(request, front);
-        return Futures.callOnLoop(front.runtime().getLoop(), () -> execute(front, request, operation, style))
+        return front.call(ignored -> execute(front, request, operation, style))
                 .handle((attemptNumber, error) -> {
                     runningRequests.remove(request);
                     if (error == null) {

@@ -1,0 +1,106 @@
+package io.stratagraph.verification.simulator;
+
+import io.stratagraph.front.admin.index.IndexVerifier;
+import io.stratagraph.front.admin.index.VerificationReport;
+import io.stratagraph.model.ElementId;
+import io.stratagraph.model.StratagraphException;
+import io.stratagraph.model.graph.PropertyValue;
+import io.stratagraph.model.graph.VertexRecord;
+import io.stratagraph.model.schema.IndexDefinition;
+import io.stratagraph.protocol.cluster.ClusterMap;
+import io.stratagraph.protocol.cluster.ShardPlacement;
+import io.stratagraph.protocol.index.IndexMethods;
+import io.stratagraph.protocol.index.KeyRange;
+import io.stratagraph.protocol.index.KeyRanges;
+import io.stratagraph.protocol.index.Postings;
+import io.stratagraph.protocol.index.SearchPage;
+import io.stratagraph.protocol.index.SearchRequest;
+import io.stratagraph.runtime.NodeAddress;
+import io.stratagraph.simulation.Simulation;
+import io.stratagraph.verification.simulator.cluster.FrontProcess;
+import io.stratagraph.verification.simulator.cluster.SimulatedCluster;
+import io.stratagraph.verification.simulator.history.Violation;
+import java.time.Duration;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.stream.Stream;
+
+/** Checks that every index replica holds exactly what storage implies (P4), once writes and faults have stopped. */
+final class IndexChecker {
+    private static final Duration CONVERGENCE_TIMEOUT = Duration.ofSeconds(10);
+
+    private final SimulatedCluster cluster;
+    private final Simulation simulation;
+
+    IndexChecker(SimulatedCluster cluster) {
+        this.cluster = cluster;
+        this.simulation = cluster.getSimulation();
+    }
+
+    /** Waits up to 10 s for a clean {@code index verify}, which triggers no pull, with no replica still rebuilding. */
+    void waitUntilExact() {
+        cluster.waitUntilEmpty("P4: the index differs from storage", CONVERGENCE_TIMEOUT, () -> {
+            try {
+                VerificationReport report = call(front -> new IndexVerifier(front.runtime(), front.view()).verify());
+                return report.clean() ? report.rebuilding() : report.replicas();
+            } catch (StratagraphException e) {
+                return List.of(e.getMessage());
+            }
+        });
+    }
+
+    /** Reads the unverified postings of every replica, and compares them with {@code vertices} independently. */
+    void comparePostings(List<VertexRecord> vertices) {
+        long timestamp = call(front -> front.view().getTimestamp());
+        ClusterMap map = cluster.getReadyFronts().getFirst().view().getMap();
+        for (ShardPlacement shard : map.shards()) {
+            for (IndexDefinition index : map.schema().indexes()) {
+                List<String> expected = vertices.stream()
+                        .filter(vertex -> shard.partitions().contains(map.getPartitionOfSlot(vertex.id().getSlot())))
+                        .flatMap(vertex -> derivePostings(index, vertex))
+                        .sorted()
+                        .toList();
+                SearchRequest request = new SearchRequest(
+                        shard.id(),
+                        index.id(),
+                        timestamp,
+                        KeyRanges.of(new KeyRange(new byte[0], new byte[] {-1})),
+                        null,
+                        false,
+                        SearchRequest.MAX_POSTING_COUNT);
+                for (String replica : shard.replicas()) {
+                    List<String> actual = readPostings(replica, request);
+                    if (!actual.equals(expected)) {
+                        throw new Violation("P4: index=%s on %s has the postings %s, expected %s"
+                                .formatted(index.getName(), replica, actual, expected));
+                    }
+                }
+            }
+        }
+    }
+
+    private static Stream<String> derivePostings(IndexDefinition index, VertexRecord vertex) {
+        List<Object> values = vertex.getValues(index.property()).stream().map(PropertyValue::value).toList();
+        return index.encodeKeys(values).stream().map(key -> formatPosting(key, vertex.id()));
+    }
+
+    private List<String> readPostings(String replica, SearchRequest request) {
+        NodeAddress address = cluster.getNode(replica).getMachine().getAddress();
+        SearchPage page = call(front ->
+                front.runtime().getRpc().call(address, IndexMethods.SEARCH, request, CONVERGENCE_TIMEOUT.toNanos()));
+        return page.postings().stream()
+                .map(posting -> formatPosting(Postings.getKey(posting), Postings.getVertexId(posting)))
+                .sorted()
+                .toList();
+    }
+
+    private static String formatPosting(byte[] key, ElementId vertex) {
+        return vertex + ":" + HexFormat.of().formatHex(key);
+    }
+
+    private <T> T call(Function<FrontProcess, CompletableFuture<T>> operation) {
+        return simulation.await(cluster.getReadyFronts().getFirst().call(operation));
+    }
+}

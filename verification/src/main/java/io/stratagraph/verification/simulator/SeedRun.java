@@ -1,0 +1,170 @@
+package io.stratagraph.verification.simulator;
+
+import io.stratagraph.model.ErrorCode;
+import io.stratagraph.protocol.cluster.NodeRole;
+import io.stratagraph.simulation.Simulation;
+import io.stratagraph.verification.simulator.cluster.ClusterLayout;
+import io.stratagraph.verification.simulator.cluster.FrontProcess;
+import io.stratagraph.verification.simulator.cluster.SimulatedCluster;
+import io.stratagraph.verification.simulator.fault.FaultInjector;
+import io.stratagraph.verification.simulator.history.CommitObserver;
+import io.stratagraph.verification.simulator.history.History;
+import io.stratagraph.verification.simulator.history.HistoryChecker;
+import io.stratagraph.verification.simulator.history.RecordedTransaction;
+import io.stratagraph.verification.simulator.history.Request;
+import io.stratagraph.verification.simulator.history.Violation;
+import io.stratagraph.verification.simulator.workload.Accounts;
+import io.stratagraph.verification.simulator.workload.Clients;
+import io.stratagraph.verification.simulator.workload.Operation;
+import io.stratagraph.verification.simulator.workload.SchemaOperator;
+import io.stratagraph.verification.simulator.workload.WorkloadMix;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One run of the simulator. Its seed determines the cluster's layout, the workload and the faults.
+ *
+ * <ol>
+ *   <li>Clients send bursts of overlapping requests while faults strike and an operator changes the schema.
+ *   <li>The faults end. Every node must become ready, every request must end, and the index must become exact.
+ *   <li>Requests are sent one at a time, and none may be refused as retryable.
+ *   <li>The history, which ends with a read of the whole graph, must be strictly serializable.
+ * </ol>
+ */
+public final class SeedRun {
+    /** What a run did. Two runs of one seed give equal results. */
+    public record Result(int requestCount, int successCount, int faultCount, long eventCount, long digest) {}
+
+    private static final int MIN_SUCCESS_COUNT = 200;
+    private static final int MIN_FAULT_COUNT = 3;
+    private static final int MAX_FAULT_COUNT = 12;
+    private static final int BURST_COUNT = 48;
+    private static final int MAX_BURST_SIZE = 10;
+    private static final long BURST_NANOS = TimeUnit.MILLISECONDS.toNanos(8);
+    private static final int MIN_PROGRESS_REQUEST_COUNT = 10;
+    private static final Duration RECOVERY_TIMEOUT = Duration.ofSeconds(15);
+
+    private final Simulation simulation;
+    private final RandomGenerator random;
+    private final Consumer<String> log;
+    private final SimulatedCluster cluster;
+    private final History history;
+    private final CommitObserver commits = new CommitObserver();
+    private final Clients clients;
+    private final WorkloadMix workload;
+    private final SchemaOperator schemaOperator;
+    private final IndexChecker indexChecker;
+
+    /** @param trace receives a line for each phase, fault and message; null for no trace */
+    public SeedRun(long seed, @Nullable Consumer<String> trace) {
+        simulation = new Simulation(seed);
+        random = simulation.getRandom();
+        log = trace == null ? line -> {} : line -> trace.accept("%10.3f %s".formatted(simulation.getNanos() / 1e6, line));
+        if (trace != null) {
+            simulation.getNetwork().addInterceptor(message -> {
+                log.accept(message.toString());
+                return false;
+            });
+        }
+        simulation.getNetwork().addInterceptor(commits);
+        cluster = new SimulatedCluster(simulation, ClusterLayout.draw(random));
+        history = new History(simulation::getNanos);
+        clients = new Clients(cluster, history);
+        workload = new WorkloadMix(new Accounts(random, random.nextInt(3, 16)));
+        schemaOperator = new SchemaOperator(cluster);
+        indexChecker = new IndexChecker(cluster);
+    }
+
+    /** Throws an {@link AssertionError} if a promise is broken. */
+    public Result run() {
+        log.accept("phase: start of " + cluster.getLayout());
+        cluster.waitUntilReady(RECOVERY_TIMEOUT);
+        schemaOperator.installSchema();
+        waitForSchema();
+        execute(workload.createAccounts());
+        int faultCount = runWithFaults();
+        log.accept("phase: recovery");
+        cluster.waitUntilEmpty("these requests have not ended", RECOVERY_TIMEOUT, clients::getRunningRequests);
+        indexChecker.waitUntilExact();
+        cluster.waitUntilReady(RECOVERY_TIMEOUT);
+        waitForSchema();
+        log.accept("phase: progress");
+        for (int count = 0; count < MIN_PROGRESS_REQUEST_COUNT || history.getSuccessCount() < MIN_SUCCESS_COUNT; count++) {
+            execute(count % MIN_PROGRESS_REQUEST_COUNT == 0 ? workload.createAccounts() : workload.drawOperation());
+        }
+        log.accept("phase: final checks");
+        checkFinalState();
+        return new Result(
+                history.getRequests().size(),
+                history.getSuccessCount(),
+                faultCount,
+                simulation.getEventCount(),
+                simulation.getDigest());
+    }
+
+    private int runWithFaults() {
+        log.accept("phase: faults");
+        Duration period = Duration.ofMillis(random.nextInt(2000, 8000));
+        FaultInjector faults = new FaultInjector(cluster, line -> log.accept("fault: " + line));
+        faults.scheduleFaults(random.nextInt(MIN_FAULT_COUNT, MAX_FAULT_COUNT + 1), period);
+        for (int burst = 0; burst < BURST_COUNT; burst++) {
+            long startNanos = random.nextLong(period.toNanos() - BURST_NANOS);
+            for (int count = random.nextInt(MAX_BURST_SIZE); count >= 0; count--) {
+                simulation.schedule(startNanos + random.nextLong(BURST_NANOS), this::sendRandomRequest);
+            }
+        }
+        for (int count = random.nextBoolean() ? 0 : random.nextInt(4); count > 0; count--) {
+            simulation.schedule(random.nextLong(period.toNanos()), schemaOperator::changeSchema);
+        }
+        simulation.runFor(period);
+        faults.stop();
+        if (faults.getFaultCount() < MIN_FAULT_COUNT) {
+            throw new IllegalStateException("faultCount=%d is below %d".formatted(faults.getFaultCount(), MIN_FAULT_COUNT));
+        }
+        cluster.waitUntilEmpty("no front server is ready", RECOVERY_TIMEOUT, () -> cluster.getNodes(NodeRole.FRONT).stream()
+                .filter(node -> !node.isReady())
+                .toList());
+        return faults.getFaultCount();
+    }
+
+    private void sendRandomRequest() {
+        Clients.Style[] styles = Clients.Style.values();
+        Clients.Style style = random.nextInt(4) == 0 ? styles[random.nextInt(styles.length)] : Clients.Style.ORDINARY;
+        clients.sendToAnyFront(workload.drawOperation(), style);
+    }
+
+    private void waitForSchema() {
+        cluster.waitUntilEmpty("still running", RECOVERY_TIMEOUT, () -> schemaOperator.isIdle() ? List.of() : List.of("schema apply"));
+    }
+
+    /** Dropping every vertex at the end shows that no lock is stuck, and then that no posting or edge half remains. */
+    private void checkFinalState() {
+        execute(workload.readEverything());
+        indexChecker.waitUntilExact();
+        indexChecker.comparePostings(read(transaction -> transaction.findVertices(Accounts.createQuery(), null, Integer.MAX_VALUE)));
+        execute(workload.dropEverything());
+        execute(workload.readEverything());
+        new HistoryChecker(history, commits, read(RecordedTransaction::readReceipts)).check();
+    }
+
+    private <T> T read(Function<RecordedTransaction, CompletableFuture<T>> query) {
+        CompletableFuture<T> result = new CompletableFuture<>();
+        execute(Operation.read("final read", transaction -> query.apply(transaction).thenAccept(result::complete)));
+        return simulation.await(result);
+    }
+
+    /** Runs one request in a cluster without faults. */
+    private void execute(Operation operation) {
+        List<FrontProcess> fronts = cluster.getReadyFronts();
+        Request request = simulation.await(clients.send(fronts.get(random.nextInt(fronts.size())), operation));
+        if (request.getErrorCode() == ErrorCode.RETRYABLE || request.getErrorCode() == ErrorCode.UNKNOWN_OUTCOME) {
+            throw new Violation("Progress: without any fault, " + request);
+        }
+    }
+}
