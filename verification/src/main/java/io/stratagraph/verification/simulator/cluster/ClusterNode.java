@@ -1,5 +1,6 @@
 package io.stratagraph.verification.simulator.cluster;
 
+import io.stratagraph.front.transaction.TransactionManager;
 import io.stratagraph.index.IndexNode;
 import io.stratagraph.protocol.cluster.ClusterView;
 import io.stratagraph.protocol.cluster.NodeConfig;
@@ -7,6 +8,7 @@ import io.stratagraph.protocol.cluster.NodeRole;
 import io.stratagraph.protocol.cluster.NodeStatus;
 import io.stratagraph.runtime.NodeRuntime;
 import io.stratagraph.simulation.SimulatedNode;
+import io.stratagraph.storage.StorageNode;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 

@@ -1,8 +1,12 @@
 package io.stratagraph.verification.simulator.cluster;
 
+import io.stratagraph.front.transaction.TransactionManager;
 import io.stratagraph.protocol.cluster.ClusterView;
+import io.stratagraph.runtime.Futures;
 import io.stratagraph.runtime.NodeRuntime;
 import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 
 /** One process of a simulated front server: everything below the Gremlin layer. */
 public record FrontProcess(NodeRuntime runtime, ClusterView view, TransactionManager transactions) {

@@ -1,7 +1,9 @@
 package io.stratagraph.verification.simulator.history;
 
+import io.stratagraph.front.transaction.GraphTransaction;
 import io.stratagraph.model.StratagraphException;
 import java.util.ArrayList;
+import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;

@@ -1,5 +1,8 @@
 package io.stratagraph.verification.simulator.history;
 
+import io.stratagraph.front.transaction.GraphReader;
+import io.stratagraph.front.transaction.GraphTransaction;
+import io.stratagraph.front.transaction.VertexSearch;
 import io.stratagraph.model.ElementId;
 import io.stratagraph.model.graph.EdgeRecord;
 import io.stratagraph.model.graph.PropertyValue;
@@ -7,6 +10,7 @@ import io.stratagraph.model.graph.VertexRecord;
 import io.stratagraph.model.query.AdjacencyQuery;
 import io.stratagraph.model.query.PropertyOrder;
 import io.stratagraph.model.query.VertexQuery;
+import io.stratagraph.model.schema.IndexDefinition;
 import io.stratagraph.model.schema.Schema;
 import java.util.Comparator;
 import java.util.List;

@@ -1,5 +1,7 @@
 package io.stratagraph.verification.simulator.workload;
 
+import io.stratagraph.front.transaction.GraphTransaction;
+import io.stratagraph.front.transaction.TransactionManager;
 import io.stratagraph.model.StratagraphException;
 import io.stratagraph.model.codec.Codec;
 import io.stratagraph.model.codec.Codecs;
