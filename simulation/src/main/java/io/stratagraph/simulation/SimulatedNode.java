@@ -134,7 +134,8 @@ public final class SimulatedNode {
 
     /** Inverts a random byte in the written part of a random file, if there is one. */
     public void corruptRandomByte() {
-        List<SimulatedInode> files = List.copyOf(volume.getDirectory().getCurrent().values());
+        List<SimulatedInode> files =
+                List.copyOf(volume.getDirectory().getCurrent().values());
         if (!files.isEmpty()) {
             SimulatedInode file = files.get(random.nextInt(files.size()));
             file.invertByte(random.nextLong(file.getContent().getAllocatedSize() + 1));

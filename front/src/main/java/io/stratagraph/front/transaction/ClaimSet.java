@@ -74,6 +74,11 @@ final class ClaimSet {
                 ClaimKey.forEdgeId(edge.localId()), EdgeKey.CODEC.toBytes(edge), () -> createEdgeIdViolation(edge));
     }
 
+    /** Checks the id of an edge that the transaction added and removed again. */
+    void requireFreeEdgeId(EdgeKey edge) {
+        getChange(ClaimKey.forEdgeId(edge.localId())).violation = () -> createEdgeIdViolation(edge);
+    }
+
     List<ClaimKey> getKeys() {
         return new ArrayList<>(changes.keySet());
     }
@@ -86,12 +91,13 @@ final class ClaimSet {
             Change change = entry.getValue();
             boolean isReleased = !change.releasingOwners.isEmpty()
                     && change.releasingOwners.stream().anyMatch(owner -> Arrays.equals(owner, storedOwner));
-            if (change.newOwner == null || change.violation == null) {
+            if (change.violation != null && storedOwner.length > 0 && !isReleased) {
+                throw change.violation.get();
+            }
+            if (change.newOwner == null) {
                 if (isReleased) {
                     mutations.add(new Mutation.RemoveClaim(entry.getKey()));
                 }
-            } else if (storedOwner.length > 0 && !isReleased) {
-                throw change.violation.get();
             } else if (!Arrays.equals(change.newOwner, storedOwner)) {
                 mutations.add(new Mutation.PutClaim(entry.getKey(), change.newOwner, 0));
             }

@@ -17,6 +17,7 @@ import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -48,6 +49,7 @@ final class CommitPlanner {
 
     CompletableFuture<List<Mutation>> planMutations() {
         return removeEdgesOfDroppedVertices()
+                .thenCompose(removed -> checkCancelledVertexIds())
                 .thenCompose(removed -> {
                     List<ElementId> wholeIds = new ArrayList<>();
                     Set<ElementId> labelIds = collectStoredEndpoints();
@@ -98,6 +100,20 @@ final class CommitPlanner {
                 }
             }
         });
+    }
+
+    /** A vertex that is created and dropped again causes no mutation, so storage does not check that its id was free. */
+    private CompletableFuture<Void> checkCancelledVertexIds() {
+        List<ElementId> ids = writes.getCancelledVertexIds();
+        if (ids.isEmpty()) {
+            return CompletableFuture.completedFuture(null);
+        }
+        ids.forEach(id -> reads.addCondition(new ReadCondition.VertexExistence(id)));
+        return cache.readVertices(ids, false)
+                .thenAccept(records -> records.stream().filter(Objects::nonNull).forEach(taken -> {
+                    throw StratagraphException.constraintViolation(
+                            "A vertex with id=%s already exists".formatted(taken.id()));
+                }));
     }
 
     private CompletableFuture<Void> removeEdgesOfDroppedVertices() {
@@ -172,6 +188,8 @@ final class CommitPlanner {
                 if (change.key.supplied() && change.stored == null) {
                     claims.acquireEdgeId(change.key);
                 }
+            } else if (change.key.supplied() && change.stored == null) {
+                claims.requireFreeEdgeId(change.key);
             }
         }
     }

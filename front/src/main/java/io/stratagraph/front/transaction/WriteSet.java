@@ -33,6 +33,9 @@ final class WriteSet {
     private final List<EdgeChange> edges = new ArrayList<>();
     private final List<Mutation> explicitClaims = new ArrayList<>();
 
+    /** The supplied ids of vertices that the transaction created and dropped again; they must still have been free. */
+    private final List<ElementId> cancelledVertexIds = new ArrayList<>(0);
+
     /** Every vertex to which the transaction gave the value of a claim, whatever its label; never pruned. */
     private final Map<ClaimKey, List<ElementId>> claimCandidates = new HashMap<>();
 
@@ -101,6 +104,9 @@ final class WriteSet {
         VertexChange change = vertices.computeIfAbsent(vertex, VertexChange::new);
         if (change.createdLabel != null && !change.dropsStored) {
             vertices.remove(vertex);
+            if (!change.isIdGenerated) {
+                cancelledVertexIds.add(vertex);
+            }
         } else {
             change.dropsStored = true;
             change.createdLabel = null;
@@ -173,7 +179,11 @@ final class WriteSet {
     }
 
     boolean isEmpty() {
-        return vertices.isEmpty() && edges.isEmpty() && explicitClaims.isEmpty();
+        return vertices.isEmpty() && edges.isEmpty() && cancelledVertexIds.isEmpty() && explicitClaims.isEmpty();
+    }
+
+    List<ElementId> getCancelledVertexIds() {
+        return cancelledVertexIds;
     }
 
     Collection<VertexChange> getVertexChanges() {

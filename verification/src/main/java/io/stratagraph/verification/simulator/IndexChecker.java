@@ -58,7 +58,8 @@ final class IndexChecker {
         for (ShardPlacement shard : map.shards()) {
             for (IndexDefinition index : map.schema().indexes()) {
                 List<String> expected = vertices.stream()
-                        .filter(vertex -> shard.partitions().contains(map.getPartitionOfSlot(vertex.id().getSlot())))
+                        .filter(vertex -> shard.partitions()
+                                .contains(map.getPartitionOfSlot(vertex.id().getSlot())))
                         .flatMap(vertex -> derivePostings(index, vertex))
                         .sorted()
                         .toList();
@@ -82,7 +83,9 @@ final class IndexChecker {
     }
 
     private static Stream<String> derivePostings(IndexDefinition index, VertexRecord vertex) {
-        List<Object> values = vertex.getValues(index.property()).stream().map(PropertyValue::value).toList();
+        List<Object> values = vertex.getValues(index.property()).stream()
+                .map(PropertyValue::value)
+                .toList();
         return index.encodeKeys(values).stream().map(key -> formatPosting(key, vertex.id()));
     }
 

@@ -65,7 +65,9 @@ public final class SeedRun {
     public SeedRun(long seed, @Nullable Consumer<String> trace) {
         simulation = new Simulation(seed);
         random = simulation.getRandom();
-        log = trace == null ? line -> {} : line -> trace.accept("%10.3f %s".formatted(simulation.getNanos() / 1e6, line));
+        log = trace == null
+                ? line -> {}
+                : line -> trace.accept("%10.3f %s".formatted(simulation.getNanos() / 1e6, line));
         if (trace != null) {
             simulation.getNetwork().addInterceptor(message -> {
                 log.accept(message.toString());
@@ -95,7 +97,9 @@ public final class SeedRun {
         cluster.waitUntilReady(RECOVERY_TIMEOUT);
         waitForSchema();
         log.accept("phase: progress");
-        for (int count = 0; count < MIN_PROGRESS_REQUEST_COUNT || history.getSuccessCount() < MIN_SUCCESS_COUNT; count++) {
+        for (int count = 0;
+                count < MIN_PROGRESS_REQUEST_COUNT || history.getSuccessCount() < MIN_SUCCESS_COUNT;
+                count++) {
             execute(count % MIN_PROGRESS_REQUEST_COUNT == 0 ? workload.createAccounts() : workload.drawOperation());
         }
         log.accept("phase: final checks");
@@ -125,11 +129,15 @@ public final class SeedRun {
         simulation.runFor(period);
         faults.stop();
         if (faults.getFaultCount() < MIN_FAULT_COUNT) {
-            throw new IllegalStateException("faultCount=%d is below %d".formatted(faults.getFaultCount(), MIN_FAULT_COUNT));
+            throw new IllegalStateException(
+                    "faultCount=%d is below %d".formatted(faults.getFaultCount(), MIN_FAULT_COUNT));
         }
-        cluster.waitUntilEmpty("no front server is ready", RECOVERY_TIMEOUT, () -> cluster.getNodes(NodeRole.FRONT).stream()
-                .filter(node -> !node.isReady())
-                .toList());
+        cluster.waitUntilEmpty(
+                "no front server is ready",
+                RECOVERY_TIMEOUT,
+                () -> cluster.getNodes(NodeRole.FRONT).stream()
+                        .filter(node -> !node.isReady())
+                        .toList());
         return faults.getFaultCount();
     }
 
@@ -140,14 +148,16 @@ public final class SeedRun {
     }
 
     private void waitForSchema() {
-        cluster.waitUntilEmpty("still running", RECOVERY_TIMEOUT, () -> schemaOperator.isIdle() ? List.of() : List.of("schema apply"));
+        cluster.waitUntilEmpty(
+                "still running", RECOVERY_TIMEOUT, () -> schemaOperator.isIdle() ? List.of() : List.of("schema apply"));
     }
 
     /** Dropping every vertex at the end shows that no lock is stuck, and then that no posting or edge half remains. */
     private void checkFinalState() {
         execute(workload.readEverything());
         indexChecker.waitUntilExact();
-        indexChecker.comparePostings(read(transaction -> transaction.findVertices(Accounts.createQuery(), null, Integer.MAX_VALUE)));
+        indexChecker.comparePostings(
+                read(transaction -> transaction.findVertices(Accounts.createQuery(), null, Integer.MAX_VALUE)));
         execute(workload.dropEverything());
         execute(workload.readEverything());
         new HistoryChecker(history, commits, read(RecordedTransaction::readReceipts)).check();
@@ -155,7 +165,8 @@ public final class SeedRun {
 
     private <T> T read(Function<RecordedTransaction, CompletableFuture<T>> query) {
         CompletableFuture<T> result = new CompletableFuture<>();
-        execute(Operation.read("final read", transaction -> query.apply(transaction).thenAccept(result::complete)));
+        execute(Operation.read(
+                "final read", transaction -> query.apply(transaction).thenAccept(result::complete)));
         return simulation.await(result);
     }
 

@@ -6,9 +6,9 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
+import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
-import picocli.CommandLine;
 
 /** Runs a range of seeds on several threads. Exits with 1 if any seed fails. */
 @Command(name = "simulate", description = "Runs the cluster in the deterministic simulator.")
@@ -55,13 +55,19 @@ public final class SimulatorCommand implements Callable<Integer> {
         }
         System.out.printf(
                 "passed=%d failed=%d requests=%d succeeded=%d faults=%d events=%d seconds=%.1f%n",
-                passedCount, failureCount.get(), requestCount, successCount, faultCount, eventCount,
+                passedCount,
+                failureCount.get(),
+                requestCount,
+                successCount,
+                faultCount,
+                eventCount,
                 (System.nanoTime() - startNanos) / 1e9);
         return passedCount == seedCount ? 0 : 1;
     }
 
     private void runSeeds() {
-        for (long index; failureCount.get() < maxFailureCount && (index = startedCount.getAndIncrement()) < seedCount; ) {
+        for (long index;
+                failureCount.get() < maxFailureCount && (index = startedCount.getAndIncrement()) < seedCount; ) {
             long seed = firstSeed + index;
             try {
                 addResult(new SeedRun(seed, isTraced ? System.out::println : null).run());

@@ -25,8 +25,12 @@ public record ClusterLayout(
         int indexCount = random.nextInt(4) == 0 ? 4 : 2;
         ClusterShape shape = new ClusterShape(storageCount, indexCount, random.nextInt(2, 5), replicaCount, 2);
         PartitionOptions partitionOptions = new PartitionOptions(
-                random.nextBoolean() ? Duration.ofMillis(random.nextInt(1000, 3000)) : PartitionOptions.DEFAULT.outcomeWindow(),
-                random.nextBoolean() ? Duration.ofMillis(random.nextInt(1000, 3000)) : PartitionOptions.DEFAULT.historyWindow(),
+                random.nextBoolean()
+                        ? Duration.ofMillis(random.nextInt(1000, 3000))
+                        : PartitionOptions.DEFAULT.outcomeWindow(),
+                random.nextBoolean()
+                        ? Duration.ofMillis(random.nextInt(1000, 3000))
+                        : PartitionOptions.DEFAULT.historyWindow(),
                 random.nextBoolean() ? random.nextInt(8, 64) : PartitionOptions.DEFAULT.maxIntentCount());
         return new ClusterLayout(
                 random.nextInt(2, 4),

@@ -35,11 +35,12 @@ public final class ClusterNode {
         readiness = () -> false;
         front = null;
         NodeRuntime runtime = machine.start();
-        runtime.getLoop().execute(() -> readiness = switch (config.node().role()) {
-            case STORAGE -> startStorage(runtime);
-            case INDEX -> startIndex(runtime);
-            case FRONT -> startFront(runtime);
-        });
+        runtime.getLoop()
+                .execute(() -> readiness = switch (config.node().role()) {
+                    case STORAGE -> startStorage(runtime);
+                    case INDEX -> startIndex(runtime);
+                    case FRONT -> startFront(runtime);
+                });
     }
 
     public boolean isReady() {

@@ -41,10 +41,11 @@ public final class SimulatedCluster {
 
     /** Adds a node with an empty disk, whose process starts with the next event. */
     public ClusterNode addNode(NodeRole role) {
-        SimulatedNode machine = simulation.addNode(role.toString() + (getNodes(role).size() + 1));
+        SimulatedNode machine =
+                simulation.addNode(role.toString() + (getNodes(role).size() + 1));
         NodeInfo info = new NodeInfo(machine.getName(), role, machine.getAddress(), machine.getAddress(), "");
-        ClusterNode node =
-                new ClusterNode(machine, new NodeConfig(info, metadataVoters, layout.shape(), layout.cacheBytes()), layout);
+        ClusterNode node = new ClusterNode(
+                machine, new NodeConfig(info, metadataVoters, layout.shape(), layout.cacheBytes()), layout);
         nodes.add(node);
         node.start();
         return node;
@@ -67,18 +68,26 @@ public final class SimulatedCluster {
     }
 
     public ClusterNode getNode(String name) {
-        return nodes.stream().filter(node -> node.toString().equals(name)).findFirst().orElseThrow();
+        return nodes.stream()
+                .filter(node -> node.toString().equals(name))
+                .findFirst()
+                .orElseThrow();
     }
 
     /** Returns the front servers that a load balancer would send requests to. */
     public List<FrontProcess> getReadyFronts() {
-        return getNodes(NodeRole.FRONT).stream().map(ClusterNode::findFront).filter(Objects::nonNull).toList();
+        return getNodes(NodeRole.FRONT).stream()
+                .map(ClusterNode::findFront)
+                .filter(Objects::nonNull)
+                .toList();
     }
 
     /** Runs until every node is ready. */
     public void waitUntilReady(Duration timeout) {
         waitUntilEmpty(
-                "these nodes are not ready", timeout, () -> nodes.stream().filter(node -> !node.isReady()).toList());
+                "these nodes are not ready",
+                timeout,
+                () -> nodes.stream().filter(node -> !node.isReady()).toList());
     }
 
     /** Runs until {@code problems} is empty, and throws a {@link Violation} that lists them after {@code timeout}. */

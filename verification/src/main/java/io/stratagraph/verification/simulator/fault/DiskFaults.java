@@ -45,7 +45,8 @@ final class DiskFaults {
     void captureDisks() {
         for (ClusterNode node : cluster.getNodes()) {
             if (!brokenNodes.contains(node)) {
-                images.computeIfAbsent(node.toString(), name -> new ArrayList<>()).add(node.getMachine().captureDisk());
+                images.computeIfAbsent(node.toString(), name -> new ArrayList<>())
+                        .add(node.getMachine().captureDisk());
             }
         }
     }
@@ -120,6 +121,7 @@ final class DiskFaults {
         long otherLostCount = cluster.getNodes(NodeRole.STORAGE).stream()
                 .filter(node -> !node.equals(victim) && (node.hasLostData() || brokenNodes.contains(node)))
                 .count();
-        return victim.getRole() == NodeRole.INDEX || otherLostCount < cluster.getLayout().shape().replicaCount() / 2;
+        return victim.getRole() == NodeRole.INDEX
+                || otherLostCount < cluster.getLayout().shape().replicaCount() / 2;
     }
 }

@@ -7,5 +7,6 @@ import org.jspecify.annotations.Nullable;
 @FunctionalInterface
 interface Fault {
     /** Starts the failure at or around {@code victim} and returns what ends it, or null if it cannot apply now. */
-    @Nullable Runnable inject(ClusterNode victim);
+    @Nullable
+    Runnable inject(ClusterNode victim);
 }

@@ -85,16 +85,20 @@ public final class FaultInjector implements SimulatedNetwork.Interceptor {
     @Override
     public boolean intercept(SimulatedMessage message) {
         seenMethodIds.set(message.getMethod().id());
-        if (!triggers.isEmpty() && triggers.remove(new Trigger(message.getMethod().id(), message.isRequest()))) {
-            ClusterNode victim = cluster.getNode((random.nextBoolean() ? message.getSource() : message.getTarget()).getName());
-            simulation.schedule(random.nextBoolean() ? 0 : random.nextLong(MAX_STRIKE_DELAY_NANOS), () -> inject(victim));
+        if (!triggers.isEmpty()
+                && triggers.remove(new Trigger(message.getMethod().id(), message.isRequest()))) {
+            ClusterNode victim =
+                    cluster.getNode((random.nextBoolean() ? message.getSource() : message.getTarget()).getName());
+            simulation.schedule(
+                    random.nextBoolean() ? 0 : random.nextLong(MAX_STRIKE_DELAY_NANOS), () -> inject(victim));
         }
         return false;
     }
 
     private void armTrigger() {
         int[] methodIds = seenMethodIds.stream().toArray();
-        Trigger trigger = new Trigger(methodIds.length == 0 ? 0 : methodIds[random.nextInt(methodIds.length)], random.nextBoolean());
+        Trigger trigger = new Trigger(
+                methodIds.length == 0 ? 0 : methodIds[random.nextInt(methodIds.length)], random.nextBoolean());
         triggers.add(trigger);
         simulation.schedule(random.nextLong(MAX_TRIGGER_WAIT_NANOS), () -> {
             if (triggers.remove(trigger)) {

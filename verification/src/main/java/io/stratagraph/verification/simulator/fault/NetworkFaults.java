@@ -63,10 +63,14 @@ record NetworkFaults(SimulatedCluster cluster, RandomGenerator random) {
     }
 
     private Runnable degrade() {
-        getNetwork().setConditions(NetworkConditions.RELIABLE
-                .withLatency(Duration.ofNanos(50_000), Duration.ofMillis(1L << random.nextInt(6)))
-                .withFaults(random.nextBoolean() ? random.nextDouble(0.2) : 0, random.nextDouble(0.3), random.nextDouble(0.3))
-                .withMaxReorderDelay(Duration.ofMillis(1L << random.nextInt(2, 12))));
+        getNetwork()
+                .setConditions(NetworkConditions.RELIABLE
+                        .withLatency(Duration.ofNanos(50_000), Duration.ofMillis(1L << random.nextInt(6)))
+                        .withFaults(
+                                random.nextBoolean() ? random.nextDouble(0.2) : 0,
+                                random.nextDouble(0.3),
+                                random.nextDouble(0.3))
+                        .withMaxReorderDelay(Duration.ofMillis(1L << random.nextInt(2, 12))));
         return () -> getNetwork().setConditions(NetworkConditions.RELIABLE);
     }
 

@@ -27,13 +27,13 @@ public final class Attempt {
     private final Request request;
     private final long snapshotTimestamp;
     private final Schema schema;
-private final @Nullable Attempt predecessor;
+    private final @Nullable Attempt predecessor;
     private final List<Step> steps = new ArrayList<>();
     private boolean hasReceipt;
     private boolean createsVertex;
 
     Attempt(int number, Request request, long snapshotTimestamp, Schema schema, @Nullable Attempt predecessor) {
-this.predecessor = predecessor;
+        this.predecessor = predecessor;
         this.number = number;
         this.request = request;
         this.snapshotTimestamp = snapshotTimestamp;
@@ -69,29 +69,30 @@ this.predecessor = predecessor;
     GraphModel replay(GraphModel state, Function<Step, Consumer<GraphModel>> replaySelector) {
         GraphModel result = hasReceipt ? state.copy() : state;
         for (Step step : steps) {
+            if (result.getRejection() != null) {
+                break;
+            }
             try {
                 replaySelector.apply(step).accept(result);
             } catch (Violation e) {
                 throw new Violation("%s: %s".formatted(step.description().get(), e.getMessage()));
-            }
-            if (result.getRejection() != null) {
-                break;
             }
         }
         return result;
     }
 
     /** Replays the attempt on its snapshot, after its predecessors. */
-GraphModel replayAtSnapshot(GraphModel snapshot) {
-return replay(predecessor == null ? snapshot : predecessor.replayAtSnapshot(snapshot), Step::atSnapshot);
-}
+    GraphModel replayAtSnapshot(GraphModel snapshot) {
+        return replay(predecessor == null ? snapshot : predecessor.replayAtSnapshot(snapshot), Step::atSnapshot);
+    }
 
-/** Returns the last attempt up to this one in its transaction that wrote, or null. */
-@Nullable Attempt findLastWriter() {
-return hasReceipt ? this : predecessor == null ? null : predecessor.findLastWriter();
-}
+    /** Returns the last attempt up to this one in its transaction that wrote, or null. */
+    @Nullable
+    Attempt findLastWriter() {
+        return hasReceipt ? this : predecessor == null ? null : predecessor.findLastWriter();
+    }
 
-public int getNumber() {
+    public int getNumber() {
         return number;
     }
 
@@ -117,8 +118,9 @@ public int getNumber() {
 
     @Override
     public String toString() {
-        StringBuilder text = new StringBuilder("attempt=%d at snapshot=%d of %s".formatted(number, snapshotTimestamp, request));
+        StringBuilder text =
+                new StringBuilder("attempt=%d at snapshot=%d of %s".formatted(number, snapshotTimestamp, request));
         steps.forEach(step -> text.append("\n    ").append(step.description().get()));
-        return text.toString();
+        return predecessor == null ? text.toString() : text + "\n  in one transaction after " + predecessor;
     }
 }

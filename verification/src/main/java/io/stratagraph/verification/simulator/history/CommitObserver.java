@@ -44,7 +44,8 @@ public final class CommitObserver implements SimulatedNetwork.Interceptor {
                 }
                 observeStatus(prepare.record().key().id(), prepare.partition(), response);
             }
-            case TransactionMethods.FenceRequest fence -> observeStatus(fence.key().id(), fence.partition(), response);
+            case TransactionMethods.FenceRequest fence ->
+                observeStatus(fence.key().id(), fence.partition(), response);
             case TransactionMethods.ResolveRequest resolve -> {
                 if (resolve.commitTimestamp() != TransactionMethods.ResolveRequest.ABORTED) {
                     observeCommit(resolve.transactionId(), resolve.commitTimestamp());
@@ -56,7 +57,8 @@ public final class CommitObserver implements SimulatedNetwork.Interceptor {
     }
 
     /** Returns null if no message has carried the version, as after a leader died before it answered. */
-    @Nullable Version findVersion(Attempt attempt) {
+    @Nullable
+    Version findVersion(Attempt attempt) {
         Long transactionId = transactionIds.get(attempt.getNumber());
         if (transactionId == null) {
             return null;
@@ -100,7 +102,10 @@ public final class CommitObserver implements SimulatedNetwork.Interceptor {
         if ((commitTimestamp != 0 && transaction.isAborted)
                 || (transaction.commitTimestamp != 0 && transaction.commitTimestamp != commitTimestamp)) {
             throw new Violation("P5: transaction=%d has two decisions: commitTimestamp=%d, and %s"
-                    .formatted(transactionId, commitTimestamp, transaction.isAborted ? "abort" : transaction.commitTimestamp));
+                    .formatted(
+                            transactionId,
+                            commitTimestamp,
+                            transaction.isAborted ? "abort" : transaction.commitTimestamp));
         }
     }
 

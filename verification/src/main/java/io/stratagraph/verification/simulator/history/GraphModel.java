@@ -42,7 +42,9 @@ final class GraphModel {
     }
 
     GraphModel copy() {
-        return new GraphModel(vertices, edges, idempotencyKeys);
+        GraphModel copy = new GraphModel(vertices, edges, idempotencyKeys);
+        copy.rejection = rejection;
+        return copy;
     }
 
     Collection<VertexRecord> getVertices() {
@@ -53,11 +55,13 @@ final class GraphModel {
         return edges.values();
     }
 
-    @Nullable VertexRecord findVertex(ElementId id) {
+    @Nullable
+    VertexRecord findVertex(ElementId id) {
         return vertices.get(id);
     }
 
-    @Nullable ErrorCode getRejection() {
+    @Nullable
+    ErrorCode getRejection() {
         return rejection;
     }
 
@@ -80,7 +84,8 @@ final class GraphModel {
 
     void dropVertex(ElementId id) {
         vertices.remove(id);
-        edges.keySet().removeIf(key -> key.outVertex().equals(id) || key.inVertex().equals(id));
+        edges.keySet()
+                .removeIf(key -> key.outVertex().equals(id) || key.inVertex().equals(id));
     }
 
     void addEdge(EdgeRecord edge) {
@@ -106,16 +111,18 @@ final class GraphModel {
     }
 
     /** Returns whether two vertices share a value of a unique index that {@code isEnforced}. */
-boolean hasDuplicate(Schema schema, Predicate<IndexDefinition> isEnforced) {
-return schema.indexes().stream().anyMatch(index -> index.unique() && isEnforced.test(index) && hasDuplicate(index));
-}
+    boolean hasDuplicate(Schema schema, Predicate<IndexDefinition> isEnforced) {
+        return schema.indexes().stream()
+                .anyMatch(index -> index.unique() && isEnforced.test(index) && hasDuplicate(index));
+    }
 
     private boolean hasDuplicate(IndexDefinition index) {
         Map<Object, ElementId> owners = new HashMap<>();
         for (VertexRecord vertex : vertices.values()) {
             for (PropertyValue property : vertex.getValues(index.property())) {
                 if (vertex.label().equals(index.label())
-                        && !owners.computeIfAbsent(property.value(), value -> vertex.id()).equals(vertex.id())) {
+                        && !owners.computeIfAbsent(property.value(), value -> vertex.id())
+                                .equals(vertex.id())) {
                     return true;
                 }
             }

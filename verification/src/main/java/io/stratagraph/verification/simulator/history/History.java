@@ -14,7 +14,7 @@ public final class History {
     private final List<Request> requests = new ArrayList<>();
     private final List<Attempt> attempts = new ArrayList<>();
     private final IdentityHashMap<GraphTransaction, Attempt> lastAttempts = new IdentityHashMap<>();
-private int successCount;
+    private int successCount;
 
     /** @param clock gives the true time in nanoseconds */
     public History(LongSupplier clock) {
@@ -28,8 +28,13 @@ private int successCount;
     }
 
     public Attempt startAttempt(Request request, GraphTransaction transaction) {
-        Attempt attempt = new Attempt(attempts.size(), request, transaction.getTimestamp(), transaction.getSchema(), lastAttempts.get(transaction));
-lastAttempts.put(transaction, attempt);
+        Attempt attempt = new Attempt(
+                attempts.size(),
+                request,
+                transaction.getTimestamp(),
+                transaction.getSchema(),
+                lastAttempts.get(transaction));
+        lastAttempts.put(transaction, attempt);
         attempts.add(attempt);
         return attempt;
     }

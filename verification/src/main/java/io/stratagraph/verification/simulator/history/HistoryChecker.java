@@ -55,7 +55,7 @@ public final class HistoryChecker {
         for (Request request : history.getRequests()) {
             Attempt attempt = request.getAcknowledgedAttempt();
             Attempt writer = attempt == null ? null : attempt.findLastWriter();
-if (writer != null && !isCommitted(writer)) {
+            if (writer != null && !isCommitted(writer)) {
                 throw new Violation("P1: an acknowledged write is lost: " + writer);
             }
         }
@@ -70,7 +70,9 @@ if (writer != null && !isCommitted(writer)) {
         attempts.sort(Comparator.comparingLong(attempt -> attempt.getRequest().getStartNanos()));
         Attempt latest = null;
         for (Attempt attempt : attempts) {
-            while (!acknowledged.isEmpty() && acknowledged.getFirst().getEndNanos() < attempt.getRequest().getStartNanos()) {
+            while (!acknowledged.isEmpty()
+                    && acknowledged.getFirst().getEndNanos()
+                            < attempt.getRequest().getStartNanos()) {
                 Attempt earlier = Objects.requireNonNull(acknowledged.remove().getAcknowledgedAttempt());
                 latest = latest == null || getTimestamp(earlier) > getTimestamp(latest) ? earlier : latest;
             }

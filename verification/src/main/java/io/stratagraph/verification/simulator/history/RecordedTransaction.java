@@ -11,7 +11,6 @@ import io.stratagraph.model.query.AdjacencyQuery;
 import io.stratagraph.model.query.PropertyOrder;
 import io.stratagraph.model.query.VertexQuery;
 import io.stratagraph.model.schema.IndexDefinition;
-import io.stratagraph.model.schema.Schema;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -45,8 +44,6 @@ public final class RecordedTransaction {
         this.thinkTime = thinkTime;
     }
 
-    
-
     /** Returns those of {@code ids} that exist and match, in the order of {@code ids}. */
     public CompletableFuture<List<VertexRecord>> readVertices(List<ElementId> ids, VertexQuery query) {
         return read(reader -> reader.readVertices(ids, query)).thenApply(records -> {
@@ -58,13 +55,26 @@ public final class RecordedTransaction {
         });
     }
 
+    /** Returns whether all {@code ids} exist. */
+    public CompletableFuture<Boolean> testExistence(List<ElementId> ids) {
+        return read(reader -> reader.testVertices(ids, VertexQuery.EXISTENCE)).thenApply(actual -> {
+            addRead(
+                    "testExistence",
+                    ids,
+                    actual,
+                    model -> Results.checkEqual(
+                            ids.stream().map(id -> model.findVertex(id) != null).toList(), actual));
+            return !actual.contains(false);
+        });
+    }
+
     /** Reads whole edges; the output of {@code query} must be {@code EDGES}. */
     public CompletableFuture<List<EdgeRecord>> readEdges(ElementId vertex, AdjacencyQuery query) {
         return read(reader -> reader.readEdges(List.of(vertex), query))
                 .thenCompose(pages -> pages.getFirst().collectItems(query.limit()))
                 .thenApply(actual -> {
-                    Comparator<EdgeRecord> order =
-                            Results.createOrder(query.order(), (edge, key) -> edge.properties().get(key));
+                    Comparator<EdgeRecord> order = Results.createOrder(
+                            query.order(), (edge, key) -> edge.properties().get(key));
                     addRead("readEdges", List.of(vertex, query), actual, model -> {
                         Results.checkSelection(selectEdges(model, vertex, query), actual, query.limit(), order);
                     });
@@ -79,7 +89,8 @@ public final class RecordedTransaction {
                 .thenApply(actual -> {
                     addRead("readNeighbors", List.of(vertex, query), actual, model -> {
                         List<ElementId> matches = selectEdges(model, vertex, query).stream()
-                                .map(edge -> edge.key().getVertex(query.direction().getOpposite()))
+                                .map(edge ->
+                                        edge.key().getVertex(query.direction().getOpposite()))
                                 .toList();
                         Results.checkSelection(matches, actual, query.limit(), null);
                     });
@@ -91,7 +102,10 @@ public final class RecordedTransaction {
     public CompletableFuture<Long> countEdges(ElementId vertex, AdjacencyQuery query) {
         return read(reader -> reader.countEdges(List.of(vertex), query)).thenApply(counts -> {
             addRead("countEdges", List.of(vertex, query), counts[0], model -> {
-                Results.checkEqual((long) Math.min(query.limit(), selectEdges(model, vertex, query).size()), counts[0]);
+                Results.checkEqual(
+                        (long) Math.min(
+                                query.limit(), selectEdges(model, vertex, query).size()),
+                        counts[0]);
             });
             return counts[0];
         });
@@ -99,34 +113,54 @@ public final class RecordedTransaction {
 
     /** Returns the edge with the supplied id, or an empty list. */
     public CompletableFuture<List<EdgeRecord>> readEdgeById(ElementId suppliedId) {
-        return read(reader -> reader.readEdgesById(List.of(suppliedId.toValue()))).thenApply(records -> {
-            List<EdgeRecord> actual = records.stream().filter(Objects::nonNull).toList();
-            addRead("readEdgeById", suppliedId, actual, model -> Results.checkEqual(
-                    model.getEdges().stream().filter(edge -> edge.key().localId().equals(suppliedId)).toList(), actual));
-            return actual;
-        });
+        return read(reader -> reader.readEdgesById(List.of(suppliedId.toValue())))
+                .thenApply(records -> {
+                    List<EdgeRecord> actual =
+                            records.stream().filter(Objects::nonNull).toList();
+                    addRead(
+                            "readEdgeById",
+                            suppliedId,
+                            actual,
+                            model -> Results.checkEqual(
+                                    model.getEdges().stream()
+                                            .filter(edge -> edge.key().localId().equals(suppliedId))
+                                            .toList(),
+                                    actual));
+                    return actual;
+                });
     }
 
     /** Looks up one value. If its unique index is ready, the result must still hold at the commit. */
     public CompletableFuture<List<VertexRecord>> findUnique(VertexQuery query) {
-        IndexDefinition index = transaction.getSchema().findIndex(query.labels().getFirst(), query.filters().getFirst().key());
-boolean isUnique = index != null && index.unique() && index.isReadyAt(transaction.getTimestamp());
-return search(query, reader -> reader.planSearch(query), query::matches, Integer.MAX_VALUE, null, isUnique);
+        IndexDefinition index = transaction
+                .getSchema()
+                .findIndex(query.labels().getFirst(), query.filters().getFirst().key());
+        boolean isUnique = index != null && index.unique() && index.isReadyAt(transaction.getTimestamp());
+        return search(query, reader -> reader.planSearch(query), query::matches, Integer.MAX_VALUE, null, isUnique);
     }
 
     /** Searches by index or scan. If no index gives {@code order}, the result is unordered. */
-    public CompletableFuture<List<VertexRecord>> findVertices(VertexQuery query, @Nullable PropertyOrder order, int limit) {
+    public CompletableFuture<List<VertexRecord>> findVertices(
+            VertexQuery query, @Nullable PropertyOrder order, int limit) {
         VertexSearch ordered = order == null ? null : transaction.getReader().planOrderedSearch(query, order, true);
         if (order == null || ordered == null) {
             return search(query, reader -> reader.planSearch(query), query::matches, limit, null, false);
         }
-        Predicate<VertexRecord> matches = vertex -> query.matches(vertex) && !vertex.getValues(order.key()).isEmpty();
+        Predicate<VertexRecord> matches = vertex ->
+                query.matches(vertex) && !vertex.getValues(order.key()).isEmpty();
         return search(query, reader -> ordered, matches, limit, order, false);
     }
 
     /** Runs {@code g.call('search', parameters)}, whose meaning the caller states in {@code matches}. */
-    public CompletableFuture<List<VertexRecord>> findByTerm(Map<String, String> parameters, Predicate<VertexRecord> matches) {
-        return search(VertexQuery.WHOLE, reader -> reader.planTermSearch(parameters), matches, Integer.MAX_VALUE, null, false);
+    public CompletableFuture<List<VertexRecord>> findByTerm(
+            Map<String, String> parameters, Predicate<VertexRecord> matches) {
+        return search(
+                VertexQuery.WHOLE,
+                reader -> reader.planTermSearch(parameters),
+                matches,
+                Integer.MAX_VALUE,
+                null,
+                false);
     }
 
     public void addVertex(VertexRecord vertex) {
@@ -151,7 +185,11 @@ return search(query, reader -> reader.planSearch(query), query::matches, Integer
     }
 
     public void updateEdge(EdgeRecord edge, Map<String, Object> properties) {
-        addWrite(edge.key().outVertex(), "updateEdge", List.of(edge, properties), model -> model.replaceEdge(edge.key(), properties));
+        addWrite(
+                edge.key().outVertex(),
+                "updateEdge",
+                List.of(edge, properties),
+                model -> model.replaceEdge(edge.key(), properties));
         transaction.updateEdge(edge, properties);
     }
 
@@ -170,7 +208,8 @@ return search(query, reader -> reader.planSearch(query), query::matches, Integer
         VertexQuery query = new VertexQuery(List.of(Attempt.RECEIPT_LABEL), List.of(), true, List.of());
         return read(reader -> reader.findVertices(query, Integer.MAX_VALUE))
                 .thenCompose(page -> page.collectItems(Integer.MAX_VALUE))
-                .thenApply(receipts -> receipts.stream().map(Attempt::parseReceipt).collect(Collectors.toSet()));
+                .thenApply(
+                        receipts -> receipts.stream().map(Attempt::parseReceipt).collect(Collectors.toSet()));
     }
 
     /** Without {@code excludesPhantoms}, only the hits must still match at the commit. */
@@ -181,8 +220,8 @@ return search(query, reader -> reader.planSearch(query), query::matches, Integer
             int limit,
             @Nullable PropertyOrder order,
             boolean excludesPhantoms) {
-        Comparator<VertexRecord> comparator =
-                Results.createOrder(order, (vertex, key) -> vertex.getValues(key).getFirst().value());
+        Comparator<VertexRecord> comparator = Results.createOrder(
+                order, (vertex, key) -> vertex.getValues(key).getFirst().value());
         return read(reader -> reader.findVertices(planner.apply(reader), Math.min(limit, 1 + attempt.getNumber() % 8)))
                 .thenCompose(page -> page.collectItems(limit))
                 .thenApply(records -> {
@@ -216,7 +255,10 @@ return search(query, reader -> reader.planSearch(query), query::matches, Integer
 
     private static List<VertexRecord> select(
             Stream<@Nullable VertexRecord> vertices, Predicate<VertexRecord> matches, VertexQuery query) {
-        return vertices.filter(Objects::nonNull).filter(matches).map(vertex -> Results.project(vertex, query)).toList();
+        return vertices.filter(Objects::nonNull)
+                .filter(matches)
+                .map(vertex -> Results.project(vertex, query))
+                .toList();
     }
 
     private static List<EdgeRecord> selectEdges(GraphModel model, ElementId vertex, AdjacencyQuery query) {

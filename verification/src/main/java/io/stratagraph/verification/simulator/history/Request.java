@@ -53,7 +53,8 @@ public final class Request {
     }
 
     /** Returns the attempt whose result the client got. With an idempotency key, it may be an earlier request's. */
-    @Nullable Attempt getAcknowledgedAttempt() {
+    @Nullable
+    Attempt getAcknowledgedAttempt() {
         return acknowledgedAttempt;
     }
 

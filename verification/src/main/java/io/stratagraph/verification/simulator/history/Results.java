@@ -6,11 +6,9 @@ import io.stratagraph.model.query.PropertyOrder;
 import io.stratagraph.model.query.VertexQuery;
 import java.util.ArrayList;
 import java.util.Comparator;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.BiFunction;
 import org.jspecify.annotations.Nullable;
@@ -30,7 +28,8 @@ final class Results {
      * they must be the first ones; the order of ties is free.
      */
     static <T> void checkSelection(List<T> matches, List<T> actual, int limit, @Nullable Comparator<T> order) {
-        List<T> expected = order == null ? matches : matches.stream().sorted(order).toList();
+        List<T> expected =
+                order == null ? matches : matches.stream().sorted(order).toList();
         List<T> unseen = new ArrayList<>(matches);
         boolean isValid = actual.size() == Math.min(limit, matches.size());
         for (int index = 0; isValid && index < actual.size(); index++) {
@@ -52,11 +51,13 @@ final class Results {
     }
 
     /** Orders by a property whose values are longs. */
-    static <T> @Nullable Comparator<T> createOrder(@Nullable PropertyOrder order, BiFunction<T, String, @Nullable Object> getter) {
+    static <T> @Nullable Comparator<T> createOrder(
+            @Nullable PropertyOrder order, BiFunction<T, String, @Nullable Object> getter) {
         if (order == null) {
             return null;
         }
-        Comparator<T> ascending = Comparator.comparing(item -> (Long) Objects.requireNonNull(getter.apply(item, order.key())));
+        Comparator<T> ascending =
+                Comparator.comparing(item -> (Long) Objects.requireNonNull(getter.apply(item, order.key())));
         return order.descending() ? ascending.reversed() : ascending;
     }
 }

@@ -40,7 +40,8 @@ final class SerialReplay {
     private final Set<Attempt> unknownVersions = new HashSet<>();
     private final Set<Attempt> lastAttempts;
 
-    SerialReplay(List<Attempt> attempts, Predicate<Attempt> isCommitted, Function<Attempt, @Nullable Version> versions) {
+    SerialReplay(
+            List<Attempt> attempts, Predicate<Attempt> isCommitted, Function<Attempt, @Nullable Version> versions) {
         Map<Request, Attempt> lastByRequest = new HashMap<>();
         for (Attempt attempt : attempts) {
             lastByRequest.put(attempt.getRequest(), attempt);
@@ -77,7 +78,8 @@ final class SerialReplay {
             candidates = addPlacements(next);
         }
         if (candidates.stream().noneMatch(candidate -> candidate.unplaced().isEmpty())) {
-            throw new Violation("P6: no serial position exists for " + candidates.iterator().next().unplaced());
+            throw new Violation("P6: no serial position exists for "
+                    + candidates.iterator().next().unplaced());
         }
     }
 
@@ -90,13 +92,15 @@ final class SerialReplay {
             return new Candidate(commit(attempt, candidate.state()), candidate.unplaced());
         }
         if (candidate.state().hasDuplicate(attempt.getSchema(), index -> index.isReadyAt(event.timestamp()))) {
-throw new Violation("a ready unique index has a duplicate");
-}
-checkRefusal(attempt, attempt.replayAtSnapshot(candidate.state()));
+            throw new Violation("a ready unique index has a duplicate");
+        }
+        checkRefusal(attempt, attempt.replayAtSnapshot(candidate.state()));
         if (!unknownVersions.contains(attempt)) {
             return candidate;
         }
-        return new Candidate(candidate.state(), Stream.concat(candidate.unplaced().stream(), Stream.of(attempt)).toList());
+        return new Candidate(
+                candidate.state(),
+                Stream.concat(candidate.unplaced().stream(), Stream.of(attempt)).toList());
     }
 
     /** A final refusal needs a cause in the snapshot. Only a vertex id may be found taken later, at validation. */
@@ -105,7 +109,7 @@ checkRefusal(attempt, attempt.replayAtSnapshot(candidate.state()));
         boolean isConstraintViolation = code == ErrorCode.CONSTRAINT_VIOLATION;
         if (lastAttempts.contains(attempt) && (isConstraintViolation || code == ErrorCode.INVALID_REQUEST)) {
             boolean mayBeTaken = attempt.createsVertex() || result.hasDuplicate(attempt.getSchema(), index -> true);
-if (result.getRejection() == null && !(isConstraintViolation && mayBeTaken)) {
+            if (result.getRejection() == null && !(isConstraintViolation && mayBeTaken)) {
                 throw new Violation("a valid request was refused");
             }
         }
@@ -114,8 +118,8 @@ if (result.getRejection() == null && !(isConstraintViolation && mayBeTaken)) {
     private static GraphModel commit(Attempt attempt, GraphModel state) {
         GraphModel result = attempt.replay(state, Step::atCommit);
         if (result.hasDuplicate(attempt.getSchema(), index -> !index.isBuilding())) {
-throw new Violation("the commit duplicates a unique value");
-}
+            throw new Violation("the commit duplicates a unique value");
+        }
         if (result.getRejection() != null) {
             throw new Violation("the commit should have been refused as " + result.getRejection());
         }
@@ -145,7 +149,9 @@ throw new Violation("the commit duplicates a unique value");
         try {
             return Optional.of(new Candidate(
                     commit(attempt, candidate.state()),
-                    candidate.unplaced().stream().filter(other -> !other.equals(attempt)).toList()));
+                    candidate.unplaced().stream()
+                            .filter(other -> !other.equals(attempt))
+                            .toList()));
         } catch (Violation e) {
             return Optional.empty();
         }
@@ -154,11 +160,16 @@ throw new Violation("the commit duplicates a unique value");
     private Violation describeViolation(int index, Violation cause, Collection<Candidate> candidates) {
         Event event = events.get(index);
         StringBuilder text = new StringBuilder("P2, P3, P5, P6: at the %s with timestamp=%d, %s\n  in %s"
-                .formatted(event.isSnapshot() ? "snapshot" : "commit", event.timestamp(), cause.getMessage(), event.attempt()));
+                .formatted(
+                        event.isSnapshot() ? "snapshot" : "commit",
+                        event.timestamp(),
+                        cause.getMessage(),
+                        event.attempt()));
         events.subList(0, index).reversed().stream()
                 .filter(earlier -> !earlier.isSnapshot())
                 .limit(3)
-                .forEach(earlier -> text.append("\n  after the commit at %d of %s".formatted(earlier.timestamp(), earlier.attempt())));
+                .forEach(earlier -> text.append(
+                        "\n  after the commit at %d of %s".formatted(earlier.timestamp(), earlier.attempt())));
         return new Violation(text + "\n  candidateCount=" + candidates.size());
     }
 }

@@ -81,7 +81,10 @@ public final class Accounts {
     }
 
     List<ElementId> drawDistinctIds(int count) {
-        return Stream.generate(this::drawId).distinct().limit(Math.min(count, ids.size())).toList();
+        return Stream.generate(this::drawId)
+                .distinct()
+                .limit(Math.min(count, ids.size()))
+                .toList();
     }
 
     String drawEmail() {

@@ -19,9 +19,11 @@ record BalanceWorkload(Accounts accounts) implements Workload {
 
     private Operation increment() {
         List<ElementId> ids = accounts.drawDistinctIds(accounts.getRandom().nextInt(1, 4));
-        return Operation.write("increment", transaction -> transaction.readVertices(ids, BALANCES).thenAccept(found -> {
-            found.forEach(account -> setBalance(transaction, account.id(), getBalance(account) + 1));
-        }));
+        return Operation.write(
+                "increment",
+                transaction -> transaction.readVertices(ids, BALANCES).thenAccept(found -> {
+                    found.forEach(account -> setBalance(transaction, account.id(), getBalance(account) + 1));
+                }));
     }
 
     /** Writes to one account what it read from others, whose partitions may then hold only read locks. */
@@ -29,22 +31,33 @@ record BalanceWorkload(Accounts accounts) implements Workload {
         List<ElementId> sources = accounts.drawDistinctIds(2);
         ElementId target = accounts.drawId();
         VertexQuery query = accounts.getRandom().nextBoolean() ? BALANCES : VertexQuery.WHOLE;
-        return Operation.write("writeSum", transaction -> transaction.readVertices(sources, query).thenAccept(found -> {
-            setBalance(transaction, target, found.stream().mapToLong(BalanceWorkload::getBalance).sum() % 1_000_003);
-        }));
+        return Operation.write(
+                        "writeSum",
+                        transaction -> transaction.readVertices(sources, query).thenAccept(found -> {
+                            setBalance(
+                                    transaction,
+                                    target,
+                                    found.stream()
+                                                    .mapToLong(BalanceWorkload::getBalance)
+                                                    .sum()
+                                            % 1_000_003);
+                        }))
+                .withTargets(List.of(target));
     }
 
     private Operation overwrite() {
         List<ElementId> ids = accounts.drawDistinctIds(accounts.getRandom().nextInt(1, 3));
         long balance = 1000 * accounts.getNextSerialNumber();
         return Operation.blindWrite("overwrite", transaction -> ids.forEach(id -> setBalance(transaction, id, balance)))
+                .withTargets(ids)
                 .withFollowUp(Operation.read("readBack", transaction -> transaction.readVertices(ids, BALANCES)));
     }
 
     private Operation readOneByOne() {
         return Stream.generate(accounts::drawId)
                 .limit(3)
-                .map(id -> Operation.read("read", transaction -> transaction.readVertices(List.of(id), VertexQuery.WHOLE)))
+                .map(id ->
+                        Operation.read("read", transaction -> transaction.readVertices(List.of(id), VertexQuery.WHOLE)))
                 .reduce(Operation::combineWith)
                 .orElseThrow();
     }

@@ -54,14 +54,17 @@ public final class Clients {
     /** Sends {@code operation}, and then its follow-up, each to a random ready front server if there is one. */
     public void sendToAnyFront(Operation operation, Style style) {
         List<FrontProcess> fronts = cluster.getReadyFronts();
-        String key = style == Style.IDEMPOTENT && operation.isWrite() ? "key" + history.getRequests().size() : null;
+        String key = style == Style.IDEMPOTENT && operation.isWrite()
+                ? "key" + history.getRequests().size()
+                : null;
         for (int copy = 0; copy < (key == null ? 1 : 2) && !fronts.isEmpty(); copy++) {
-            send(fronts.get(random.nextInt(fronts.size())), operation, style, key).thenAccept(request -> {
-                Operation followUp = operation.followUp();
-                if (followUp != null && request.isSuccessful()) {
-                    cluster.getSimulation().schedule(1, () -> sendToAnyFront(followUp, Style.ORDINARY));
-                }
-            });
+            send(fronts.get(random.nextInt(fronts.size())), operation, style, key)
+                    .thenAccept(request -> {
+                        Operation followUp = operation.followUp();
+                        if (followUp != null && request.isSuccessful()) {
+                            cluster.getSimulation().schedule(1, () -> sendToAnyFront(followUp, Style.ORDINARY));
+                        }
+                    });
         }
     }
 
@@ -76,22 +79,23 @@ public final class Clients {
         return List.copyOf(runningRequests.keySet());
     }
 
-    private CompletableFuture<Request> send(FrontProcess front, Operation operation, Style style, @Nullable String key) {
-        String name = "%s (%s) on %s".formatted(operation.name(), style, front.view().getConfig().name());
+    private CompletableFuture<Request> send(
+            FrontProcess front, Operation operation, Style style, @Nullable String key) {
+        String name = "%s (%s) on %s"
+                .formatted(operation.name(), style, front.view().getConfig().name());
         Request request = history.startRequest(name, key);
         runningRequests.put(request, front);
-        return front.call(ignored -> execute(front, request, operation, style))
-                .handle((attemptNumber, error) -> {
-                    runningRequests.remove(request);
-                    if (error == null) {
-                        history.recordSuccess(request, attemptNumber);
-                    } else if (Futures.unwrap(error) instanceof StratagraphException refusal) {
-                        history.recordFailure(request, refusal);
-                    } else {
-                        cluster.getSimulation().reportFailure(name + " failed without an error code: " + error, error);
-                    }
-                    return request;
-                });
+        return front.call(ignored -> execute(front, request, operation, style)).handle((attemptNumber, error) -> {
+            runningRequests.remove(request);
+            if (error == null) {
+                history.recordSuccess(request, attemptNumber);
+            } else if (Futures.unwrap(error) instanceof StratagraphException refusal) {
+                history.recordFailure(request, refusal);
+            } else {
+                cluster.getSimulation().reportFailure(name + " failed without an error code: " + error, error);
+            }
+            return request;
+        });
     }
 
     private CompletableFuture<Integer> execute(FrontProcess front, Request request, Operation operation, Style style) {
@@ -117,14 +121,18 @@ public final class Clients {
         Supplier<CompletableFuture<Void>> thinkTime = () -> style == Style.SLOW || style == Style.INTERACTIVE
                 ? front.runtime().getLoop().delay(random.nextLong(1L << random.nextInt(18, MAX_THINK_TIME_BITS)))
                 : CompletableFuture.completedFuture(null);
-        RecordedTransaction recorded =
-                new RecordedTransaction(transaction, attempt, front.view().getMap().getPartitionCount(), thinkTime);
-        return operation.body().apply(recorded).thenCompose(ignored -> thinkTime.get()).thenApply(ignored -> {
-            String key = request.getIdempotencyKey();
-            if (key != null) {
-                recorded.recordIdempotencyKey(key);
-            }
-            return attempt.getNumber();
-        });
+        RecordedTransaction recorded = new RecordedTransaction(
+                transaction, attempt, front.view().getMap().getPartitionCount(), thinkTime);
+        return operation
+                .body()
+                .apply(recorded)
+                .thenCompose(ignored -> thinkTime.get())
+                .thenApply(ignored -> {
+                    String key = request.getIdempotencyKey();
+                    if (key != null) {
+                        recorded.recordIdempotencyKey(key);
+                    }
+                    return attempt.getNumber();
+                });
     }
 }

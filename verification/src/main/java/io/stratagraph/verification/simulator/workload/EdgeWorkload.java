@@ -24,33 +24,70 @@ record EdgeWorkload(Accounts accounts) implements Workload {
 
     @Override
     public List<Supplier<Operation>> getGenerators() {
-        return List.of(this::add, this::add, this::merge, this::change, this::changeById, this::readAdjacency, this::readAdjacency);
+        return List.of(
+                this::add,
+                this::add,
+                this::merge,
+                this::change,
+                this::changeById,
+                this::readAdjacency,
+                this::readAdjacency);
     }
 
     /** Reads every half of every edge. */
     static Operation readAllHalves(List<ElementId> ids) {
-        return Operation.read("readAllHalves", transaction -> Futures.collectAll(ids.stream()
-                .flatMap(id -> Stream.of(Direction.OUT, Direction.IN).map(direction -> transaction.readEdges(
-                        id, AdjacencyQuery.of(direction, List.of(), AdjacencyQuery.NO_LIMIT, AdjacencyQuery.Output.EDGES))))
-                .toList()));
+        return Operation.read(
+                "readAllHalves",
+                transaction -> Futures.collectAll(ids.stream()
+                        .flatMap(id -> Stream.of(Direction.OUT, Direction.IN)
+                                .map(direction -> transaction.readEdges(
+                                        id,
+                                        AdjacencyQuery.of(
+                                                direction,
+                                                List.of(),
+                                                AdjacencyQuery.NO_LIMIT,
+                                                AdjacencyQuery.Output.EDGES))))
+                        .toList()));
     }
 
     private Operation add() {
         EdgeRecord edge = drawEdge();
         return Operation.blindWrite("addEdge", transaction -> transaction.addEdge(edge))
-                .withFollowUp(readAllHalves(List.of(edge.key().outVertex(), edge.key().inVertex())));
+                .withPrecondition(transaction -> canAdd(transaction, edge.key()))
+                .withFollowUp(
+                        readAllHalves(List.of(edge.key().outVertex(), edge.key().inVertex())));
     }
 
     private Operation merge() {
         EdgeRecord edge = drawEdge();
         EdgeKey key = edge.key();
         AdjacencyQuery query = new AdjacencyQuery(
-                Direction.OUT, List.of(key.label()), key.inVertex(), List.of(), null, 1, AdjacencyQuery.Output.EDGES, null);
-        return Operation.write("mergeEdge", transaction -> transaction.readEdges(key.outVertex(), query).thenAccept(found -> {
-            if (found.isEmpty()) {
-                transaction.addEdge(edge);
-            }
-        }));
+                Direction.OUT,
+                List.of(key.label()),
+                key.inVertex(),
+                List.of(),
+                null,
+                1,
+                AdjacencyQuery.Output.EDGES,
+                null);
+        return Operation.write(
+                        "mergeEdge",
+                        transaction -> transaction
+                                .readEdges(key.outVertex(), query)
+                                .thenAccept(found -> {
+                                    if (found.isEmpty()) {
+                                        transaction.addEdge(edge);
+                                    }
+                                }))
+                .withPrecondition(transaction -> canAdd(transaction, key));
+    }
+
+    private static CompletableFuture<Boolean> canAdd(RecordedTransaction transaction, EdgeKey key) {
+        return transaction
+                .testExistence(List.of(key.outVertex(), key.inVertex()))
+                .thenCompose(exist -> exist && key.supplied()
+                        ? transaction.readEdgeById(key.localId()).thenApply(List::isEmpty)
+                        : CompletableFuture.completedFuture(exist));
     }
 
     private Operation change() {
@@ -67,15 +104,16 @@ record EdgeWorkload(Accounts accounts) implements Workload {
     private Operation change(String name, Function<RecordedTransaction, CompletableFuture<List<EdgeRecord>>> finder) {
         Map<String, Object> properties = drawProperties();
         boolean removes = accounts.getRandom().nextBoolean();
-        return Operation.write(name, transaction -> finder.apply(transaction).thenAccept(found -> found.stream()
-                .limit(2)
-                .forEach(edge -> {
-                    if (removes) {
-                        transaction.removeEdge(edge);
-                    } else {
-                        transaction.updateEdge(edge, properties);
-                    }
-                })));
+        return Operation.write(
+                name,
+                transaction -> finder.apply(transaction)
+                        .thenAccept(found -> found.stream().limit(2).forEach(edge -> {
+                            if (removes) {
+                                transaction.removeEdge(edge);
+                            } else {
+                                transaction.updateEdge(edge, properties);
+                            }
+                        })));
     }
 
     private Operation readAdjacency() {
@@ -95,7 +133,9 @@ record EdgeWorkload(Accounts accounts) implements Workload {
                 random.nextBoolean() ? Direction.OUT : Direction.IN,
                 accounts.drawFrom(List.of(List.of(), List.of(Accounts.PAID), List.of(Accounts.KNOWS), LABELS)),
                 null,
-                random.nextInt(3) == 0 ? List.of(PropertyFilter.of(Accounts.CREATED_AT, Operator.GTE, accounts.drawScore())) : List.of(),
+                random.nextInt(3) == 0
+                        ? List.of(PropertyFilter.of(Accounts.CREATED_AT, Operator.GTE, accounts.drawScore()))
+                        : List.of(),
                 isOrdered ? new PropertyOrder(Accounts.CREATED_AT, random.nextBoolean()) : null,
                 accounts.drawLimit(),
                 output,

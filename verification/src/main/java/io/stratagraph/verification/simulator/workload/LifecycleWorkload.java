@@ -13,7 +13,14 @@ import java.util.function.Supplier;
 record LifecycleWorkload(Accounts accounts) implements Workload {
     @Override
     public List<Supplier<Operation>> getGenerators() {
-        return List.of(this::create, this::merge, this::drop, this::recreate, this::setEmail, this::swapEmails, this::findEmail);
+        return List.of(
+                this::create,
+                this::merge,
+                this::drop,
+                this::recreate,
+                this::setEmail,
+                this::swapEmails,
+                this::findEmail);
     }
 
     /** Creates every account that is absent, with an email that only this operation uses. */
@@ -21,11 +28,14 @@ record LifecycleWorkload(Accounts accounts) implements Workload {
         List<VertexRecord> all = accounts.getIds().stream()
                 .map(id -> accounts.createAccount(id, "new" + accounts.getNextSerialNumber()))
                 .toList();
-        return Operation.write("createMissing", transaction -> transaction
-                .readVertices(accounts.getIds(), VertexQuery.LABEL)
-                .thenAccept(existing -> all.stream()
-                        .filter(account -> existing.stream().noneMatch(other -> other.id().equals(account.id())))
-                        .forEach(transaction::addVertex)));
+        return Operation.write(
+                "createMissing",
+                transaction -> transaction
+                        .readVertices(accounts.getIds(), VertexQuery.LABEL)
+                        .thenAccept(existing -> all.stream()
+                                .filter(account -> existing.stream()
+                                        .noneMatch(other -> other.id().equals(account.id())))
+                                .forEach(transaction::addVertex)));
     }
 
     private Operation create() {
@@ -36,18 +46,22 @@ record LifecycleWorkload(Accounts accounts) implements Workload {
     private Operation merge() {
         String email = accounts.drawEmail();
         VertexRecord account = accounts.createAccount(accounts.drawId(), email);
-        return Operation.write("merge", transaction -> transaction.findUnique(queryEmail(email)).thenAccept(found -> {
-            if (found.isEmpty()) {
-                transaction.addVertex(account);
-            } else {
-                transaction.setProperty(found.getFirst().id(), Accounts.SCORE, account.getValues(Accounts.SCORE));
-            }
-        }));
+        return Operation.write(
+                "merge",
+                transaction -> transaction.findUnique(queryEmail(email)).thenAccept(found -> {
+                    if (found.isEmpty()) {
+                        transaction.addVertex(account);
+                    } else {
+                        transaction.setProperty(
+                                found.getFirst().id(), Accounts.SCORE, account.getValues(Accounts.SCORE));
+                    }
+                }));
     }
 
     private Operation drop() {
         ElementId id = accounts.drawId();
-        return Operation.blindWrite("drop", transaction -> transaction.dropVertex(id)).withFollowUp(createMissing());
+        return Operation.blindWrite("drop", transaction -> transaction.dropVertex(id))
+                .withFollowUp(createMissing());
     }
 
     private Operation recreate() {
@@ -63,19 +77,23 @@ record LifecycleWorkload(Accounts accounts) implements Workload {
         String email = accounts.drawEmail();
         List<PropertyValue> values = accounts.getRandom().nextInt(5) == 0 ? List.of() : Accounts.toValues(email);
         return Operation.blindWrite("setEmail", transaction -> transaction.setProperty(id, Accounts.EMAIL, values))
+                .withTargets(List.of(id))
                 .withFollowUp(findEmail(email));
     }
 
     private Operation swapEmails() {
         List<ElementId> ids = accounts.drawDistinctIds(2);
-        return Operation.write("swapEmails", transaction -> transaction
-                .readVertices(ids, Accounts.createProjection(Accounts.EMAIL))
-                .thenAccept(found -> {
-                    for (int index = 0; index < found.size(); index++) {
-                        List<PropertyValue> values = found.reversed().get(index).getValues(Accounts.EMAIL);
-                        transaction.setProperty(found.get(index).id(), Accounts.EMAIL, values);
-                    }
-                }));
+        return Operation.write(
+                "swapEmails",
+                transaction -> transaction
+                        .readVertices(ids, Accounts.createProjection(Accounts.EMAIL))
+                        .thenAccept(found -> {
+                            for (int index = 0; index < found.size(); index++) {
+                                List<PropertyValue> values =
+                                        found.reversed().get(index).getValues(Accounts.EMAIL);
+                                transaction.setProperty(found.get(index).id(), Accounts.EMAIL, values);
+                            }
+                        }));
     }
 
     private Operation findEmail() {

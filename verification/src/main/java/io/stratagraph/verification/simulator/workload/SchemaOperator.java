@@ -34,7 +34,8 @@ public final class SchemaOperator {
 
     /** Stores {@link Accounts#SCHEMA} in an empty cluster. */
     public void installSchema() {
-        apply(new SchemaSpec(Accounts.SCHEMA.indexes().stream().map(SchemaSpec.Index::of).toList(), Accounts.SCHEMA.edgeOrders()));
+        apply(new SchemaSpec(
+                Accounts.SCHEMA.indexes().stream().map(SchemaSpec.Index::of).toList(), Accounts.SCHEMA.edgeOrders()));
     }
 
     /** Starts a random change once the earlier ones are finished. The {@code ip} and {@code text} indexes stay. */
@@ -62,7 +63,8 @@ public final class SchemaOperator {
     }
 
     private CompletableFuture<Void> buildIndexes(byte[] continuation) {
-        return callWithRetries(front -> new IndexActivator(front.runtime(), front.view(), front.transactions()).advance(continuation))
+        return callWithRetries(front ->
+                        new IndexActivator(front.runtime(), front.view(), front.transactions()).advance(continuation))
                 .thenCompose(progress -> progress.done()
                         ? CompletableFuture.completedFuture(null)
                         : buildIndexes(progress.continuation()));
@@ -95,7 +97,8 @@ public final class SchemaOperator {
     /** Runs {@code retry} if {@code call} fails or its front server dies. */
     private void watch(FrontProcess front, CompletableFuture<?> call, Runnable retry) {
         simulation.schedule(RETRY_DELAY_NANOS, () -> {
-            if (call.isCompletedExceptionally() || (!call.isDone() && !cluster.getReadyFronts().contains(front))) {
+            if (call.isCompletedExceptionally()
+                    || (!call.isDone() && !cluster.getReadyFronts().contains(front))) {
                 retry.run();
             } else if (!call.isDone()) {
                 watch(front, call, retry);

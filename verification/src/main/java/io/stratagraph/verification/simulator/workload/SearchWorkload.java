@@ -13,20 +13,31 @@ import org.jspecify.annotations.Nullable;
 record SearchWorkload(Accounts accounts) implements Workload {
     @Override
     public List<Supplier<Operation>> getGenerators() {
-        return List.of(this::setScores, this::setScores, this::removeScore, this::findScore, this::findRange, this::findBalance);
+        return List.of(
+                this::setScores,
+                this::setScores,
+                this::removeScore,
+                this::findScore,
+                this::findRange,
+                this::findBalance);
     }
 
     private Operation setScores() {
         List<ElementId> ids = accounts.drawDistinctIds(accounts.getRandom().nextInt(1, 4));
         long score = accounts.drawScore();
-        return Operation.blindWrite("setScores", transaction ->
-                        ids.forEach(id -> transaction.setProperty(id, Accounts.SCORE, Accounts.toValues(score))))
+        return Operation.blindWrite(
+                        "setScores",
+                        transaction -> ids.forEach(
+                                id -> transaction.setProperty(id, Accounts.SCORE, Accounts.toValues(score))))
+                .withTargets(ids)
                 .withFollowUp(findScore(accounts.getRandom().nextBoolean() ? score : accounts.drawScore()));
     }
 
     private Operation removeScore() {
         ElementId id = accounts.drawId();
-        return Operation.blindWrite("removeScore", transaction -> transaction.setProperty(id, Accounts.SCORE, List.of()));
+        return Operation.blindWrite(
+                        "removeScore", transaction -> transaction.setProperty(id, Accounts.SCORE, List.of()))
+                .withTargets(List.of(id));
     }
 
     private Operation findScore() {
@@ -51,6 +62,7 @@ record SearchWorkload(Accounts accounts) implements Workload {
 
     private Operation find(String name, PropertyFilter filter, @Nullable PropertyOrder order) {
         int limit = accounts.drawLimit();
-        return Operation.read(name, transaction -> transaction.findVertices(Accounts.createQuery(filter), order, limit));
+        return Operation.read(
+                name, transaction -> transaction.findVertices(Accounts.createQuery(filter), order, limit));
     }
 }

@@ -24,18 +24,26 @@ record TermWorkload(Accounts accounts) implements Workload {
 
     @Override
     public List<Supplier<Operation>> getGenerators() {
-        return List.of(this::addTag, this::setTags, this::findTags, this::setAddress, this::setStreet, this::findStreet);
+        return List.of(
+                this::addTag, this::setTags, this::findTags, this::setAddress, this::setStreet, this::findStreet);
     }
 
     private Operation addTag() {
         List<ElementId> ids = List.of(accounts.drawId());
-        PropertyValue tag = new PropertyValue(accounts.drawFrom(WORDS), null, Map.of("since", accounts.getNextSerialNumber()));
-        return Operation.write("addTag", transaction -> transaction
-                .readVertices(ids, Accounts.createProjection(Accounts.TAGS))
-                .thenAccept(found -> found.forEach(account -> {
-                    Stream<PropertyValue> kept = account.getValues(Accounts.TAGS).stream().limit(2);
-                    transaction.setProperty(account.id(), Accounts.TAGS, Stream.concat(Stream.of(tag), kept).toList());
-                })));
+        PropertyValue tag =
+                new PropertyValue(accounts.drawFrom(WORDS), null, Map.of("since", accounts.getNextSerialNumber()));
+        return Operation.write(
+                "addTag",
+                transaction -> transaction
+                        .readVertices(ids, Accounts.createProjection(Accounts.TAGS))
+                        .thenAccept(found -> found.forEach(account -> {
+                            Stream<PropertyValue> kept =
+                                    account.getValues(Accounts.TAGS).stream().limit(2);
+                            transaction.setProperty(
+                                    account.id(),
+                                    Accounts.TAGS,
+                                    Stream.concat(Stream.of(tag), kept).toList());
+                        })));
     }
 
     private Operation setTags() {
@@ -43,11 +51,12 @@ record TermWorkload(Accounts accounts) implements Workload {
     }
 
     private Operation findTags() {
-        VertexQuery query = Accounts.createQuery(Stream.generate(() -> accounts.getRandom().nextBoolean()
-                        ? PropertyFilter.of(Accounts.TAGS, Operator.EQ, accounts.drawFrom(WORDS))
-                        : PropertyFilter.of(Accounts.TAGS, Operator.STARTING_WITH, "mar"))
-                .limit(accounts.getRandom().nextInt(1, 3))
-                .toArray(PropertyFilter[]::new));
+        VertexQuery query =
+                Accounts.createQuery(Stream.generate(() -> accounts.getRandom().nextBoolean()
+                                ? PropertyFilter.of(Accounts.TAGS, Operator.EQ, accounts.drawFrom(WORDS))
+                                : PropertyFilter.of(Accounts.TAGS, Operator.STARTING_WITH, "mar"))
+                        .limit(accounts.getRandom().nextInt(1, 3))
+                        .toArray(PropertyFilter[]::new));
         int limit = accounts.drawLimit();
         return Operation.read("findTags", transaction -> transaction.findVertices(query, null, limit));
     }
@@ -55,7 +64,8 @@ record TermWorkload(Accounts accounts) implements Workload {
     private Operation setAddress() {
         List<String> network = accounts.drawFrom(NETWORKS);
         return set(Accounts.ADDRESS, () -> accounts.drawFrom(NETWORKS).getLast() + (1 + accounts.drawScore()))
-                .withFollowUp(find(Accounts.ADDRESS, "cidr", network.getFirst(), value -> value.startsWith(network.getLast())));
+                .withFollowUp(find(
+                        Accounts.ADDRESS, "cidr", network.getFirst(), value -> value.startsWith(network.getLast())));
     }
 
     private Operation setStreet() {
@@ -67,7 +77,11 @@ record TermWorkload(Accounts accounts) implements Workload {
         String word = accounts.drawFrom(WORDS);
         String other = accounts.drawFrom(WORDS);
         return accounts.drawFrom(List.of(
-                find(Accounts.STREET, "words", word + " " + other, value -> value.contains(word) && value.contains(other)),
+                find(
+                        Accounts.STREET,
+                        "words",
+                        word + " " + other,
+                        value -> value.contains(word) && value.contains(other)),
                 find(Accounts.STREET, "prefix", "mar", value -> value.contains("mar")),
                 find(Accounts.STREET, "fuzzy", word + "s", value -> value.contains(word))));
     }
@@ -78,13 +92,17 @@ record TermWorkload(Accounts accounts) implements Workload {
                 .limit(accounts.drawFrom(List.of(0, 1, 1, 1, 2, 3)))
                 .map(PropertyValue::of)
                 .toList();
-        return Operation.blindWrite("set " + key, transaction -> transaction.setProperty(id, key, values));
+        return Operation.blindWrite("set " + key, transaction -> transaction.setProperty(id, key, values))
+                .withTargets(List.of(id));
     }
 
     private static Operation find(String key, String mode, String operand, Predicate<String> matches) {
         Map<String, String> parameters = Map.of("label", Accounts.LABEL, "property", key, mode, operand);
-        return Operation.read("find " + mode + " " + operand, transaction -> transaction.findByTerm(
-                parameters,
-                account -> account.getValues(key).stream().anyMatch(property -> matches.test((String) property.value()))));
+        return Operation.read(
+                "find " + mode + " " + operand,
+                transaction -> transaction.findByTerm(
+                        parameters,
+                        account -> account.getValues(key).stream()
+                                .anyMatch(property -> matches.test((String) property.value()))));
     }
 }

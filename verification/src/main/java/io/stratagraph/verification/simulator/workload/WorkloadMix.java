@@ -39,12 +39,15 @@ public final class WorkloadMix {
 
     /** Returns a read of all vertices and both halves of all edges. */
     public Operation readEverything() {
-        return Operation.read("scan", transaction -> transaction.findVertices(Accounts.createQuery(), null, Integer.MAX_VALUE))
+        return Operation.read(
+                        "scan",
+                        transaction -> transaction.findVertices(Accounts.createQuery(), null, Integer.MAX_VALUE))
                 .combineWith(EdgeWorkload.readAllHalves(accounts.getIds()));
     }
 
     /** Returns a write that needs every lock and releases every claim. */
     public Operation dropEverything() {
-        return Operation.blindWrite("dropEverything", transaction -> accounts.getIds().forEach(transaction::dropVertex));
+        return Operation.blindWrite(
+                "dropEverything", transaction -> accounts.getIds().forEach(transaction::dropVertex));
     }
 }

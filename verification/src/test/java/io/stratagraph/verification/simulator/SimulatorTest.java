@@ -1,0 +1,31 @@
+package io.stratagraph.verification.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+
+/** A failed seed replays with {@code bin/simulate --seed N --trace}. */
+class SimulatorTest {
+    private static final int SEED_COUNT = 300;
+
+    @Test
+    void promisesHoldUnderRandomFaults() {
+        LongStream.rangeClosed(1, SEED_COUNT).parallel().forEach(seed -> {
+            try {
+                new SeedRun(seed, null).run();
+            } catch (AssertionError | RuntimeException e) {
+                throw new AssertionError("seed=" + seed + " failed", e);
+            }
+        });
+    }
+
+    @Test
+    void seedReplaysExactlyWithAndWithoutTracing() {
+        LongStream.rangeClosed(1, 12)
+                .parallel()
+                .forEach(seed -> assertThat(new SeedRun(seed, line -> {}).run())
+                        .as("seed=%d", seed)
+                        .isEqualTo(new SeedRun(seed, null).run()));
+    }
+}
