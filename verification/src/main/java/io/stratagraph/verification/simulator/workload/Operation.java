@@ -21,15 +21,13 @@ public record Operation(
         Function<RecordedTransaction, CompletableFuture<?>> body,
         Function<RecordedTransaction, CompletableFuture<Boolean>> precondition,
         @Nullable Operation followUp) {
-    private static final Function<RecordedTransaction, CompletableFuture<Boolean>> ALWAYS =
-            transaction -> CompletableFuture.completedFuture(true);
 
     public static Operation read(String name, Function<RecordedTransaction, CompletableFuture<?>> body) {
-        return new Operation(name, false, body, ALWAYS, null);
+        return new Operation(name, false, body, Operation::holdsAlways, null);
     }
 
     public static Operation write(String name, Function<RecordedTransaction, CompletableFuture<?>> body) {
-        return new Operation(name, true, body, ALWAYS, null);
+        return new Operation(name, true, body, Operation::holdsAlways, null);
     }
 
     /** Returns a write that reads nothing. */
@@ -60,10 +58,15 @@ public record Operation(
                 isWrite || next.isWrite,
                 transaction -> precondition
                         .apply(transaction)
-                        .thenCompose(holds ->
-                                holds ? body.apply(transaction).thenApply(ignored -> true) : ALWAYS.apply(transaction))
+                        .thenCompose(holds -> holds
+                                ? body.apply(transaction).thenApply(ignored -> true)
+                                : CompletableFuture.completedFuture(false))
                         .thenCompose(ignored -> next.body.apply(transaction)),
                 next.precondition,
                 followUp);
+    }
+
+    private static CompletableFuture<Boolean> holdsAlways(RecordedTransaction transaction) {
+        return CompletableFuture.completedFuture(true);
     }
 }
