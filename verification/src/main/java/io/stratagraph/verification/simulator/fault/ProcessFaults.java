@@ -46,7 +46,7 @@ record ProcessFaults(SimulatedCluster cluster, RandomGenerator random) {
     /** Jumps by up to about two minutes, and runs between four times too slow and four times too fast. */
     private Runnable skewClock(ClusterNode victim) {
         Duration jump = Duration.ofMillis(random.nextLong(1L << random.nextInt(18)));
-        victim.getMachine().adjustClock(jump, random.nextDouble(1, 4) / random.nextDouble(1, 4));
+        victim.getMachine().adjustClock(jump, StrictMath.pow(4, random.nextDouble(-1, 1)));
         return () -> victim.getMachine().adjustClock(Duration.ZERO, 1);
     }
 }
