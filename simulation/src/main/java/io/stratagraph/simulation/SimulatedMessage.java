@@ -67,13 +67,10 @@ public final class SimulatedMessage {
 
     @Override
     public String toString() {
-        return "%s -> %s %s %s %s"
-                .formatted(
-                        source,
-                        target,
-                        method,
-                        isRequest ? "request" : "response",
-                        decodeBody().orElse("(none)"));
+        String request = MessageFormatter.format(decodeRequest().orElse(null));
+        String body =
+                isRequest ? request : MessageFormatter.format(decodeBody().orElse(null)) + " in response to " + request;
+        return "%s -> %s %s %s".formatted(source, target, method, body);
     }
 
     int hashPayload() {
