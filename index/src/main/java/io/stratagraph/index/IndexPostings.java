@@ -1,6 +1,5 @@
 package io.stratagraph.index;
 
-import io.stratagraph.model.StratagraphException;
 import io.stratagraph.model.graph.IntentRecord;
 import io.stratagraph.protocol.index.Postings;
 import io.stratagraph.protocol.index.SearchPage;
@@ -76,10 +75,9 @@ final class IndexPostings {
 
     /**
      * Returns the postings that are live, were retired after the request's snapshot, or are in {@code pendingWrites}.
-     * The caller has checked freshness.
+     * The caller has checked freshness and the collection watermark.
      */
     SearchPage search(KeyValueReader store, SearchRequest request, List<List<IntentRecord>> pendingWrites) {
-        checkSnapshot(request.readTimestamp());
         if (request.ranges().isEmpty()) {
             return new SearchPage(List.of(), null);
         }
@@ -108,11 +106,9 @@ final class IndexPostings {
         }
     }
 
-    void checkSnapshot(long readTimestamp) {
-        if (readTimestamp < retired.getWatermark()) {
-            throw StratagraphException.retryable("readTimestamp=%d is below collectionWatermark=%d of indexId=%d"
-                    .formatted(readTimestamp, retired.getWatermark(), id));
-        }
+    /** Returns the lowest snapshot that {@link #search} may be given. */
+    long getCollectionWatermark() {
+        return retired.getWatermark();
     }
 
     int getRecentChangeCount() {

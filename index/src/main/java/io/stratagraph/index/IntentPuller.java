@@ -210,16 +210,8 @@ final class IntentPuller {
             long requestedPosition = request.partitions().get(i).appliedPosition();
             source.inFlight = false;
             switch (response == null ? null : response.partitions().get(i)) {
-                case PullResponse.Intents intents -> {
-                    recordSuccess(source, nodeName);
-                    recordsSincePoll |= !intents.records().isEmpty();
-                    source.follower.deliver(requestedPosition + 1, intents.records());
-                    source.follower.observeLogEnd(request.readTimestamp(), intents.logEnd(), intents.pending());
-                    if (intents.records().isEmpty() && source.follower.getLag() > 0) {
-                        // A deposed leader lacks records that its successor has reported.
-                        recordFailure(source, nodeName, null);
-                    }
-                }
+                case PullResponse.Intents intents ->
+                    applyIntents(source, nodeName, request.readTimestamp(), requestedPosition, intents);
                 case PullResponse.Trimmed trimmed -> {
                     recordSuccess(source, nodeName);
                     source.pollDue = true;
@@ -237,6 +229,26 @@ final class IntentPuller {
         }
     }
 
+    private void applyIntents(
+            Source source, String nodeName, long readTimestamp, long requestedPosition, PullResponse.Intents intents) {
+        recordsSincePoll |= !intents.records().isEmpty();
+        source.follower.deliver(requestedPosition + 1, intents.records());
+        // A newer schema may have dropped an index that the replica still serves, and whose writes the pull omits.
+        boolean knowsSchema = intents.schemaVersion() <= view.getMap().schema().version();
+        source.follower.observeLogEnd(
+                knowsSchema ? readTimestamp : PullRequest.NO_TIMESTAMP, intents.logEnd(), intents.pending());
+        if (!knowsSchema && readTimestamp != PullRequest.NO_TIMESTAMP) {
+            // A timestamp brings the current map.
+            view.getTimestamp();
+            recordFailure(source, nodeName, nodeName);
+        } else if (intents.records().isEmpty() && source.follower.getLag() > 0) {
+            // A deposed leader lacks records that its successor has reported.
+            recordFailure(source, nodeName, null);
+        } else {
+            recordSuccess(source, nodeName);
+        }
+    }
+
     private void recordSuccess(Source source, String nodeName) {
         view.getRouter().reportSuccess(source.follower.getPartitionId(), nodeName);
         source.failureCount = 0;
@@ -247,7 +259,7 @@ final class IntentPuller {
         view.getRouter().reportFailure(source.follower.getPartitionId(), nodeName, leaderHint);
         source.failureCount = Math.min(source.failureCount + 1, MAX_COUNTED_FAILURES);
         source.pollDue = true;
-        // A node that names itself leads, and is renewing its timestamp lease.
+        // A node that names itself leads, and can soon serve: it is renewing its timestamp lease.
         long delayNanos = nodeName.equals(leaderHint)
                 ? source.failureCount * LEASE_RETRY_DELAY_NANOS
                 : PartitionRouter.getRetryDelayNanos(source.failureCount + 1);

@@ -1,8 +1,8 @@
 package io.stratagraph.index;
 
 import io.stratagraph.model.StratagraphException;
-import io.stratagraph.protocol.index.SearchPage;
 import io.stratagraph.protocol.index.SearchRequest;
+import io.stratagraph.protocol.index.SearchResponse;
 import java.util.ArrayDeque;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -13,11 +13,11 @@ final class SearchQueue {
     private static final int MAX_SEARCH_COUNT = 8192;
     private static final long TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(1);
 
-    private record Waiter(SearchRequest request, long deadlineNanos, CompletableFuture<SearchPage> response) {}
+    private record Waiter(SearchRequest request, long deadlineNanos, CompletableFuture<SearchResponse> response) {}
 
     private final ArrayDeque<Waiter> waiters = new ArrayDeque<>();
 
-    CompletableFuture<SearchPage> add(SearchRequest request, long nowNanos) {
+    CompletableFuture<SearchResponse> add(SearchRequest request, long nowNanos) {
         if (waiters.size() >= MAX_SEARCH_COUNT) {
             throw StratagraphException.retryable("maxSearchCount=%d searches are waiting".formatted(MAX_SEARCH_COUNT));
         }
@@ -31,7 +31,7 @@ final class SearchQueue {
     }
 
     /** Answers the searches whose snapshot is at most {@code freshTimestamp}, and fails those that have timed out. */
-    void serve(long freshTimestamp, long nowNanos, Function<SearchRequest, SearchPage> searcher) {
+    void serve(long freshTimestamp, long nowNanos, Function<SearchRequest, SearchResponse> searcher) {
         for (int remaining = waiters.size(); remaining > 0; remaining--) {
             Waiter waiter = waiters.remove();
             if (waiter.request().readTimestamp() <= freshTimestamp) {

@@ -3,12 +3,13 @@ package io.stratagraph.index;
 import io.stratagraph.model.StratagraphException;
 import io.stratagraph.model.graph.IntentRecord;
 import io.stratagraph.model.schema.IndexDefinition;
+import io.stratagraph.model.schema.Schema;
 import io.stratagraph.protocol.cluster.ClusterView;
 import io.stratagraph.protocol.cluster.ShardPlacement;
 import io.stratagraph.protocol.index.IntentBatch;
 import io.stratagraph.protocol.index.ReplicaStatus;
-import io.stratagraph.protocol.index.SearchPage;
 import io.stratagraph.protocol.index.SearchRequest;
+import io.stratagraph.protocol.index.SearchResponse;
 import io.stratagraph.runtime.Cancellable;
 import io.stratagraph.runtime.KeyValueStore;
 import io.stratagraph.runtime.NodeRuntime;
@@ -110,12 +111,11 @@ final class ShardReplica implements IntentPuller.Listener {
         readinessListener.run();
     }
 
-    CompletableFuture<SearchPage> search(SearchRequest request) {
+    CompletableFuture<SearchResponse> search(SearchRequest request) {
         if (builder != null) {
             builder.recordLiveTraffic();
         }
-        getBuiltIndex(request.indexId()).checkSnapshot(request.readTimestamp());
-        if (request.readTimestamp() <= getFreshTimestamp()) {
+        if (findExpiry(request) != null || request.readTimestamp() <= getFreshTimestamp()) {
             return CompletableFuture.completedFuture(readPage(request));
         }
         if (getLag() > MAX_SERVING_LAG) {
@@ -224,7 +224,27 @@ final class ShardReplica implements IntentPuller.Listener {
         }
     }
 
-    private SearchPage readPage(SearchRequest request) {
+    /** Returns null if the replica can serve the request once it is fresh. Throws while it builds the index. */
+    private SearchResponse.@Nullable SnapshotExpired findExpiry(SearchRequest request) {
+        Schema schema = view.getMap().schema();
+        int indexId = request.indexId();
+        if (store.findIndex(indexId) == null
+                && indexId < schema.nextIndexId()
+                && schema.indexes().stream().noneMatch(index -> index.id() == indexId)) {
+            return new SearchResponse.SnapshotExpired("indexId=%d was dropped".formatted(indexId));
+        }
+        long watermark = getBuiltIndex(indexId).getCollectionWatermark();
+        return request.readTimestamp() >= watermark
+                ? null
+                : new SearchResponse.SnapshotExpired("readTimestamp=%d is below collectionWatermark=%d of indexId=%d"
+                        .formatted(request.readTimestamp(), watermark, indexId));
+    }
+
+    private SearchResponse readPage(SearchRequest request) {
+        SearchResponse expiry = findExpiry(request);
+        if (expiry != null) {
+            return expiry;
+        }
         List<List<IntentRecord>> pendingWrites = new ArrayList<>(followers.size());
         followers.values().forEach(follower -> pendingWrites.add(follower.getPendingWrites()));
         metrics.searches().increment();
@@ -234,7 +254,7 @@ final class ShardReplica implements IntentPuller.Listener {
     private IndexPostings getBuiltIndex(int indexId) {
         IndexPostings index = store.findIndex(indexId);
         if (index == null || !index.isBuilt()) {
-            throw StratagraphException.retryable("indexId=%d is being built or was dropped".formatted(indexId));
+            throw StratagraphException.retryable("indexId=%d is being built".formatted(indexId));
         }
         return index;
     }

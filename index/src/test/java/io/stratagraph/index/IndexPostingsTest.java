@@ -1,7 +1,6 @@
 package io.stratagraph.index;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.stratagraph.model.ElementId;
 import io.stratagraph.model.graph.IntentRecord;
@@ -131,7 +130,7 @@ class IndexPostingsTest {
     }
 
     @Test
-    void refusesSnapshotWhoseRetiredPostingsWereCollected() {
+    void raisesWatermarkWhenRetiredPostingsExceedTheirMemory() {
         Fixture fixture = new Fixture(4096);
         for (long timestamp = 1; timestamp <= 1000; timestamp++) {
             fixture.apply(IndexKeys.encodeLong(timestamp), 1, false, timestamp);
@@ -139,8 +138,7 @@ class IndexPostingsTest {
 
         assertThat(fixture.index.getRetiredByteCount()).isLessThan(8192);
         assertThat(fixture.readAll(990, KeyRanges.ALL_VALUES, null, false, 50)).hasSize(10);
-        assertThatThrownBy(() -> fixture.readAll(10, KeyRanges.ALL_VALUES, null, false, 50))
-                .hasMessageContainingAll("RETRYABLE", "collectionWatermark");
+        assertThat(fixture.index.getCollectionWatermark()).isBetween(10L, 990L);
         assertThat(fixture.index.createCheckpoint().collectionWatermark()).isEqualTo(1000);
     }
 

@@ -5,6 +5,7 @@ import io.stratagraph.protocol.cluster.ClusterView;
 import io.stratagraph.protocol.index.IndexMethods;
 import io.stratagraph.protocol.index.SearchPage;
 import io.stratagraph.protocol.index.SearchRequest;
+import io.stratagraph.protocol.index.SearchResponse;
 import io.stratagraph.runtime.Cancellable;
 import io.stratagraph.runtime.EventLoop;
 import io.stratagraph.runtime.Futures;
@@ -85,6 +86,7 @@ final class ShardRouter {
         private final List<Replica> awaited = new ArrayList<>(2);
 
         private final Map<String, String> failureReasons = new LinkedHashMap<>();
+        private @Nullable String expiryReason;
         private @Nullable Cancellable timer;
 
         HedgedSearch(SearchRequest request) {
@@ -130,6 +132,9 @@ final class ShardRouter {
                                         request.shardId(),
                                         TimeUnit.NANOSECONDS.toMillis(elapsedNanos),
                                         failureReasons)));
+            } else if (untried.isEmpty() && expiryReason != null) {
+                result.completeExceptionally(new SnapshotExpiredException(
+                        "Index shard=%d cannot serve the snapshot: %s".formatted(request.shardId(), expiryReason)));
             } else if (untried.isEmpty()) {
                 timer = loop.schedule(RETRY_DELAY_NANOS, this::startRound);
             } else {
@@ -149,11 +154,11 @@ final class ShardRouter {
                             IndexMethods.SEARCH,
                             request,
                             SEARCH_TIMEOUT_NANOS)
-                    .whenComplete((page, error) -> {
-                        if (error == null) {
-                            onPage(replica, page, loop.getNanos() - sendNanos);
-                        } else {
-                            onFailure(replica, Futures.unwrap(error));
+                    .whenComplete((response, error) -> {
+                        switch (error == null ? response : null) {
+                            case SearchPage page -> onPage(replica, page, loop.getNanos() - sendNanos);
+                            case SearchResponse.SnapshotExpired expiry -> onExpiry(replica, expiry.reason());
+                            case null -> onFailure(replica, Futures.unwrap(error));
                         }
                     });
         }
@@ -168,6 +173,14 @@ final class ShardRouter {
             meanLatencyNanos += (latencyNanos - meanLatencyNanos) / LATENCY_SMOOTHING_COUNT;
             awaited.subList(0, awaited.indexOf(replica)).forEach(this::avoid);
             result.complete(page);
+        }
+
+        private void onExpiry(Replica replica, String reason) {
+            awaited.remove(replica);
+            expiryReason = reason;
+            if (!result.isDone() && awaited.isEmpty()) {
+                askNext();
+            }
         }
 
         private void onFailure(Replica replica, Throwable error) {

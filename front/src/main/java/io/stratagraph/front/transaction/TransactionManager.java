@@ -3,6 +3,7 @@ package io.stratagraph.front.transaction;
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.stratagraph.front.search.IndexClient;
+import io.stratagraph.front.search.SnapshotExpiredException;
 import io.stratagraph.front.transaction.GraphTransaction.Mode;
 import io.stratagraph.model.ErrorCode;
 import io.stratagraph.model.StratagraphException;
@@ -252,7 +253,8 @@ public final class TransactionManager {
             hadUnknownOutcome |= isUnknown;
             boolean canRetry = switch (error) {
                 case AbortedException aborted -> aborted.abort.reason() != AbortReason.OVERLOADED;
-                case StorageRefusedException _ -> refusedReadCount++ < MAX_REFUSED_READ_RETRY_COUNT;
+                case StorageRefusedException _, SnapshotExpiredException _ ->
+                    refusedReadCount++ < MAX_REFUSED_READ_RETRY_COUNT;
                 default -> isUnknown && isIdempotent;
             };
             long backoffNanos = getBackoffNanos();

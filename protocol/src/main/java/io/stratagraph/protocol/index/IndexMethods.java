@@ -17,8 +17,8 @@ public final class IndexMethods {
 
     // Served by index nodes.
 
-    public static final RpcMethod<SearchRequest, SearchPage> SEARCH =
-            RpcMethod.of(73, "index.search", SearchRequest.class, SearchPage.class);
+    public static final RpcMethod<SearchRequest, SearchResponse> SEARCH =
+            RpcMethod.of(73, "index.search", SearchRequest.class, SearchResponse.class);
 
     /** Delivers intent records ahead of the replica's own pull. */
     public static final RpcMethod<IntentBatch, Void> PUSH =

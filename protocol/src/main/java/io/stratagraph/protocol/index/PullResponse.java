@@ -13,12 +13,14 @@ public record PullResponse(List<Partition> partitions) {
     /**
      * {@code logEnd} and {@code pending} are captured atomically, after {@code maxTimestamp} was raised.
      *
+     * @param schemaVersion of the partition; neither records nor pending writes cover an index that it has dropped
      * @param logEnd the position of the last record in the log; may be below the applied position on a deposed leader
      * @param records the records that follow the applied position, without a gap
      * @param pending a live record for every key of every value that a pending write with {@code minCommitTimestamp <=
      *     readTimestamp} would store in an indexed property; empty without a read timestamp
      */
-    public record Intents(long logEnd, List<IntentRecord> records, List<IntentRecord> pending) implements Partition {}
+    public record Intents(long schemaVersion, long logEnd, List<IntentRecord> records, List<IntentRecord> pending)
+            implements Partition {}
 
     /** The record after the applied position is no longer in the log, so the replica must rebuild. */
     public record Trimmed(long logEnd) implements Partition {}

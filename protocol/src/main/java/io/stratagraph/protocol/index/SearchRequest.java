@@ -4,7 +4,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Asks one replica of a shard for a superset of the postings that were live at {@code readTimestamp}. A replica that
- * lags, builds the index or no longer knows that snapshot fails it at once as retryable.
+ * lags or is building the index fails it at once as retryable.
  *
  * @param ranges for a later page, only what remains after the previous one
  * @param fuzzyWord if set, only word keys that match it qualify, and the direction is ascending

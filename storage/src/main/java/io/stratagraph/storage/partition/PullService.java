@@ -47,6 +47,7 @@ final class PullService {
             }
         }
         return new PullResponse.Intents(
+                term.state.getSchema().version(),
                 log.getEnd(),
                 log.readAfter(partition.appliedPosition(), Math.min(request.maxRecordCount(), MAX_RECORD_COUNT)),
                 pendingPostings);

@@ -138,9 +138,15 @@ final class Front {
 
     /** Returns the ids of the vertices whose value equals {@code value}. */
     List<Long> find(Object value) {
-        return getIds(search(
-                reader -> reader.planSearch(createQuery(PropertyFilter.of(KEY, Operator.EQ, value))),
-                Integer.MAX_VALUE));
+        return simulation.await(startFind(value));
+    }
+
+    CompletableFuture<List<Long>> startFind(Object value) {
+        VertexQuery query = createQuery(PropertyFilter.of(KEY, Operator.EQ, value));
+        return start(() -> transactions.runRead(
+                        getDeadlineNanos(),
+                        transaction -> search(transaction, reader -> reader.planSearch(query), Integer.MAX_VALUE)))
+                .thenApply(Front::getIds);
     }
 
     List<VertexRecord> search(Function<GraphReader, VertexSearch> planner, int limit) {

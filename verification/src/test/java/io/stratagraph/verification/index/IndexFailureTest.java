@@ -15,6 +15,7 @@ import io.stratagraph.protocol.index.IntentBatch;
 import io.stratagraph.protocol.index.KeyRanges;
 import io.stratagraph.protocol.index.SearchRequest;
 import io.stratagraph.simulation.NetworkConditions;
+import io.stratagraph.simulation.SimulatedMessage;
 import io.stratagraph.simulation.SimulatedNode;
 import java.time.Duration;
 import java.util.List;
@@ -94,6 +95,19 @@ class IndexFailureTest {
 
         assertServesAlone();
         assertThat(cluster.getCount(replica, "rebuilds")).isZero();
+    }
+
+    @Test
+    void searchContinuesAtNewSnapshotWhenReplicasRebuiltMeanwhile() {
+        IndexCluster.HeldMessages searches = cluster.hold(IndexMethods.SEARCH, SimulatedMessage::isRequest);
+        CompletableFuture<List<Long>> found = front.startFind("initial7");
+        cluster.simulation.runUntil(() -> !searches.messages().isEmpty());
+        cluster.indexNodes.forEach(node -> cluster.simulation.await(front.startCall(node, IndexMethods.REBUILD, 0)));
+        cluster.waitUntilReady();
+
+        searches.release();
+
+        assertThat(cluster.simulation.await(found)).containsExactly(7L);
     }
 
     @Test

@@ -8,10 +8,15 @@ import io.stratagraph.front.admin.schema.SchemaStore;
 import io.stratagraph.model.schema.IndexDefinition;
 import io.stratagraph.model.schema.IndexType;
 import io.stratagraph.model.schema.SchemaSpec;
+import io.stratagraph.protocol.cluster.MetadataProtocol;
+import io.stratagraph.protocol.index.IndexMethods;
 import io.stratagraph.protocol.transaction.TransactionMethods;
+import io.stratagraph.simulation.SimulatedMessage;
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -107,6 +112,26 @@ class SchemaChangeTest {
                 .contains("[42]");
 
         assertThat(listIndexes()).isEmpty();
+    }
+
+    @Test
+    void searchPlannedBeforeDropMissesNoWriteThatResolvesAfterIt() {
+        front.applySchema(Front.STRING_INDEX);
+        cluster.runForSeconds(2);
+        Front operator = cluster.addFront(false);
+        Front searcher = cluster.addFront(false);
+        cluster.hold(MetadataProtocol.GET_TIMESTAMP, message -> cluster.indexNodes.contains(message.getTarget()));
+        cluster.hold(TransactionMethods.RESOLVE, message -> true);
+        front.setAll(20, "pending");
+        IndexCluster.HeldMessages searches = cluster.hold(IndexMethods.SEARCH, SimulatedMessage::isRequest);
+        CompletableFuture<List<Long>> found = searcher.startFind("pending");
+        cluster.simulation.runUntil(() -> !searches.messages().isEmpty());
+
+        operator.applySchema();
+        cluster.simulation.runFor(Duration.ofMillis(1200));
+        searches.release();
+
+        assertThatThrownBy(() -> cluster.simulation.await(found)).hasMessageStartingWith("RETRYABLE");
     }
 
     @Test
