@@ -41,9 +41,9 @@ import java.util.function.LongFunction;
 import java.util.function.Supplier;
 
 /** A simulated front server below TinkerPop. All vertices have the label {@link #LABEL}. */
-final class Front {
+public final class Front {
     static final String LABEL = "card";
-    static final String KEY = "value";
+    public static final String KEY = "value";
     static final SchemaSpec.Index STRING_INDEX = createIndex(KEY, IndexType.STRING, false);
 
     private static final Duration TIMEOUT = Duration.ofSeconds(10);
@@ -65,11 +65,11 @@ final class Front {
         run(view::getTimestamp);
     }
 
-    static SchemaSpec.Index createIndex(String property, IndexType type, boolean unique) {
+    public static SchemaSpec.Index createIndex(String property, IndexType type, boolean unique) {
         return new SchemaSpec.Index(LABEL, property, type, unique);
     }
 
-    static List<PropertyValue> toProperties(Object... values) {
+    public static List<PropertyValue> toProperties(Object... values) {
         return Arrays.stream(values).map(PropertyValue::of).toList();
     }
 
@@ -78,7 +78,7 @@ final class Front {
     }
 
     /** Makes {@code indexes} the schema, and returns the messages of those that failed. */
-    List<String> applySchema(SchemaSpec.Index... indexes) {
+    public List<String> applySchema(SchemaSpec.Index... indexes) {
         run(() -> new SchemaStore(view).apply(new SchemaSpec(List.of(indexes), List.of()), false));
         IndexActivator activator = new IndexActivator(runtime, view, transactions);
         List<String> failures = new ArrayList<>();
@@ -95,7 +95,7 @@ final class Front {
     }
 
     /** Adds the vertices with ids from 0 to {@code count - 1}. */
-    void addVertices(int count, LongFunction<Object> valueOfId) {
+    public void addVertices(int count, LongFunction<Object> valueOfId) {
         for (int start = 0; start < count; start += BATCH_SIZE) {
             int firstId = start;
             write(transaction -> {
@@ -130,10 +130,14 @@ final class Front {
     }
 
     CompletableFuture<Void> startWrite(Consumer<GraphTransaction> body) {
-        return start(() -> transactions.runWrite(getDeadlineNanos(), transaction -> {
+        return startTransaction(transaction -> {
             body.accept(transaction);
             return CompletableFuture.completedFuture(null);
-        }));
+        });
+    }
+
+    public <T> CompletableFuture<T> startTransaction(Function<GraphTransaction, CompletableFuture<T>> body) {
+        return start(() -> transactions.runWrite(getDeadlineNanos(), body));
     }
 
     /** Returns the ids of the vertices whose value equals {@code value}. */
@@ -161,7 +165,7 @@ final class Front {
                 .thenCompose(page -> page.collectItems(limit));
     }
 
-    <T> T read(Function<GraphTransaction, CompletableFuture<T>> body) {
+    public <T> T read(Function<GraphTransaction, CompletableFuture<T>> body) {
         return run(() -> transactions.runRead(getDeadlineNanos(), body));
     }
 

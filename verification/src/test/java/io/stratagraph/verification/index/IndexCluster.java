@@ -23,12 +23,12 @@ import java.util.Map;
 import java.util.function.Predicate;
 
 /** Three simulated storage nodes, and index shards of two replicas: {@code index1} and {@code index2} hold shard 0. */
-final class IndexCluster {
+public final class IndexCluster {
     static final int MAX_INTENT_COUNT = 30_000;
 
     private static final int STORAGE_NODE_COUNT = 3;
 
-    final Simulation simulation;
+    public final Simulation simulation;
     final List<SimulatedNode> storageNodes = new ArrayList<>();
     final List<SimulatedNode> indexNodes = new ArrayList<>();
 
@@ -47,7 +47,7 @@ final class IndexCluster {
         }
     }
 
-    IndexCluster(long seed, int partitionCount, int shardCount) {
+    public IndexCluster(long seed, int partitionCount, int shardCount) {
         simulation = new Simulation(seed);
         shape = new ClusterShape(STORAGE_NODE_COUNT, 2 * shardCount, partitionCount, STORAGE_NODE_COUNT, 2);
         for (int i = 1; i <= STORAGE_NODE_COUNT; i++) {
@@ -74,12 +74,12 @@ final class IndexCluster {
                 && indexProcesses.values().stream().allMatch(IndexNode::isReady));
     }
 
-    Front addFront(boolean forwardsIntents) {
+    public Front addFront(boolean forwardsIntents) {
         SimulatedNode node = simulation.addNode("front" + ++frontCount);
         return new Front(simulation, node, createConfig(node, NodeRole.FRONT), forwardsIntents);
     }
 
-    SimulatedNode getLeader(int partitionId) {
+    public SimulatedNode getLeader(int partitionId) {
         Predicate<SimulatedNode> leads = node -> storageProcesses
                 .get(node.getName())
                 .getRaftHost()

@@ -1,0 +1,116 @@
+package io.stratagraph.verification.transaction;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.stratagraph.front.transaction.GraphTransaction;
+import io.stratagraph.model.ElementId;
+import io.stratagraph.model.ErrorCode;
+import io.stratagraph.model.Slots;
+import io.stratagraph.model.StratagraphException;
+import io.stratagraph.model.query.VertexQuery;
+import io.stratagraph.model.schema.IndexType;
+import io.stratagraph.runtime.Futures;
+import io.stratagraph.simulation.NetworkConditions;
+import io.stratagraph.simulation.Simulation;
+import io.stratagraph.verification.index.Front;
+import io.stratagraph.verification.index.IndexCluster;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BiConsumer;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+
+/** Increments one counter 1,000 times per simulated second through many lanes. */
+class ContendedWritesTest {
+    private static final ElementId COUNTER = ElementId.of(0);
+    private static final int LANE_COUNT = 12;
+    private static final int REQUEST_COUNT = 3_000;
+
+    private final IndexCluster cluster = new IndexCluster(1, 3, 1);
+    private final Simulation simulation = cluster.simulation;
+    private final List<Front> lanes = IntStream.range(0, LANE_COUNT)
+            .mapToObj(_ -> cluster.addFront(false))
+            .toList();
+    private final List<Long> results = new ArrayList<>();
+    private final List<ErrorCode> errors = new ArrayList<>();
+    private final List<Long> latencyNanos = new ArrayList<>();
+
+    ContendedWritesTest() {
+        lanes.getFirst().applySchema(Front.createIndex("number", IndexType.LONG, false));
+        lanes.getFirst().addVertices(1, _ -> 0L);
+    }
+
+    @Test
+    void returnsEachValueOnceAndStarvesNoLane() {
+        runIncrements((_, _) -> {});
+
+        assertThat(results).isEqualTo(getSequence(REQUEST_COUNT));
+        assertThat(Duration.ofNanos(latencyNanos.get(REQUEST_COUNT * 99 / 100))).isLessThan(Duration.ofMillis(100));
+    }
+
+    @Test
+    void failsOnlyTheInvalidRequestsOfABatch() {
+        // The invalid value would be overwritten by the next request of the same batch.
+        runIncrements((transaction, newValue) -> transaction.setProperty(
+                COUNTER, "number", Front.toProperties(newValue == REQUEST_COUNT - 99 ? "text" : newValue)));
+
+        assertThat(results).isEqualTo(getSequence(REQUEST_COUNT - 100));
+        assertThat(errors).hasSize(100).containsOnly(ErrorCode.INVALID_REQUEST);
+    }
+
+    @Test
+    void losesNoIncrementWhenMessagesAreLostAndTheLeaderDies() {
+        simulation.getNetwork().setConditions(NetworkConditions.RELIABLE.withFaults(0.002, 0.02, 0.02));
+        simulation.schedule(
+                Duration.ofSeconds(1).toNanos(), cluster.getLeader(Slots.getPartition(COUNTER.getSlot(), 3))::crash);
+        runIncrements((_, _) -> {});
+
+        long unknownCount =
+                errors.stream().filter(ErrorCode.UNKNOWN_OUTCOME::equals).count();
+        assertThat(results).doesNotHaveDuplicates().hasSizeGreaterThan(REQUEST_COUNT / 2);
+        assertThat(lanes.getFirst().read(ContendedWritesTest::readCounter))
+                .isBetween((long) results.size(), results.size() + unknownCount);
+    }
+
+    /** Fills the result lists, in ascending order. {@code extraWrite} gets each attempt and its new value. */
+    private void runIncrements(BiConsumer<GraphTransaction, Long> extraWrite) {
+        for (int i = 0; i < REQUEST_COUNT; i++) {
+            Front lane = lanes.get(simulation.getRandom().nextInt(LANE_COUNT));
+            simulation.schedule(Duration.ofMillis(i).toNanos(), () -> startIncrement(lane, extraWrite));
+        }
+        simulation.runUntil(() -> latencyNanos.size() == REQUEST_COUNT);
+        results.sort(null);
+    }
+
+    private void startIncrement(Front lane, BiConsumer<GraphTransaction, Long> extraWrite) {
+        long startNanos = simulation.getNanos();
+        lane.startTransaction(transaction -> readCounter(transaction).thenApply(value -> {
+                    transaction.setProperty(COUNTER, Front.KEY, Front.toProperties(value + 1));
+                    extraWrite.accept(transaction, value + 1);
+                    return value + 1;
+                }))
+                .whenComplete((value, error) -> {
+                    latencyNanos.add(simulation.getNanos() - startNanos);
+                    if (error == null) {
+                        results.add(value);
+                    } else {
+                        errors.add(((StratagraphException) Futures.unwrap(error)).getCode());
+                    }
+                });
+    }
+
+    private static CompletableFuture<Long> readCounter(GraphTransaction transaction) {
+        return transaction
+                .getReader()
+                .readVertices(List.of(COUNTER), VertexQuery.WHOLE)
+                .thenApply(vertices -> (Long)
+                        vertices.getFirst().getValues(Front.KEY).getFirst().value());
+    }
+
+    private static List<Long> getSequence(long last) {
+        return LongStream.rangeClosed(1, last).boxed().toList();
+    }
+}
