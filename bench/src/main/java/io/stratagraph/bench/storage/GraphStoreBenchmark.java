@@ -28,7 +28,6 @@ import io.stratagraph.model.schema.EdgeOrder;
 import io.stratagraph.model.schema.IndexType;
 import io.stratagraph.model.schema.Schema;
 import io.stratagraph.protocol.storage.ReadOperation;
-import io.stratagraph.runtime.KeyValueStore;
 import io.stratagraph.runtime.WriteBatch;
 import io.stratagraph.runtime.disk.RocksStore;
 import io.stratagraph.runtime.process.NettyRuntime;
@@ -62,8 +61,7 @@ public final class GraphStoreBenchmark {
 
     private final Dataset dataset;
     private final NettyRuntime runtime;
-    private final RocksStore rocksStore;
-    private final KeyValueStore stateStore;
+    private final RocksStore stateStore;
     private final GraphEngine engine;
     private final List<Mutation> pendingMutations = new ArrayList<>();
     private GraphStore graph;
@@ -74,8 +72,7 @@ public final class GraphStoreBenchmark {
     private GraphStoreBenchmark(Dataset dataset, NettyRuntime runtime) {
         this.dataset = dataset;
         this.runtime = runtime;
-        rocksStore = (RocksStore) runtime.openStore("state", GraphEngine.getBloomPrefixLength(PREFIX.length));
-        stateStore = new PackedPageStore(rocksStore, PREFIX.length, System.getProperty("packedSpaces", ""));
+        stateStore = (RocksStore) runtime.openStore("state", GraphEngine.getBloomPrefixLength(PREFIX.length));
         engine = new GraphEngine(runtime, stateStore, CACHE_BYTES);
         graph = runtime.callAndWait(() -> engine.open(PREFIX));
     }
@@ -103,7 +100,7 @@ public final class GraphStoreBenchmark {
         loadEdges();
         commit();
         stateStore.flush().join();
-        while (rocksStore.getProperty("compaction-pending") + rocksStore.getProperty("num-running-compactions") > 0) {
+        while (stateStore.getProperty("compaction-pending") + stateStore.getProperty("num-running-compactions") > 0) {
             LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(100));
         }
         // This thread generates the data and writes the batches; only the second is a cost of the store.
@@ -115,7 +112,7 @@ public final class GraphStoreBenchmark {
                 applyNanos / edgeCount / 1000,
                 writeNanos / edgeCount / 1000,
                 (totalNanos - applyNanos - writeNanos) / edgeCount / 1000,
-                rocksStore.getProperty("live-sst-files-size") / edgeCount);
+                stateStore.getProperty("live-sst-files-size") / edgeCount);
     }
 
     private void loadVertices() {

@@ -2,6 +2,7 @@ package io.stratagraph.model.graph;
 
 import io.stratagraph.model.ElementId;
 import io.stratagraph.model.Slots;
+import io.stratagraph.model.codec.ByteReader;
 import io.stratagraph.model.codec.ByteWriter;
 import io.stratagraph.model.codec.Codec;
 import java.util.Arrays;
@@ -52,6 +53,12 @@ public final class ClaimKey {
 
     public byte[] getBytes() {
         return bytes;
+    }
+
+    /** Returns the id of the unique index that this claim belongs to, or -1 for another kind of claim. */
+    public int getIndexId() {
+        ByteReader reader = new ByteReader(bytes);
+        return reader.readByte() == UNIQUE_VALUE ? reader.readVarInt() : -1;
     }
 
     public int getSlot() {

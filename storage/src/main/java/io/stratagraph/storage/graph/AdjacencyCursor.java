@@ -17,8 +17,8 @@ record AdjacencyCursor(
         long epoch,
         int returnedCount,
         byte[] scannedKey,
-        List<EdgeFormat.Entry> lastReturned,
-        List<EdgeFormat.Entry> candidates) {
+        List<StoredEntry> lastReturned,
+        List<StoredEntry> candidates) {
     static final Codec<AdjacencyCursor> CODEC = Codecs.forType(AdjacencyCursor.class);
     static final AdjacencyCursor START = new AdjacencyCursor(0, 0, new byte[0], List.of(), List.of());
 }

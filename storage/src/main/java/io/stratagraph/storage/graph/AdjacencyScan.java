@@ -9,7 +9,6 @@ import io.stratagraph.model.query.PropertyFilter;
 import io.stratagraph.model.query.PropertyOrder;
 import io.stratagraph.model.query.ValuePredicate;
 import io.stratagraph.model.value.GremlinValues;
-import io.stratagraph.storage.graph.EdgeFormat.Entry;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -32,7 +31,7 @@ final class AdjacencyScan {
     /** Values of this many bytes cost one entry, which also bounds the size of a page. */
     private static final int VALUE_BYTES_PER_ENTRY = 256;
 
-    private record Candidate(Entry entry, EdgeRecord edge, Object orderValue) {}
+    private record Candidate(StoredEntry entry, EdgeRecord edge, Object orderValue) {}
 
     private final AdjacencyQuery query;
     private final EdgeFormat format;
@@ -69,13 +68,14 @@ final class AdjacencyScan {
         boolean passFinished = runPass();
         AdjacencyCursor next = null;
         if (!passFinished) {
-            List<Entry> entries = candidates.stream().map(Candidate::entry).toList();
+            List<StoredEntry> entries =
+                    candidates.stream().map(Candidate::entry).toList();
             next = new AdjacencyCursor(epoch, getReturnedCount(), scannedKey, start.lastReturned(), entries);
         } else if (!candidates.isEmpty()) {
             boolean batchFull = candidates.size() == getBatchSize();
             candidates.forEach(candidate -> addToPage(candidate.entry.key(), candidate.edge));
             if (batchFull && getReturnedCount() < query.limit()) {
-                List<Entry> last = List.of(candidates.last().entry);
+                List<StoredEntry> last = List.of(candidates.last().entry);
                 next = new AdjacencyCursor(epoch, getReturnedCount(), new byte[0], last, List.of());
             }
         }
@@ -202,7 +202,7 @@ final class AdjacencyScan {
     }
 
     private void examineOrdered(EntryCursor cursor, boolean sorted) {
-        Entry entry = new Entry(scannedKey, readValue(cursor));
+        StoredEntry entry = new StoredEntry(scannedKey, readValue(cursor));
         EdgeRecord edge = format.decode(entry.key(), entry.value());
         if (!query.matches(edge)) {
             return;
@@ -242,11 +242,11 @@ final class AdjacencyScan {
         return Math.min(MAX_ORDERED_BATCH_SIZE, query.limit() - start.returnedCount());
     }
 
-    private Candidate decodeCandidate(Entry entry) {
+    private Candidate decodeCandidate(StoredEntry entry) {
         return createCandidate(entry, format.decode(entry.key(), entry.value()));
     }
 
-    private Candidate createCandidate(Entry entry, EdgeRecord edge) {
+    private Candidate createCandidate(StoredEntry entry, EdgeRecord edge) {
         Object orderValue =
                 edge.properties().get(Objects.requireNonNull(query.order()).key());
         return new Candidate(entry, edge, Objects.requireNonNull(orderValue));

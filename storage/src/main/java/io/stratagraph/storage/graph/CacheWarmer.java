@@ -4,7 +4,6 @@ import io.stratagraph.runtime.Cancellable;
 import io.stratagraph.runtime.EventLoop;
 import io.stratagraph.runtime.KeyValueIterator;
 import io.stratagraph.runtime.KeyValueReader;
-import io.stratagraph.storage.graph.EdgeFormat.Entry;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -32,7 +31,7 @@ final class CacheWarmer {
     private static final List<KeySpace> SPACES =
             List.of(KeySpace.VERTEX, KeySpace.IN_EDGE, KeySpace.OUT_EDGE, KeySpace.CLAIM);
 
-    private record Page(List<Entry> groups, byte @Nullable [] nextKey) {}
+    private record Page(List<StoredEntry> groups, byte @Nullable [] nextKey) {}
 
     private final EventLoop loop;
     private final KeyValueReader disk;
@@ -105,7 +104,7 @@ final class CacheWarmer {
 
     /** Reads whole groups from {@code fromKey}, which is a group key or the start of {@code space}. */
     private Page readPage(KeySpace space, byte[] fromKey) {
-        List<Entry> groups = new ArrayList<>();
+        List<StoredEntry> groups = new ArrayList<>();
         int byteCount = 0;
         try (KeyValueIterator iterator = disk.scan(fromKey, layout.getEndKey(space))) {
             AdjacencyHeadLoader heads = layout.isEdgeKey(fromKey) ? new AdjacencyHeadLoader(iterator) : null;
@@ -115,7 +114,7 @@ final class CacheWarmer {
                 if (groupKey == null || byteCount >= PAGE_BYTES) {
                     return new Page(groups, groupKey);
                 }
-                groups.add(new Entry(groupKey, heads != null ? heads.loadGroup(groupKey) : iterator.getValue()));
+                groups.add(new StoredEntry(groupKey, heads != null ? heads.loadGroup(groupKey) : iterator.getValue()));
                 byteCount += groups.getLast().value().length + BYTES_PER_GROUP;
             }
         }

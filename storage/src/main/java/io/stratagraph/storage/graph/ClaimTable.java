@@ -1,9 +1,12 @@
 package io.stratagraph.storage.graph;
 
+import io.stratagraph.model.StratagraphException;
 import io.stratagraph.model.codec.ByteReader;
 import io.stratagraph.model.codec.ByteWriter;
 import io.stratagraph.model.graph.ClaimKey;
 import io.stratagraph.model.graph.Mutation;
+import io.stratagraph.model.schema.IndexDefinition;
+import io.stratagraph.model.schema.Schema;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -18,6 +21,7 @@ final class ClaimTable {
 
     private final VersionedStore store;
     private final KeyLayout layout;
+    private Schema schema = Schema.EMPTY;
 
     /** No stored claim expires below this. It lets {@link #expire} skip the tombstones of earlier calls. */
     private long minExpiryTimestamp;
@@ -25,6 +29,20 @@ final class ClaimTable {
     ClaimTable(VersionedStore store, KeyLayout layout) {
         this.store = store;
         this.layout = layout;
+    }
+
+    void setSchema(Schema newSchema) {
+        schema = newSchema;
+    }
+
+    boolean belongsToDroppedIndex(ClaimKey claim) {
+        int indexId = claim.getIndexId();
+        for (IndexDefinition index : schema.indexes()) {
+            if (index.id() == indexId) {
+                return false;
+            }
+        }
+        return indexId >= 0 && indexId < schema.nextIndexId();
     }
 
     void put(Mutation.PutClaim claim, long timestamp) {
@@ -55,6 +73,11 @@ final class ClaimTable {
     List<byte[]> read(List<ClaimKey> claims, long timestamp) {
         List<byte[]> values = new ArrayList<>(claims.size());
         for (ClaimKey claim : claims) {
+            if (belongsToDroppedIndex(claim)) {
+                // Writes no longer maintain the claim, and the reader's schema is stale.
+                throw StratagraphException.retryable("The unique index with id=%d is not in schemaVersion=%d"
+                        .formatted(claim.getIndexId(), schema.version()));
+            }
             ByteReader reader = store.getValue(Slice.of(layout.getClaimKey(claim)), timestamp)
                     .newReader();
             if (reader.hasRemaining()) {

@@ -31,9 +31,6 @@ import org.jspecify.annotations.Nullable;
 final class EdgeFormat {
     private static final int SUPPLIED_ID = 1;
 
-    /** One stored key and its value. */
-    record Entry(byte[] key, byte[] value) {}
-
     private final KeyLayout layout;
     private final NameDictionary names;
 
@@ -43,7 +40,7 @@ final class EdgeFormat {
     }
 
     /** Encodes one half of {@code edge} for a label that is sorted by {@code orderProperty}, or unsorted if null. */
-    Entry encode(Direction half, EdgeRecord edge, @Nullable String orderProperty) {
+    StoredEntry encode(Direction half, EdgeRecord edge, @Nullable String orderProperty) {
         EdgeKey edgeKey = edge.key();
         Object orderValue = orderProperty == null ? null : edge.properties().get(orderProperty);
         OrderType orderType = OrderType.of(orderValue);
@@ -68,7 +65,7 @@ final class EdgeFormat {
                 ValueCodec.INSTANCE.encode(writer, property.getValue());
             }
         }
-        return new Entry(key, writer.toByteArray());
+        return new StoredEntry(key, writer.toByteArray());
     }
 
     /** Decodes an edge with all of its properties. */

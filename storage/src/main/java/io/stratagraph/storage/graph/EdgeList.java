@@ -24,17 +24,17 @@ record EdgeList(byte[] prefix, OrderType orderType, Slice entries, boolean compl
         if (!reverse) {
             return forward;
         }
-        List<EdgeFormat.Entry> selected = new ArrayList<>();
+        List<StoredEntry> selected = new ArrayList<>();
         while (forward.next()) {
-            selected.add(new EdgeFormat.Entry(forward.getKey(), forward.getValue()));
+            selected.add(new StoredEntry(forward.getKey(), forward.getValue()));
         }
         return iterate(selected.reversed().iterator());
     }
 
     /** Adapts an iterator of entries. */
-    static EntryCursor iterate(Iterator<EdgeFormat.Entry> iterator) {
+    static EntryCursor iterate(Iterator<StoredEntry> iterator) {
         return new EntryCursor() {
-            private EdgeFormat.@Nullable Entry entry;
+            private @Nullable StoredEntry entry;
 
             @Override
             public boolean next() {

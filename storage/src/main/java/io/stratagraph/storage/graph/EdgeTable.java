@@ -4,10 +4,9 @@ import io.stratagraph.model.ElementId;
 import io.stratagraph.model.graph.Direction;
 import io.stratagraph.model.graph.EdgeRecord;
 import io.stratagraph.model.graph.ReadCondition;
-import io.stratagraph.storage.graph.EdgeFormat.Entry;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
-import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -39,7 +38,7 @@ final class EdgeTable {
     }
 
     void remove(Direction half, EdgeRecord edge, long timestamp) {
-        Entry entry = edgeLayouts.isMigrating(edge.key().label())
+        StoredEntry entry = edgeLayouts.isMigrating(edge.key().label())
                 ? findInAnyLayout(half, edge)
                 : encodeInCurrentLayout(half, edge);
         if (entry != null) {
@@ -47,16 +46,18 @@ final class EdgeTable {
         }
     }
 
-    /** Moves a stored half to the list that the current layout prescribes, in all snapshots. Returns whether it moved. */
-    boolean migrate(Entry stored) {
-        Entry expected =
-                encodeInCurrentLayout(format.getHalf(stored.key()), format.decode(stored.key(), stored.value()));
-        if (Objects.equals(format.getOrderProperty(stored.key()), format.getOrderProperty(expected.key()))) {
-            return false;
+    /** Moves a stored half to the list that the current layout prescribes, in all snapshots. */
+    void migrate(StoredEntry stored) {
+        byte[] key = stored.key();
+        if (!edgeLayouts.isMigrating(format.getLabel(key))) {
+            return;
         }
-        delete(stored, VersionedStore.UNVERSIONED);
-        insert(expected, VersionedStore.UNVERSIONED);
-        return true;
+        StoredEntry expected = encodeInCurrentLayout(format.getHalf(key), format.decode(key, stored.value()));
+        if (!Arrays.equals(key, expected.key())) {
+            delete(stored, VersionedStore.UNVERSIONED);
+            insert(expected, VersionedStore.UNVERSIONED);
+            edgeLayouts.recordMove(key);
+        }
     }
 
     boolean hasChangedSince(ReadCondition.Adjacency condition, long timestamp) {
@@ -71,17 +72,17 @@ final class EdgeTable {
                 change -> neighbor == null || neighbor.equals(format.getNeighbor(change.copyKey())));
     }
 
-    private Entry encodeInCurrentLayout(Direction half, EdgeRecord edge) {
+    private StoredEntry encodeInCurrentLayout(Direction half, EdgeRecord edge) {
         return format.encode(half, edge, edgeLayouts.getOrderProperty(edge.key().label()));
     }
 
     /** An earlier layout can only have sorted the edge by one of its own properties, or not at all. */
-    private @Nullable Entry findInAnyLayout(Direction half, EdgeRecord edge) {
+    private @Nullable StoredEntry findInAnyLayout(Direction half, EdgeRecord edge) {
         List<@Nullable String> orderProperties = new ArrayList<>();
         orderProperties.add(null);
         orderProperties.addAll(edge.properties().keySet());
         for (String orderProperty : orderProperties) {
-            Entry entry = format.encode(half, edge, orderProperty);
+            StoredEntry entry = format.encode(half, edge, orderProperty);
             if (store.getNewestWithoutCaching(entry.key()) != null) {
                 return entry;
             }
@@ -89,7 +90,7 @@ final class EdgeTable {
         return null;
     }
 
-    private void insert(Entry entry, long timestamp) {
+    private void insert(StoredEntry entry, long timestamp) {
         store.write(entry.key(), timestamp, null, entry.value(), null);
         byte[] lookupKey = format.getLookupKey(entry.key());
         if (lookupKey != null) {
@@ -97,7 +98,7 @@ final class EdgeTable {
         }
     }
 
-    private void delete(Entry entry, long timestamp) {
+    private void delete(StoredEntry entry, long timestamp) {
         store.write(entry.key(), timestamp, entry.value(), null, null);
         byte[] lookupKey = format.getLookupKey(entry.key());
         if (lookupKey != null && !hasParallelEdge(entry.key())) {

@@ -46,6 +46,7 @@ public final class GraphStore implements AutoCloseable {
     private final ClaimTable claims;
     private final AdjacencyReader adjacency;
     private final EdgeOrderMigration migration;
+    private final DroppedClaimSweep claimSweep;
     private final GroupLoader loader;
     private final CacheWarmer warmer;
 
@@ -68,13 +69,22 @@ public final class GraphStore implements AutoCloseable {
         adjacency = new AdjacencyReader(store, layout, names, edgeLayouts);
         loader = new GroupLoader(loop, disk, layout, cache, store);
         warmer = new CacheWarmer(loop, disk, layout, store, engine::hasCacheRoom);
-        migration = new EdgeOrderMigration(loop, store, layout, new EdgeFormat(layout, names), edgeLayouts, edges);
+        migration = new EdgeOrderMigration(loop, store, layout, edgeLayouts, edges);
+        claimSweep = new DroppedClaimSweep(
+                loop,
+                store,
+                layout,
+                claims,
+                metadata.readSweptIndexCount(disk),
+                count -> metadata.writeSweptIndexCount(store, count));
         migration.restart();
     }
 
     /** Sets the schema for later commits. A changed edge order starts a background migration of existing edges. */
     public void setSchema(Schema schema) {
         vertices.setSchema(schema);
+        claims.setSchema(schema);
+        claimSweep.setSchema(schema);
         if (edgeLayouts.setOrders(schema.edgeOrders(), names)) {
             migration.restart();
         }
@@ -221,6 +231,7 @@ public final class GraphStore implements AutoCloseable {
     @Override
     public void close() {
         migration.stop();
+        claimSweep.stop();
         warmer.setEnabled(false);
         engine.release(this);
     }

@@ -9,14 +9,16 @@ import io.stratagraph.runtime.KeyValueReader;
 import java.util.ArrayList;
 import java.util.List;
 
-/** The keys of {@link KeySpace#METADATA}: a header, the edge layouts and one key per dictionary token. */
+/** The keys of {@link KeySpace#METADATA}: a header, the state of the sweeps and one key per dictionary token. */
 final class StoredMetadata {
     static final int FORMAT_VERSION = 1;
 
     private static final Codec<EdgeLayouts.State> LAYOUTS_CODEC = Codecs.forType(EdgeLayouts.State.class);
+    private static final Codec<Integer> COUNT_CODEC = Codecs.forType(Integer.class);
     private static final int HEADER = 0;
     private static final int EDGE_LAYOUTS = 1;
     private static final int NAME = 2;
+    private static final int SWEPT_INDEX_COUNT = 3;
 
     private final KeyLayout layout;
 
@@ -58,6 +60,15 @@ final class StoredMetadata {
 
     void writeEdgeLayouts(VersionedStore store, EdgeLayouts.State state) {
         store.writeUnversioned(startKey(EDGE_LAYOUTS).toByteArray(), LAYOUTS_CODEC.toBytes(state));
+    }
+
+    int readSweptIndexCount(KeyValueReader disk) {
+        byte[] value = disk.get(startKey(SWEPT_INDEX_COUNT).toByteArray());
+        return value == null ? 0 : COUNT_CODEC.fromBytes(value);
+    }
+
+    void writeSweptIndexCount(VersionedStore store, int count) {
+        store.writeUnversioned(startKey(SWEPT_INDEX_COUNT).toByteArray(), COUNT_CODEC.toBytes(count));
     }
 
     /** Returns the dictionary's names in token order. */

@@ -109,6 +109,24 @@ class GraphStoreTest {
     }
 
     @Test
+    void refusesAndThenRemovesClaimsOfDroppedIndex() {
+        fixture.setSchema(
+                List.of(STATUS_INDEX, new IndexDefinition(1, "card", "number", IndexType.LONG, true, 0)), List.of());
+        List<ClaimKey> keys = List.of(
+                ClaimKey.forUniqueValue(0, new byte[1]),
+                ClaimKey.forUniqueValue(1, new byte[1]),
+                ClaimKey.forEdgeId(CARD));
+        keys.forEach(key -> fixture.commit(1, new Mutation.PutClaim(key, new byte[] {1}, 0)));
+        fixture.setSchema(List.of(STATUS_INDEX), List.of());
+
+        assertThatThrownBy(() -> fixture.graph.read(new ReadOperation.Claims(keys), 1))
+                .hasMessageStartingWith("RETRYABLE: The unique index with id=1");
+        fixture.reopen();
+        fixture.simulation.runFor(Duration.ofSeconds(6));
+        assertThat(keys).map(fixture.graph::containsClaim).containsExactly(true, false, true);
+    }
+
+    @Test
     void migratesExistingEdgesToNewOrderAcrossRestart() {
         addPayments(1, 5000);
         fixture.setSchema(List.of(), List.of(new EdgeOrder("paid", "time")));

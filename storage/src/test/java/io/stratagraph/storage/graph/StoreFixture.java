@@ -36,7 +36,7 @@ final class StoreFixture {
     }
 
     void setSchema(List<IndexDefinition> indexes, List<EdgeOrder> edgeOrders) {
-        schema = new Schema(schema.version() + 1, indexes.size(), indexes, edgeOrders);
+        schema = new Schema(schema.version() + 1, Math.max(schema.nextIndexId(), indexes.size()), indexes, edgeOrders);
         graph.setSchema(schema);
     }
 
