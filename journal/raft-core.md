@@ -94,4 +94,8 @@ with 900 ms syncs still elect a leader. With 2 MB entries at 80 MB/s there was n
 
 `RandomFaultsTest` combines loss, duplication, reordering, one-way blocks, pauses, power loss of most nodes at once, old and
 empty disks, slow disks, transfers and membership changes. Seed 258 removed a replica during a snapshot install, and the
-abandoned sink went on writing into the deleted state; sinks now carry a generation. SEEDS_PLACEHOLDER
+abandoned sink went on writing into the deleted state; sinks now carry a generation. After that fix, seeds 250 to 1,749 passed, and
+seeds 2,000 to 5,999 with the later definition of "caught up".
+
+The directed tests fail for each of four deliberate bugs: counting recovering voters, accepting another incarnation's activation,
+forgetting the pre-vote's incarnations, and activating before the rejoin entry is committed.

@@ -39,3 +39,23 @@ where it last saw the partition and refers callers there.
 In simulation, with a commit every 10 ms, growing from 6 to 9 nodes and back, and restarting every node in turn, never left
 200 ms between two commits (`PlacementSimulationTest`).
 
+Real processes on one host, 1 million edges, 12 partitions, `bench run` at 500 operations/s for 230 s. The host's load average was
+60 to 105 on 32 cores, so the times are upper bounds and the latencies mean little.
+
+| Step | Time |
+| --- | --- |
+| 6 to 9 storage nodes: three `cluster add`, then until replicas and leaders are even | 20 s, then 20 s |
+| Decommission those three at once | 10 s |
+| `kill -9` one node, until its replicas are rebuilt | 51 s, of which 45 s are the delay |
+| Restart five nodes in turn | 24 s |
+
+No request failed, no answer was wrong, and `index verify` was clean. The logs show no election under that overload beyond those
+of the transfers, stops and the kill. The worst traversal p99 of any second, 1.5 s, came when leaders moved to the three new
+nodes, probably because their JVMs and caches were cold; nothing warms a node before it leads.
+
+That log was too short to need a snapshot, so a second run used 4 million edges on 3 nodes (load average 20). Draining a node
+into a new one took 14 s and 7 snapshots, and a node restarted with an empty disk was ready after 9 s, again with no failed
+request or wrong answer.
+
+**A bug that only the real run showed.** `cluster stop` signals all nodes at once, and they handed leadership to each other for
+the whole 2 s timeout: 1,327 elections. A stopping node now declines to campaign.

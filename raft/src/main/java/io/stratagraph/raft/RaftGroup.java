@@ -71,6 +71,9 @@ public interface RaftGroup {
      */
     CompletableFuture<Void> transferLeadership(@Nullable String nodeName);
 
+    /** Makes this replica start no further election, not even for a transfer, because its node is about to stop. */
+    void stopCampaigning();
+
     /**
      * Declares a voter lost for good, so that a unanimous election does not wait for it. Call it on every surviving
      * replica, and again after a restart. It loses writes if a majority of the voters were lost or had old disks. If

@@ -35,6 +35,7 @@ final class Elector {
     private long lastContactTick;
     private long campaignTick;
     private boolean hasLeaderContact;
+    private boolean mayCampaign = true;
     private int preVoteAttemptCount;
     private int voteAttemptCount;
     private int priorityDenialCount;
@@ -90,6 +91,10 @@ final class Elector {
 
     boolean isCampaigning() {
         return election != null;
+    }
+
+    void stopCampaigning() {
+        mayCampaign = false;
     }
 
     void waiveVoter(String nodeName) {
@@ -196,7 +201,7 @@ final class Elector {
 
     /** A leader must be able to apply its log, and to describe its state as a snapshot. */
     private boolean canLead() {
-        return !replica.getConfiguration().voters().isEmpty()
+        return mayCampaign && !replica.getConfiguration().voters().isEmpty()
                 && !replica.isStateMissing()
                 && replica.getAppliedIndex() <= log.getLastIndex()
                 && log.getLastPosition().compareTo(log.getHardState().voteFloor()) >= 0;

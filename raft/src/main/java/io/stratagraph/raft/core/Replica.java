@@ -136,6 +136,10 @@ public final class Replica {
         stepDown();
     }
 
+    public void stopCampaigning() {
+        elector.stopCampaigning();
+    }
+
     public void waiveVoter(String nodeName) {
         elector.waiveVoter(nodeName);
     }

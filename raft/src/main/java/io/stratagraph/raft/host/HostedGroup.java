@@ -145,6 +145,11 @@ final class HostedGroup implements RaftGroup, ReplicaEffects {
     }
 
     @Override
+    public void stopCampaigning() {
+        replica.stopCampaigning();
+    }
+
+    @Override
     public void waiveVoter(String nodeName) {
         replica.waiveVoter(nodeName);
     }

@@ -70,6 +70,7 @@ public final class PlacementAgent implements AutoCloseable {
     /** Transfers every leadership that another voter can take. Completes within about two seconds, and never fails. */
     public CompletableFuture<Void> handOffLeadership() {
         close();
+        host.getGroups().forEach(RaftGroup::stopCampaigning);
         return transferAll(loop.getNanos() + HAND_OFF_TIMEOUT_NANOS)
                 .thenCompose(ignored -> loop.delay(HAND_OFF_GRACE_NANOS));
     }

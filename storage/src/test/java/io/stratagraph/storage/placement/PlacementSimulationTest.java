@@ -10,6 +10,8 @@ import io.stratagraph.protocol.cluster.NodeRole;
 import io.stratagraph.raft.RaftGroup;
 import io.stratagraph.simulation.NetworkConditions;
 import io.stratagraph.simulation.SimulatedNode;
+import io.stratagraph.runtime.Futures;
+import io.stratagraph.storage.StorageNode;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -73,6 +75,16 @@ class PlacementSimulationTest {
         cluster.waitUntilSettled();
         assertThat(cluster.getMap()).isEqualTo(map);
         assertThat(cluster.takeLongestCommitGap()).isLessThan(Duration.ofMillis(200));
+    }
+
+    @Test
+    void passesNoLeadershipBetweenNodesThatStopTogether() {
+        cluster = new ElasticCluster(10, 3, 3);
+        RaftGroup group = cluster.storageNodes.get("storage1").getRaftHost().getGroup(0);
+        long term = group.getTerm();
+        cluster.simulation.await(Futures.collectAll(
+                cluster.storageNodes.values().stream().map(StorageNode::handOffLeadership).toList()));
+        assertThat(group.getTerm()).isEqualTo(term);
     }
 
     @Test
