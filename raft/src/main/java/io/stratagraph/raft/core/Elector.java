@@ -201,7 +201,8 @@ final class Elector {
 
     /** A leader must be able to apply its log, and to describe its state as a snapshot. */
     private boolean canLead() {
-        return mayCampaign && !replica.getConfiguration().voters().isEmpty()
+        return mayCampaign
+                && !replica.getConfiguration().voters().isEmpty()
                 && !replica.isStateMissing()
                 && replica.getAppliedIndex() <= log.getLastIndex()
                 && log.getLastPosition().compareTo(log.getHardState().voteFloor()) >= 0;

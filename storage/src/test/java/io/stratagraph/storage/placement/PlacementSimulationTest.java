@@ -8,9 +8,9 @@ import io.stratagraph.protocol.cluster.Decommission;
 import io.stratagraph.protocol.cluster.NodeInfo;
 import io.stratagraph.protocol.cluster.NodeRole;
 import io.stratagraph.raft.RaftGroup;
+import io.stratagraph.runtime.Futures;
 import io.stratagraph.simulation.NetworkConditions;
 import io.stratagraph.simulation.SimulatedNode;
-import io.stratagraph.runtime.Futures;
 import io.stratagraph.storage.StorageNode;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -82,8 +82,9 @@ class PlacementSimulationTest {
         cluster = new ElasticCluster(10, 3, 3);
         RaftGroup group = cluster.storageNodes.get("storage1").getRaftHost().getGroup(0);
         long term = group.getTerm();
-        cluster.simulation.await(Futures.collectAll(
-                cluster.storageNodes.values().stream().map(StorageNode::handOffLeadership).toList()));
+        cluster.simulation.await(Futures.collectAll(cluster.storageNodes.values().stream()
+                .map(StorageNode::handOffLeadership)
+                .toList()));
         assertThat(group.getTerm()).isEqualTo(term);
     }
 
