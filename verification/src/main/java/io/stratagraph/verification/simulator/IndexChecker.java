@@ -15,6 +15,7 @@ import io.stratagraph.protocol.index.KeyRanges;
 import io.stratagraph.protocol.index.Postings;
 import io.stratagraph.protocol.index.SearchPage;
 import io.stratagraph.protocol.index.SearchRequest;
+import io.stratagraph.protocol.index.SearchResponse;
 import io.stratagraph.runtime.NodeAddress;
 import io.stratagraph.simulation.Simulation;
 import io.stratagraph.verification.simulator.cluster.FrontProcess;
@@ -91,8 +92,11 @@ final class IndexChecker {
 
     private List<String> readPostings(String replica, SearchRequest request) {
         NodeAddress address = cluster.getNode(replica).getMachine().getAddress();
-        SearchPage page = call(front ->
+        SearchResponse response = call(front ->
                 front.runtime().getRpc().call(address, IndexMethods.SEARCH, request, CONVERGENCE_TIMEOUT.toNanos()));
+        if (!(response instanceof SearchPage page)) {
+            throw StratagraphException.retryable(replica + " answered " + response);
+        }
         return page.postings().stream()
                 .map(posting -> formatPosting(Postings.getKey(posting), Postings.getVertexId(posting)))
                 .sorted()
