@@ -18,6 +18,7 @@ final class ChangeLog {
     private static final int CHUNK_BITS = 16;
     private static final int CHUNK_LENGTH = 1 << CHUNK_BITS;
     private static final int OFFSET_MASK = CHUNK_LENGTH - 1;
+    private static final int MAX_FREE_ARRAYS = 64;
 
     /** A record that exceeds {@link #CHUNK_LENGTH} has a larger chunk to itself. */
     private static final class Chunk {
@@ -25,8 +26,8 @@ final class ChangeLog {
         int length;
         long maxTimestamp;
 
-        Chunk(int capacity) {
-            bytes = new byte[capacity];
+        Chunk(byte[] bytes) {
+            this.bytes = bytes;
         }
     }
 
@@ -34,6 +35,8 @@ final class ChangeLog {
     private final long[] bucketHeads = new long[KeyLayout.BUCKET_COUNT * 2];
 
     private final List<Chunk> chunks = new ArrayList<>();
+    /** Collected arrays are reused, because the garbage collector would copy each new one until it is tenured. */
+    private final List<byte[]> freeArrays = new ArrayList<>();
     /** The sequence number of {@code chunks.get(0)}. An address is {@code sequence << CHUNK_BITS | offset}. */
     private long firstSequence = 1;
 
@@ -51,7 +54,8 @@ final class ChangeLog {
             byte @Nullable [] delta) {
         int length = Change.computeLength(key, before, after, delta);
         if (chunks.isEmpty() || chunks.getLast().length + length >= CHUNK_LENGTH) {
-            chunks.add(new Chunk(Math.max(CHUNK_LENGTH, length)));
+            boolean reusesArray = length <= CHUNK_LENGTH && !freeArrays.isEmpty();
+            chunks.add(new Chunk(reusesArray ? freeArrays.removeLast() : new byte[Math.max(CHUNK_LENGTH, length)]));
             retainedBytes += chunks.getLast().bytes.length;
         }
         Chunk chunk = chunks.getLast();
@@ -114,7 +118,7 @@ final class ChangeLog {
         return changes;
     }
 
-    /** Returns the packed records from the retained {@code fromAddress} on. Other threads may read them. */
+    /** Returns the packed records from the retained {@code fromAddress} on. Other threads may read them until they are collected. */
     List<Slice> sliceFrom(long fromAddress) {
         List<Slice> slices = new ArrayList<>();
         int offset = (int) fromAddress & OFFSET_MASK;
@@ -134,9 +138,15 @@ final class ChangeLog {
         int count = 0;
         int maxCount = Math.min(chunks.size() - 1, getChunkIndex(address));
         while (count < maxCount && retainedBytes > maxBytes && chunks.get(count).maxTimestamp <= timestamp) {
-            retainedBytes -= chunks.get(count++).bytes.length;
+            byte[] bytes = chunks.get(count++).bytes;
+            retainedBytes -= bytes.length;
+            if (bytes.length == CHUNK_LENGTH) {
+                freeArrays.add(bytes);
+            }
         }
         chunks.subList(0, count).clear();
+        int freeCount = Math.min(freeArrays.size(), Math.min(MAX_FREE_ARRAYS, chunks.size()));
+        freeArrays.subList(freeCount, freeArrays.size()).clear();
         firstSequence += count;
     }
 

@@ -4,7 +4,7 @@ import io.stratagraph.runtime.WriteBatch;
 import java.util.ArrayList;
 import java.util.List;
 
-/** The changes of a {@link GraphStore} that the state store lacked at one moment. Immutable; any thread may use it. */
+/** The changes of a {@link GraphStore} that the state store lacked at one moment. Any thread may use it until it is marked written. */
 public final class DirtyState {
     private final List<Slice> records;
     private final long endAddress;

@@ -155,12 +155,15 @@ public final class GraphStore implements AutoCloseable {
         };
     }
 
-    /** Loads what {@code operation} would miss on a background thread. Returns null if all is cached; never fails. */
+    /**
+     * Completes when {@code operation} can be read from the cache: later in this loop iteration, or after a background
+     * thread has loaded its misses. Returns null if it uses no cache. Never fails.
+     */
     public @Nullable CompletableFuture<Void> prefetch(ReadOperation operation) {
         switch (operation) {
-            case ReadOperation.Vertices read -> read.ids().forEach(id -> loader.request(KeySpace.VERTEX, id));
+            case ReadOperation.Vertices read -> loader.requestAll(KeySpace.VERTEX, read.ids());
             case ReadOperation.Adjacency read ->
-                read.ids().forEach(id -> loader.request(KeySpace.of(read.query().direction()), id));
+                loader.requestAll(KeySpace.of(read.query().direction()), read.ids());
             case ReadOperation.Claims read -> read.keys().forEach(loader::request);
             case ReadOperation.VertexScan _, ReadOperation.EdgeScan _ -> {}
         }

@@ -31,6 +31,16 @@ final class GroupCache {
         return cache.contains(getNamespace(groupKey), layout.getHeader(groupKey.array()), getOwner(groupKey));
     }
 
+    /** See {@link ReadCache#probe}; each of {@code headers} is a {@link KeyLayout#getHeader}. */
+    boolean[] probe(long[] headers, int count) {
+        long[] mixedHashes = new long[count];
+        for (int index = 0; index < count; index++) {
+            int namespace = firstNamespace + (int) (headers[index] >>> Integer.SIZE);
+            mixedHashes[index] = ReadCache.mixHash(namespace, headers[index]);
+        }
+        return cache.probe(mixedHashes);
+    }
+
     void put(Slice groupKey, Slice value) {
         cache.put(getNamespace(groupKey), layout.getHeader(groupKey.array()), getOwner(groupKey), value);
     }

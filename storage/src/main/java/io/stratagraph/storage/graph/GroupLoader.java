@@ -1,33 +1,40 @@
 package io.stratagraph.storage.graph;
 
 import io.stratagraph.model.ElementId;
-import io.stratagraph.model.codec.ByteWriter;
 import io.stratagraph.model.graph.ClaimKey;
 import io.stratagraph.runtime.EventLoop;
 import io.stratagraph.runtime.KeyValueReader;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Loads groups that are missing from the cache on a background thread. The misses of one loop iteration share a batch,
+ * Prepares the groups that the requests of one loop iteration will read, as one batch. Probing the cache for all of them
+ * overlaps the memory latency of their entries. The missing ones are then loaded together on a background thread,
  * because handing work to another thread and back costs more than a look-up.
  */
 final class GroupLoader {
-    /** A batch of this size starts at once, so that a large request does not delay later small ones. */
-    private static final int FULL_BATCH_SIZE = 64;
+    /** A load of this many groups takes no further requests, so that a large request does not delay small ones. */
+    private static final int FULL_LOAD_SIZE = 64;
+
+    /** A caller that waits for the groups from the previous waiter's {@code endIndex} to its own. */
+    private record Waiter(CompletableFuture<Void> loaded, int endIndex) {}
+
+    /** The requested groups, each as its {@link KeyLayout#getHeader} and its {@link ElementId} or {@link ClaimKey}. */
+    private static final class Batch {
+        final LongArrayList headers = new LongArrayList(64);
+        final List<Object> owners = new ArrayList<>(64);
+        final List<Waiter> waiters = new ArrayList<>(32);
+    }
 
     private final EventLoop loop;
     private final KeyValueReader disk;
     private final KeyLayout layout;
     private final GroupCache cache;
     private final VersionedStore store;
-    private final ByteWriter keyWriter = new ByteWriter();
-    private List<byte[]> missingKeys = new ArrayList<>();
-    private List<CompletableFuture<Void>> waiters = new ArrayList<>();
-    /** The first keys of {@link #missingKeys}, for which {@link #waiters} wait. */
-    private int awaitedKeyCount;
+    private Batch batch = new Batch();
 
     GroupLoader(EventLoop loop, KeyValueReader disk, KeyLayout layout, GroupCache cache, VersionedStore store) {
         this.loop = loop;
@@ -38,45 +45,68 @@ final class GroupLoader {
     }
 
     void request(KeySpace space, ElementId vertex) {
-        layout.writeGroupKey(keyWriter, space, vertex);
-        request(Slice.of(keyWriter));
+        batch.headers.add(KeyLayout.getHeader(space.ordinal(), (int) vertex.getHash()));
+        batch.owners.add(vertex);
+    }
+
+    void requestAll(KeySpace space, List<ElementId> vertices) {
+        for (ElementId vertex : vertices) {
+            request(space, vertex);
+        }
     }
 
     void request(ClaimKey claim) {
-        request(Slice.of(layout.getClaimKey(claim)));
+        batch.headers.add(KeyLayout.getHeader(KeySpace.CLAIM.ordinal(), claim.hashCode()));
+        batch.owners.add(claim);
     }
 
     /**
-     * Completes when the groups requested since the last call are loaded. Returns null if all were cached. A failure
-     * surfaces when the group is read.
+     * Completes when the groups requested since the last call are cached: at the end of this iteration if none is
+     * missing. Returns null if there were none. A failure surfaces when the group is read.
      */
     @Nullable
     CompletableFuture<Void> loadRequested() {
-        if (missingKeys.size() == awaitedKeyCount) {
+        if (batch.owners.size() == (batch.waiters.isEmpty() ? 0 : batch.waiters.getLast().endIndex)) {
             return null;
         }
-        if (awaitedKeyCount == 0) {
-            loop.runBeforeFlush(this::startBatch);
+        if (batch.waiters.isEmpty()) {
+            loop.runBeforeFlush(this::finishBatch);
         }
-        awaitedKeyCount = missingKeys.size();
-        // The dependents of one future run in reverse order; each caller has its own, so that they run in order.
-        CompletableFuture<Void> loaded = new CompletableFuture<>();
-        waiters.add(loaded);
-        if (awaitedKeyCount >= FULL_BATCH_SIZE) {
-            startBatch();
-        }
-        return loaded;
+        batch.waiters.add(new Waiter(new CompletableFuture<>(), batch.owners.size()));
+        return batch.waiters.getLast().loaded;
     }
 
-    private void startBatch() {
-        if (waiters.isEmpty()) {
-            return;
+    private void finishBatch() {
+        Batch finished = batch;
+        batch = new Batch();
+        boolean[] isCached = cache.probe(finished.headers.elements(), finished.headers.size());
+        List<byte[]> missingKeys = new ArrayList<>();
+        List<Waiter> blockedWaiters = new ArrayList<>();
+        int index = 0;
+        for (Waiter waiter : finished.waiters) {
+            int earlierMissCount = missingKeys.size();
+            for (; index < waiter.endIndex; index++) {
+                if (!isCached[index]) {
+                    missingKeys.add(getGroupKey(finished.headers.getLong(index), finished.owners.get(index)));
+                }
+            }
+            if (missingKeys.size() == earlierMissCount) {
+                waiter.loaded.complete(null);
+                continue;
+            }
+            blockedWaiters.add(waiter);
+            if (missingKeys.size() >= FULL_LOAD_SIZE) {
+                loadInBackground(missingKeys, blockedWaiters);
+                missingKeys = new ArrayList<>();
+                blockedWaiters = new ArrayList<>();
+            }
         }
-        List<byte[]> keys = missingKeys;
-        List<CompletableFuture<Void>> batchWaiters = waiters;
-        missingKeys = new ArrayList<>();
-        waiters = new ArrayList<>();
-        awaitedKeyCount = 0;
+        if (!blockedWaiters.isEmpty()) {
+            loadInBackground(missingKeys, blockedWaiters);
+        }
+    }
+
+    private void loadInBackground(List<byte[]> keys, List<Waiter> waiters) {
         store.countPrefetchedMisses(keys.size());
         long loadAddress = store.getWrittenAddress();
         loop.runInBackground(
@@ -86,12 +116,12 @@ final class GroupLoader {
                         store.offerLoadedGroup(keys.get(index), values.get(index), loadAddress);
                     }
                 })
-                .whenComplete((_, _) -> batchWaiters.forEach(waiter -> waiter.complete(null)));
+                .whenComplete((_, _) -> waiters.forEach(waiter -> waiter.loaded.complete(null)));
     }
 
-    private void request(Slice groupKey) {
-        if (!cache.contains(groupKey)) {
-            missingKeys.add(groupKey.toByteArray());
-        }
+    private byte[] getGroupKey(long header, Object owner) {
+        return owner instanceof ClaimKey claim
+                ? layout.getClaimKey(claim)
+                : layout.getGroupKey(KeySpace.fromOrdinal((int) (header >>> Integer.SIZE)), (ElementId) owner);
     }
 }

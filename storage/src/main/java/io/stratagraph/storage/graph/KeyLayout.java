@@ -106,8 +106,11 @@ final class KeyLayout {
 
     /** Returns the space and the hash of {@code key} as one number. */
     long getHeader(byte[] key) {
-        return (long) key[prefix.length] << Integer.SIZE
-                | Integer.toUnsignedLong((int) INT.get(key, prefix.length + 1));
+        return getHeader(key[prefix.length], (int) INT.get(key, prefix.length + 1));
+    }
+
+    static long getHeader(int spaceOrdinal, int hash) {
+        return (long) spaceOrdinal << Integer.SIZE | Integer.toUnsignedLong(hash);
     }
 
     /** Returns the change log bucket of {@code key}. It never decreases with the key. */

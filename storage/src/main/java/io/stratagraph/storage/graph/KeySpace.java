@@ -21,6 +21,10 @@ enum KeySpace {
 
     static final int COUNT = values().length;
 
+    static KeySpace fromOrdinal(int ordinal) {
+        return values()[ordinal];
+    }
+
     static KeySpace of(Direction direction) {
         return direction == Direction.OUT ? OUT_EDGE : IN_EDGE;
     }

@@ -26,6 +26,7 @@ final class ReadCache {
     private static final int VALUE_LENGTH_OFFSET = 8;
     private static final int KEY_OFFSET = 10;
 
+    private static final int CACHE_LINE_BYTES = 64;
     private static final int SLOTS_PER_SET = 8;
     private static final int CAPACITY_BYTES_PER_SLOT = 64;
     private static final int ADDRESS_BITS = 48;
@@ -48,6 +49,9 @@ final class ReadCache {
     private long oldestAddress;
 
     private long nextAddress;
+
+    @SuppressWarnings("UnusedVariable") // Keeps the compiler from removing the loads of probe.
+    private long probeChecksum;
 
     ReadCache(long capacityBytes) {
         long setCount = Math.clamp(capacityBytes / CAPACITY_BYTES_PER_SLOT / SLOTS_PER_SET, 1, 1 << 27);
@@ -83,6 +87,34 @@ final class ReadCache {
 
     boolean contains(int namespace, long hash, Slice key) {
         return findSlot(namespace, mixHash(namespace, hash), key) >= 0;
+    }
+
+    /**
+     * Returns for each {@link #mixHash} whether it probably has an entry, and brings those entries into the processor's
+     * cache. No branch depends on a load within its phase, so the loads of all keys overlap.
+     */
+    boolean[] probe(long[] mixedHashes) {
+        long checksum = 0;
+        for (long mixedHash : mixedHashes) {
+            int firstSlot = getFirstSlot(mixedHash);
+            checksum += slots[firstSlot] + slots[firstSlot + SLOTS_PER_SET - 1];
+        }
+        boolean[] isPresent = new boolean[mixedHashes.length];
+        for (int index = 0; index < isPresent.length; index++) {
+            int firstSlot = getFirstSlot(mixedHashes[index]);
+            long tag = mixedHashes[index] << ADDRESS_BITS;
+            for (int slot = firstSlot; slot < firstSlot + SLOTS_PER_SET; slot++) {
+                long address = getAddress(slots[slot]);
+                if ((slots[slot] & ~ADDRESS_MASK) == tag && address >= oldestAddress) {
+                    byte[] segment = getSegment(address);
+                    int offset = getOffset(address);
+                    checksum += segment[offset] + segment[Math.min(offset + CACHE_LINE_BYTES, segmentLength - 1)];
+                    isPresent[index] = true;
+                }
+            }
+        }
+        probeChecksum = checksum;
+        return isPresent;
     }
 
     /** Sets the value of {@code key}, or removes the entry if it is too large. {@code value} is not part of the cache. */
@@ -187,7 +219,7 @@ final class ReadCache {
         System.arraycopy(value.array(), value.offset(), segment, offset + KEY_OFFSET + key.length(), value.length());
     }
 
-    private static long mixHash(int namespace, long hash) {
+    static long mixHash(int namespace, long hash) {
         long mixed = (hash ^ (long) namespace << 40) * 0xBF58476D1CE4E5B9L;
         return mixed ^ (mixed >>> 29);
     }

@@ -1,6 +1,5 @@
 package io.stratagraph.storage.partition;
 
-import io.stratagraph.protocol.transaction.PrepareRecord;
 import io.stratagraph.raft.KeyValueSnapshots;
 import io.stratagraph.raft.RaftGroup;
 import io.stratagraph.raft.RaftHost;
@@ -89,14 +88,13 @@ final class PartitionReplica implements StateMachine {
         for (Command command : Command.Entries.decode(entry)) {
             state.apply(command);
             if (command instanceof Command.Prepare prepare) {
-                prefetchLargeTransaction(state, prepare.transaction());
+                prefetchWrittenRows(state, prepare.transaction());
             }
         }
     }
 
-    private static void prefetchLargeTransaction(PartitionState state, PreparedTransaction transaction) {
-        PrepareRecord record = transaction.getRecord();
-        if (record.getByteCount() >= PrepareService.LARGE_TRANSACTION_BYTES && !record.hasSingleParticipant()) {
+    private static void prefetchWrittenRows(PartitionState state, PreparedTransaction transaction) {
+        if (!transaction.getRecord().hasSingleParticipant()) {
             state.getGraph().prefetch(List.of(), transaction.getMutations());
         }
     }
