@@ -26,6 +26,7 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 
 /** Checks that every index replica holds exactly what storage implies (P4), once writes and faults have stopped. */
@@ -42,18 +43,32 @@ final class IndexChecker {
 
     /** Waits up to 10 s for a clean {@code index verify}, which triggers no pull, with no replica still rebuilding. */
     void waitUntilExact() {
-        cluster.waitUntilEmpty("P4: the index differs from storage", CONVERGENCE_TIMEOUT, () -> {
-            try {
+        waitUntilNoProblem("P4: the index differs from storage", () -> {
                 VerificationReport report = call(front -> new IndexVerifier(front.runtime(), front.view()).verify());
                 return report.clean() ? report.rebuilding() : report.replicas();
-            } catch (StratagraphException e) {
-                return List.of(e.getMessage());
-            }
         });
     }
 
     /** Reads the unverified postings of every replica, and compares them with {@code vertices} independently. */
-    void comparePostings(List<VertexRecord> vertices) {
+void comparePostings(List<VertexRecord> vertices) {
+waitUntilNoProblem("a replica refuses searches", () -> {
+compareAllReplicas(vertices);
+return List.of();
+});
+}
+
+/** A replica that has just been added or rebuilt may refuse for a moment. */
+private void waitUntilNoProblem(String description, Supplier<List<?>> findProblems) {
+cluster.waitUntilEmpty(description, CONVERGENCE_TIMEOUT, () -> {
+try {
+return findProblems.get();
+} catch (StratagraphException e) {
+return List.of(e.getMessage());
+}
+});
+}
+
+private void compareAllReplicas(List<VertexRecord> vertices) {
         long timestamp = call(front -> front.view().getTimestamp());
         ClusterMap map = cluster.getReadyFronts().getFirst().view().getMap();
         for (ShardPlacement shard : map.shards()) {

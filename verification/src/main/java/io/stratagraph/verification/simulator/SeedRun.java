@@ -3,9 +3,9 @@ package io.stratagraph.verification.simulator;
 import io.stratagraph.model.ErrorCode;
 import io.stratagraph.protocol.cluster.NodeRole;
 import io.stratagraph.simulation.Simulation;
-import io.stratagraph.verification.simulator.cluster.ClusterLayout;
 import io.stratagraph.verification.simulator.cluster.FrontProcess;
 import io.stratagraph.verification.simulator.cluster.SimulatedCluster;
+import io.stratagraph.verification.simulator.cluster.SimulatedLayout;
 import io.stratagraph.verification.simulator.fault.FaultInjector;
 import io.stratagraph.verification.simulator.history.CommitObserver;
 import io.stratagraph.verification.simulator.history.History;
@@ -75,7 +75,7 @@ public final class SeedRun {
             });
         }
         simulation.getNetwork().addInterceptor(commits);
-        cluster = new SimulatedCluster(simulation, ClusterLayout.draw(random));
+        cluster = new SimulatedCluster(simulation, SimulatedLayout.draw(random));
         history = new History(simulation::getNanos);
         clients = new Clients(cluster, history);
         workload = new WorkloadMix(new Accounts(random, random.nextInt(3, 16)));
@@ -90,11 +90,11 @@ public final class SeedRun {
         schemaOperator.installSchema();
         waitForSchema();
         execute(workload.createAccounts());
-        int faultCount = runWithFaults();
+        FaultInjector faults = runWithFaults();
         log.accept("phase: recovery");
         cluster.waitUntilEmpty("these requests have not ended", RECOVERY_TIMEOUT, clients::getRunningRequests);
-        indexChecker.waitUntilExact();
-        cluster.waitUntilReady(RECOVERY_TIMEOUT);
+        cluster.waitUntilEmpty("these nodes are not removed", RECOVERY_TIMEOUT, faults::getLeavingNodes);
+indexChecker.waitUntilExact(); cluster.waitUntilReady(RECOVERY_TIMEOUT);
         waitForSchema();
         log.accept("phase: progress");
         for (int count = 0;
@@ -107,12 +107,11 @@ public final class SeedRun {
         return new Result(
                 history.getRequests().size(),
                 history.getSuccessCount(),
-                faultCount,
-                simulation.getEventCount(),
+                faults.getFaultCount(), simulation.getEventCount(),
                 simulation.getDigest());
     }
 
-    private int runWithFaults() {
+    private FaultInjector runWithFaults() {
         log.accept("phase: faults");
         Duration period = Duration.ofMillis(random.nextInt(2000, 8000));
         FaultInjector faults = new FaultInjector(cluster, line -> log.accept("fault: " + line));
@@ -138,7 +137,7 @@ public final class SeedRun {
                 () -> cluster.getNodes(NodeRole.FRONT).stream()
                         .filter(node -> !node.isReady())
                         .toList());
-        return faults.getFaultCount();
+        return faults;
     }
 
     private void sendRandomRequest() {

@@ -16,20 +16,20 @@ import org.jspecify.annotations.Nullable;
 public final class ClusterNode {
     private final SimulatedNode machine;
     private final NodeConfig config;
-    private final ClusterLayout layout;
+    private final SimulatedLayout layout;
     private BooleanSupplier readiness = () -> false;
     private @Nullable FrontProcess front;
-    private boolean hasLostData;
+    private boolean isRetired;
 
-    ClusterNode(SimulatedNode machine, NodeConfig config, ClusterLayout layout) {
+    ClusterNode(SimulatedNode machine, NodeConfig config, SimulatedLayout layout) {
         this.machine = machine;
         this.config = config;
         this.layout = layout;
     }
 
-    /** Starts a process unless one is running. */
+    /** Starts a process unless one is running or the node is retired. */
     public void start() {
-        if (machine.isRunning()) {
+        if (machine.isRunning() || isRetired) {
             return;
         }
         readiness = () -> false;
@@ -52,15 +52,15 @@ public final class ClusterNode {
         return isReady() ? front : null;
     }
 
-    /** Records that the node's disk lost data, so that it counts as a lost replica until it is ready again. */
-    public void markDataLost() {
-        hasLostData = true;
-    }
+/** Cuts the power for good. */
+public void retire() {
+isRetired = true;
+machine.crash();
+}
 
-    public boolean hasLostData() {
-        hasLostData &= !isReady();
-        return hasLostData;
-    }
+public boolean isRetired() {
+return isRetired;
+}
 
     public SimulatedNode getMachine() {
         return machine;
@@ -76,7 +76,7 @@ public final class ClusterNode {
     }
 
     private BooleanSupplier startStorage(NodeRuntime runtime) {
-        StorageNode node = new StorageNode(runtime, config, layout.raftOptions(), layout.partitionOptions());
+        StorageNode node = new StorageNode(runtime, config, layout.raftOptions(), layout.partitionOptions(), layout.rebuildDelay());
         node.start();
         return node::isReady;
     }

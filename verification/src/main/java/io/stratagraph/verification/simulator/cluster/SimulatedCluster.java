@@ -9,6 +9,7 @@ import io.stratagraph.simulation.Simulation;
 import io.stratagraph.verification.simulator.history.Violation;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -21,12 +22,13 @@ public final class SimulatedCluster {
     private static final Duration POLL_INTERVAL = Duration.ofMillis(20);
 
     private final Simulation simulation;
-    private final ClusterLayout layout;
+    private final SimulatedLayout layout;
     private final Map<String, NodeAddress> metadataVoters = new LinkedHashMap<>();
     private final List<ClusterNode> nodes = new ArrayList<>();
+private final Map<String, ClusterNode> nodesEverAdded = new HashMap<>();
 
     /** Creates and starts the nodes {@code storage1}, {@code index1}, {@code front1} and so on. */
-    public SimulatedCluster(Simulation simulation, ClusterLayout layout) {
+    public SimulatedCluster(Simulation simulation, SimulatedLayout layout) {
         this.simulation = simulation;
         this.layout = layout;
         for (int index = 0; index < layout.shape().storageNodeCount(); index++) {
@@ -41,21 +43,27 @@ public final class SimulatedCluster {
 
     /** Adds a node with an empty disk, whose process starts with the next event. */
     public ClusterNode addNode(NodeRole role) {
-        SimulatedNode machine =
-                simulation.addNode(role.toString() + (getNodes(role).size() + 1));
+        long number = 1 + nodesEverAdded.values().stream().filter(other -> other.getRole() == role).count();
+SimulatedNode machine = simulation.addNode(role.toString() + number);
         NodeInfo info = new NodeInfo(machine.getName(), role, machine.getAddress(), machine.getAddress(), "");
         ClusterNode node = new ClusterNode(
                 machine, new NodeConfig(info, metadataVoters, layout.shape(), layout.cacheBytes()), layout);
-        nodes.add(node);
+        nodesEverAdded.put(machine.getName(), node);
+nodes.add(node);
         node.start();
         return node;
     }
+
+public void removeNode(ClusterNode node) {
+node.retire();
+nodes.remove(node);
+}
 
     public Simulation getSimulation() {
         return simulation;
     }
 
-    public ClusterLayout getLayout() {
+    public SimulatedLayout getLayout() {
         return layout;
     }
 
@@ -68,10 +76,7 @@ public final class SimulatedCluster {
     }
 
     public ClusterNode getNode(String name) {
-        return nodes.stream()
-                .filter(node -> node.toString().equals(name))
-                .findFirst()
-                .orElseThrow();
+        return Objects.requireNonNull(nodesEverAdded.get(name), name);
     }
 
     /** Returns the front servers that a load balancer would send requests to. */

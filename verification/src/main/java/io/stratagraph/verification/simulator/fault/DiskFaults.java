@@ -13,21 +13,15 @@ import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
-/**
- * Old, empty, corrupt, full and slow disks.
- *
- * <p>Invariant: the storage nodes that have lost data and are not ready again are fewer than half of the replica count,
- * which is the limit of P1. Index nodes may all lose their data at once.
- */
+/** Old, empty, corrupt, full and slow disks. */
 final class DiskFaults {
     private final SimulatedCluster cluster;
     private final RandomGenerator random;
     private final Map<String, List<SimulatedNode.DiskImage>> images = new HashMap<>();
+    private final LossBudget budget;
 
-    /** Nodes with a corrupt or full disk that has not been repaired yet. */
-    private final List<ClusterNode> brokenNodes = new ArrayList<>();
-
-    DiskFaults(SimulatedCluster cluster, RandomGenerator random) {
+    DiskFaults(SimulatedCluster cluster, RandomGenerator random, LossBudget budget) {
+this.budget = budget;
         this.cluster = cluster;
         this.random = random;
     }
@@ -44,7 +38,7 @@ final class DiskFaults {
     /** Saves the disk of every node, for a later "old disk". */
     void captureDisks() {
         for (ClusterNode node : cluster.getNodes()) {
-            if (!brokenNodes.contains(node)) {
+            if (!budget.isReserved(node)) {
                 images.computeIfAbsent(node.toString(), name -> new ArrayList<>())
                         .add(node.getMachine().captureDisk());
             }
@@ -59,24 +53,24 @@ final class DiskFaults {
     }
 
     private @Nullable Runnable replaceDisk(ClusterNode victim, Consumer<SimulatedNode> replacement) {
-        if (!canLoseData(victim)) {
+        if (!budget.canLose(victim)) {
             return null;
         }
         victim.getMachine().crash();
-        victim.markDataLost();
+        budget.recordLoss(victim);
         replacement.accept(victim.getMachine());
         return victim::start;
     }
 
     /** The node may stop or go on, but must give no wrong answer. In the end the operator empties its disk. */
     private @Nullable Runnable corrupt(ClusterNode victim) {
-        if (victim.getRole() != NodeRole.STORAGE || !canLoseData(victim)) {
+        if (victim.getRole() != NodeRole.STORAGE || !budget.canLose(victim)) {
             return null;
         }
         SimulatedNode machine = victim.getMachine();
         Runnable repair = breakDisk(victim, () -> {
             machine.kill();
-            victim.markDataLost();
+            budget.recordLoss(victim);
             machine.wipeDisk();
         });
         machine.corruptRandomByte();
@@ -88,7 +82,7 @@ final class DiskFaults {
     }
 
     private @Nullable Runnable fill(ClusterNode victim) {
-        if (victim.getRole() == NodeRole.FRONT || brokenNodes.contains(victim)) {
+        if (victim.getRole() == NodeRole.FRONT || budget.isReserved(victim)) {
             return null;
         }
         victim.getMachine().setDiskFull(true);
@@ -96,12 +90,10 @@ final class DiskFaults {
     }
 
     private Runnable breakDisk(ClusterNode victim, Runnable repair) {
-        brokenNodes.add(victim);
-        victim.getMachine().expectFailure();
+        budget.reserve(victim);
         return () -> {
             repair.run();
-            brokenNodes.remove(victim);
-            victim.getMachine().forbidFailure();
+            budget.release(victim);
             victim.start();
         };
     }
@@ -114,14 +106,4 @@ final class DiskFaults {
         return () -> victim.getMachine().setSyncLatency(Duration.ofNanos(100_000), Duration.ofMillis(2));
     }
 
-    private boolean canLoseData(ClusterNode victim) {
-        if (victim.getRole() == NodeRole.FRONT || brokenNodes.contains(victim)) {
-            return false;
-        }
-        long otherLostCount = cluster.getNodes(NodeRole.STORAGE).stream()
-                .filter(node -> !node.equals(victim) && (node.hasLostData() || brokenNodes.contains(node)))
-                .count();
-        return victim.getRole() == NodeRole.INDEX
-                || otherLostCount < cluster.getLayout().shape().replicaCount() / 2;
-    }
 }

@@ -13,6 +13,7 @@ import java.util.BitSet;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
@@ -29,13 +30,16 @@ public final class FaultInjector implements SimulatedNetwork.Interceptor {
     private static final long MAX_STRIKE_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(3);
     private static final List<Integer> MAX_DURATION_MILLIS = List.of(5, 100, 1000, 1000, 2000, 4000);
 
-    private record Trigger(int methodId, boolean isRequest) {}
+    private static final int MIN_KIND_COUNT = 3;
+
+private record Trigger(int methodId, boolean isRequest) {}
 
     private final SimulatedCluster cluster;
     private final Simulation simulation;
     private final RandomGenerator random;
     private final Consumer<String> log;
     private final DiskFaults diskFaults;
+private final MembershipFaults membershipFaults;
     private final List<Map.Entry<String, Fault>> faults = new ArrayList<>();
     private final BitSet seenMethodIds = new BitSet();
     private final List<Trigger> triggers = new ArrayList<>();
@@ -49,15 +53,21 @@ public final class FaultInjector implements SimulatedNetwork.Interceptor {
         this.simulation = cluster.getSimulation();
         this.random = simulation.getRandom();
         this.log = log;
-        this.diskFaults = new DiskFaults(cluster, random);
+        LossBudget budget = new LossBudget(cluster);
+this.diskFaults = new DiskFaults(cluster, random, budget);
+this.membershipFaults = new MembershipFaults(cluster, budget);
         this.interception = simulation.getNetwork().addInterceptor(this);
         Map<String, Fault> all = new TreeMap<>(diskFaults.getFaults());
         all.putAll(new ProcessFaults(cluster, random).getFaults());
         all.putAll(new NetworkFaults(cluster, random).getFaults());
-        faults.addAll(all.entrySet());
+        if (random.nextBoolean()) {
+all.putAll(membershipFaults.getFaults());
+}
+faults.addAll(all.entrySet());
         Collections.shuffle(faults, random);
-        // At least six kinds remain, so one of them is not a disk fault and applies to every node.
-        faults.subList(random.nextInt(6, faults.size() + 1), faults.size()).clear();
+        faults.subList(random.nextInt(MIN_KIND_COUNT, faults.size() + 1), faults.size()).clear();
+// The others may all refuse a victim.
+faults.add(Map.entry("kill", Objects.requireNonNull(all.get("kill"))));
     }
 
     /** Schedules {@code count} faults and a few disk images at random times within {@code period}. */
@@ -78,7 +88,12 @@ public final class FaultInjector implements SimulatedNetwork.Interceptor {
         List.copyOf(repairs).forEach(Runnable::run);
     }
 
-    public int getFaultCount() {
+    /** Returns the nodes whose decommission has not finished. */
+public List<ClusterNode> getLeavingNodes() {
+return membershipFaults.getLeavingNodes();
+}
+
+public int getFaultCount() {
         return faultCount;
     }
 

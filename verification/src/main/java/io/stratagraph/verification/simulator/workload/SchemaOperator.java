@@ -9,6 +9,7 @@ import io.stratagraph.model.schema.SchemaSpec;
 import io.stratagraph.runtime.Futures;
 import io.stratagraph.simulation.Simulation;
 import io.stratagraph.verification.simulator.cluster.FrontProcess;
+import io.stratagraph.verification.simulator.cluster.OperatorClient;
 import io.stratagraph.verification.simulator.cluster.SimulatedCluster;
 import java.util.ArrayList;
 import java.util.List;
@@ -17,19 +18,15 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import java.util.random.RandomGenerator;
 
-/** Adds and drops indexes and the edge order under load, as {@code schema apply} does, retrying through any front. */
+/** Adds and drops indexes and the edge order under load, as {@code schema apply} does. */
 public final class SchemaOperator {
-    private static final long RETRY_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
-
-    private final SimulatedCluster cluster;
-    private final Simulation simulation;
+    private final OperatorClient client;
     private final RandomGenerator random;
     private CompletableFuture<?> lastChange = CompletableFuture.completedFuture(null);
 
     public SchemaOperator(SimulatedCluster cluster) {
-        this.cluster = cluster;
-        this.simulation = cluster.getSimulation();
-        this.random = simulation.getRandom();
+this.client = new OperatorClient(cluster);
+this.random = cluster.getSimulation().getRandom();
     }
 
     /** Stores {@link Accounts#SCHEMA} in an empty cluster. */
@@ -58,51 +55,16 @@ public final class SchemaOperator {
 
     private void apply(SchemaSpec spec) {
         lastChange = lastChange
-                .thenCompose(ignored -> callWithRetries(front -> new SchemaStore(front.view()).apply(spec, false)))
+                .thenCompose(ignored -> client.callWithRetries(front -> new SchemaStore(front.view()).apply(spec, false)))
                 .thenCompose(change -> buildIndexes(new byte[0]));
     }
 
     private CompletableFuture<Void> buildIndexes(byte[] continuation) {
-        return callWithRetries(front ->
+        return client.callWithRetries(front ->
                         new IndexActivator(front.runtime(), front.view(), front.transactions()).advance(continuation))
                 .thenCompose(progress -> progress.done()
                         ? CompletableFuture.completedFuture(null)
                         : buildIndexes(progress.continuation()));
     }
 
-    private <T> CompletableFuture<T> callWithRetries(Function<FrontProcess, CompletableFuture<T>> step) {
-        CompletableFuture<T> result = new CompletableFuture<>();
-        attempt(step, result);
-        return result;
-    }
-
-    private <T> void attempt(Function<FrontProcess, CompletableFuture<T>> step, CompletableFuture<T> result) {
-        List<FrontProcess> fronts = cluster.getReadyFronts();
-        if (fronts.isEmpty()) {
-            simulation.schedule(RETRY_DELAY_NANOS, () -> attempt(step, result));
-            return;
-        }
-        FrontProcess front = fronts.get(random.nextInt(fronts.size()));
-        CompletableFuture<T> call = front.call(step);
-        call.whenComplete((value, error) -> {
-            if (error == null) {
-                result.complete(value);
-            } else if (!(Futures.unwrap(error) instanceof StratagraphException)) {
-                simulation.reportFailure("A schema operation failed without an error code: " + error, error);
-            }
-        });
-        watch(front, call, () -> attempt(step, result));
-    }
-
-    /** Runs {@code retry} if {@code call} fails or its front server dies. */
-    private void watch(FrontProcess front, CompletableFuture<?> call, Runnable retry) {
-        simulation.schedule(RETRY_DELAY_NANOS, () -> {
-            if (call.isCompletedExceptionally()
-                    || (!call.isDone() && !cluster.getReadyFronts().contains(front))) {
-                retry.run();
-            } else if (!call.isDone()) {
-                watch(front, call, retry);
-            }
-        });
-    }
 }

@@ -2,24 +2,26 @@ package io.stratagraph.verification.simulator.cluster;
 
 import io.stratagraph.protocol.cluster.ClusterShape;
 import io.stratagraph.raft.RaftOptions;
+import io.stratagraph.storage.StorageNode;
 import io.stratagraph.storage.partition.PartitionOptions;
 import java.time.Duration;
 import java.util.random.RandomGenerator;
 
 /** The size and the limits of a simulated cluster. */
-public record ClusterLayout(
+public record SimulatedLayout(
         int frontCount,
         ClusterShape shape,
         RaftOptions raftOptions,
         PartitionOptions partitionOptions,
-        long cacheBytes,
+        Duration rebuildDelay,
+long cacheBytes,
         boolean forwardsIntents) {
     /** Three storage nodes with two partitions, one index shard with two replicas, and the production limits. */
-    public static final ClusterLayout SMALL = new ClusterLayout(
-            2, new ClusterShape(3, 2, 2, 3, 2), RaftOptions.DEFAULT, PartitionOptions.DEFAULT, 16 << 20, false);
+    public static final SimulatedLayout SMALL = new SimulatedLayout(
+            2, new ClusterShape(3, 2, 2, 3, 2), RaftOptions.DEFAULT, PartitionOptions.DEFAULT, StorageNode.DEFAULT_REBUILD_DELAY, 16 << 20, false);
 
     /** Draws 3 or 5 replicas, and often limits so low that a short run truncates, collects, evicts and rebuilds. */
-    public static ClusterLayout draw(RandomGenerator random) {
+    public static SimulatedLayout draw(RandomGenerator random) {
         int replicaCount = random.nextInt(4) == 0 ? 5 : 3;
         int storageCount = replicaCount + (random.nextInt(3) == 0 ? 1 : 0);
         int indexCount = random.nextInt(4) == 0 ? 4 : 2;
@@ -32,12 +34,13 @@ public record ClusterLayout(
                         ? Duration.ofMillis(random.nextInt(1000, 3000))
                         : PartitionOptions.DEFAULT.historyWindow(),
                 random.nextBoolean() ? random.nextInt(8, 64) : PartitionOptions.DEFAULT.maxIntentCount());
-        return new ClusterLayout(
+        return new SimulatedLayout(
                 random.nextInt(2, 4),
                 shape,
                 random.nextInt(4) == 0 ? RaftOptions.DEFAULT : RaftOptions.MINIMAL,
                 partitionOptions,
-                random.nextBoolean() ? 16 << 20 : random.nextInt(1 << 10, 32 << 10),
+random.nextInt(3) == 0 ? Duration.ofMillis(random.nextInt(1500, 4000)) : StorageNode.DEFAULT_REBUILD_DELAY,
+random.nextBoolean() ? 16 << 20 : random.nextInt(1 << 10, 32 << 10),
                 random.nextBoolean());
     }
 }

@@ -1,0 +1,69 @@
+package io.stratagraph.verification.simulator.fault;
+
+import io.stratagraph.model.StratagraphException;
+import io.stratagraph.protocol.cluster.Decommission;
+import io.stratagraph.verification.simulator.cluster.ClusterNode;
+import io.stratagraph.verification.simulator.cluster.OperatorClient;
+import io.stratagraph.verification.simulator.cluster.SimulatedCluster;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** Adds nodes and replaces running or destroyed ones, so that replicas move while other faults strike. */
+final class MembershipFaults {
+    private static final int MAX_CHANGE_COUNT = 3;
+
+    private final SimulatedCluster cluster;
+    private final LossBudget budget;
+    private final OperatorClient operator;
+    private final List<ClusterNode> leavingNodes = new ArrayList<>();
+    private int changeCount;
+
+    MembershipFaults(SimulatedCluster cluster, LossBudget budget) {
+        this.cluster = cluster;
+        this.budget = budget;
+        this.operator = new OperatorClient(cluster);
+    }
+
+    Map<String, Fault> getFaults() {
+        return Map.of(
+                "new node", this::addNode,
+                "decommission", victim -> replace(victim, () -> {}),
+                "permanent loss", victim -> replace(victim, victim::retire));
+    }
+
+    /** Returns the nodes whose decommission has not finished. */
+    List<ClusterNode> getLeavingNodes() {
+        return leavingNodes;
+    }
+
+    private @Nullable Runnable addNode(ClusterNode peer) {
+        if (changeCount == MAX_CHANGE_COUNT) {
+            return null;
+        }
+        changeCount++;
+        cluster.addNode(peer.getRole());
+        return () -> {};
+    }
+
+    /** A running node counts as lost too, because it is declared lost if another fault takes it down meanwhile. */
+    private @Nullable Runnable replace(ClusterNode victim, Runnable failure) {
+        if (!budget.canLose(victim) || addNode(victim) == null) {
+            return null;
+        }
+        budget.reserve(victim);
+        leavingNodes.add(victim);
+        failure.run();
+        operator.callWithRetries(front -> front.view().decommissionNode(victim.toString()).thenAccept(progress -> {
+                    if (progress.state() != Decommission.State.REMOVED) {
+                        throw StratagraphException.retryable("Not removed yet: " + progress);
+                    }
+                }))
+                .thenRun(() -> cluster.getSimulation().schedule(0, () -> {
+                    leavingNodes.remove(victim);
+                    cluster.removeNode(victim);
+                }));
+        return () -> {};
+    }
+}
