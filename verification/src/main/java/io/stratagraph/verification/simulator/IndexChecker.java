@@ -110,9 +110,9 @@ private void compareAllReplicas(List<VertexRecord> vertices) {
         SearchResponse response = call(front ->
                 front.runtime().getRpc().call(address, IndexMethods.SEARCH, request, CONVERGENCE_TIMEOUT.toNanos()));
         if (!(response instanceof SearchPage page)) {
-            throw StratagraphException.retryable(replica + " answered " + response);
-        }
-        return page.postings().stream()
+throw StratagraphException.retryable(replica + " answered " + response);
+}
+return page.postings().stream()
                 .map(posting -> formatPosting(Postings.getKey(posting), Postings.getVertexId(posting)))
                 .sorted()
                 .toList();
