@@ -47,9 +47,9 @@ public final class ClusterNode {
         return machine.isRunning() && readiness.getAsBoolean();
     }
 
-    /** Returns the running process of a front server that has a cluster map, or null. */
+    /** Returns the running process of a front server, or null. */
     public @Nullable FrontProcess findFront() {
-        return isReady() ? front : null;
+        return machine.isRunning() ? front : null;
     }
 
 /** Cuts the power for good. */

@@ -9,7 +9,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import java.util.random.RandomGenerator;
 
-/** Repeats an idempotent operator command, through any ready front server, until it succeeds. */
+/** Repeats an idempotent operator command, through any running front server, until it succeeds. */
 public final class OperatorClient {
 private static final long RETRY_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
@@ -30,7 +30,7 @@ this.random = simulation.getRandom();
     }
 
     private <T> void attempt(Function<FrontProcess, CompletableFuture<T>> step, CompletableFuture<T> result) {
-        List<FrontProcess> fronts = cluster.getReadyFronts();
+        List<FrontProcess> fronts = cluster.getRunningFronts();
         if (fronts.isEmpty()) {
             simulation.schedule(RETRY_DELAY_NANOS, () -> attempt(step, result));
             return;
@@ -51,7 +51,7 @@ this.random = simulation.getRandom();
     private void watch(FrontProcess front, CompletableFuture<?> call, Runnable retry) {
         simulation.schedule(RETRY_DELAY_NANOS, () -> {
             if (call.isCompletedExceptionally()
-                    || (!call.isDone() && !cluster.getReadyFronts().contains(front))) {
+                    || (!call.isDone() && !cluster.getRunningFronts().contains(front))) {
                 retry.run();
             } else if (!call.isDone()) {
                 watch(front, call, retry);

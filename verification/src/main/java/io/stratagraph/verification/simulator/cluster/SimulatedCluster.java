@@ -81,6 +81,11 @@ nodes.remove(node);
 
     /** Returns the front servers that a load balancer would send requests to. */
     public List<FrontProcess> getReadyFronts() {
+return getRunningFronts().stream().filter(front -> front.view().isReady()).toList();
+}
+
+/** Also returns the front servers without a cluster map, which an operator may still address. */
+public List<FrontProcess> getRunningFronts() {
         return getNodes(NodeRole.FRONT).stream()
                 .map(ClusterNode::findFront)
                 .filter(Objects::nonNull)
