@@ -4,9 +4,9 @@ import io.stratagraph.model.codec.Codec;
 import io.stratagraph.model.codec.Codecs;
 import io.stratagraph.protocol.cluster.ClusterMap;
 import io.stratagraph.protocol.cluster.ClusterView;
+import io.stratagraph.protocol.cluster.MetadataProtocol;
 import io.stratagraph.protocol.cluster.MetadataProtocol.TimestampRequest;
 import io.stratagraph.protocol.cluster.MetadataProtocol.TimestampResponse;
-import io.stratagraph.protocol.cluster.MetadataProtocol;
 import io.stratagraph.protocol.cluster.NodeConfig;
 import io.stratagraph.protocol.cluster.NodeInfo;
 import io.stratagraph.raft.RaftGroup;
@@ -45,7 +45,7 @@ public final class MetadataService {
 
     private final NodeRuntime runtime;
     private final NodeConfig config;
-private final ClusterView view;
+    private final ClusterView view;
     private final RaftHost host;
     private final KeyValueStore store;
     private final Duration rebuildDelay;
@@ -68,7 +68,7 @@ private final ClusterView view;
             Duration rebuildDelay) {
         this.runtime = runtime;
         this.config = view.getConfig();
-this.view = view;
+        this.view = view;
         this.host = host;
         this.store = store;
         this.rebuildDelay = rebuildDelay;
@@ -108,11 +108,12 @@ this.view = view;
     }
 
     private CompletableFuture<TimestampResponse> answerTimestamp(TimestampRequest request) {
-if (replica == null && !view.isReady()) {
-// The caller takes this node for a voter. After an old or empty disk, only a map could confirm that, but the
-// election that must precede a map may need this node's vote. The first map removes an unlisted replica.
-openReplica(List.of());
-}
+        if (replica == null && !view.isReady()) {
+            // The caller takes this node for a voter. After an old or empty disk, only a map could confirm that, but
+            // the
+            // election that must precede a map may need this node's vote. The first map removes an unlisted replica.
+            openReplica(List.of());
+        }
         // A replica that started with an empty disk learns from its log where its own node must ask for a map.
         Directory known = directory.mapVersion() == 0 && replica != null ? Directory.of(replica.getMap()) : directory;
         List<NodeInfo> hints = request.mapVersion() < known.mapVersion() ? known.replicas() : List.of();

@@ -44,31 +44,31 @@ final class IndexChecker {
     /** Waits up to 10 s for a clean {@code index verify}, which triggers no pull, with no replica still rebuilding. */
     void waitUntilExact() {
         waitUntilNoProblem("P4: the index differs from storage", () -> {
-                VerificationReport report = call(front -> new IndexVerifier(front.runtime(), front.view()).verify());
-                return report.clean() ? report.rebuilding() : report.replicas();
+            VerificationReport report = call(front -> new IndexVerifier(front.runtime(), front.view()).verify());
+            return report.clean() ? report.rebuilding() : report.replicas();
         });
     }
 
     /** Reads the unverified postings of every replica, and compares them with {@code vertices} independently. */
-void comparePostings(List<VertexRecord> vertices) {
-waitUntilNoProblem("a replica refuses searches", () -> {
-compareAllReplicas(vertices);
-return List.of();
-});
-}
+    void comparePostings(List<VertexRecord> vertices) {
+        waitUntilNoProblem("a replica refuses searches", () -> {
+            compareAllReplicas(vertices);
+            return List.of();
+        });
+    }
 
-/** A replica that has just been added or rebuilt may refuse for a moment. */
-private void waitUntilNoProblem(String description, Supplier<List<?>> findProblems) {
-cluster.waitUntilEmpty(description, CONVERGENCE_TIMEOUT, () -> {
-try {
-return findProblems.get();
-} catch (StratagraphException e) {
-return List.of(e.getMessage());
-}
-});
-}
+    /** A replica that has just been added or rebuilt may refuse for a moment. */
+    private void waitUntilNoProblem(String description, Supplier<List<?>> findProblems) {
+        cluster.waitUntilEmpty(description, CONVERGENCE_TIMEOUT, () -> {
+            try {
+                return findProblems.get();
+            } catch (StratagraphException e) {
+                return List.of(e.getMessage());
+            }
+        });
+    }
 
-private void compareAllReplicas(List<VertexRecord> vertices) {
+    private void compareAllReplicas(List<VertexRecord> vertices) {
         long timestamp = call(front -> front.view().getTimestamp());
         ClusterMap map = cluster.getReadyFronts().getFirst().view().getMap();
         for (ShardPlacement shard : map.shards()) {
@@ -110,9 +110,9 @@ private void compareAllReplicas(List<VertexRecord> vertices) {
         SearchResponse response = call(front ->
                 front.runtime().getRpc().call(address, IndexMethods.SEARCH, request, CONVERGENCE_TIMEOUT.toNanos()));
         if (!(response instanceof SearchPage page)) {
-throw StratagraphException.retryable(replica + " answered " + response);
-}
-return page.postings().stream()
+            throw StratagraphException.retryable(replica + " answered " + response);
+        }
+        return page.postings().stream()
                 .map(posting -> formatPosting(Postings.getKey(posting), Postings.getVertexId(posting)))
                 .sorted()
                 .toList();

@@ -94,7 +94,8 @@ public final class SeedRun {
         log.accept("phase: recovery");
         cluster.waitUntilEmpty("these requests have not ended", RECOVERY_TIMEOUT, clients::getRunningRequests);
         cluster.waitUntilEmpty("these nodes are not removed", RECOVERY_TIMEOUT, faults::getLeavingNodes);
-indexChecker.waitUntilExact(); cluster.waitUntilReady(RECOVERY_TIMEOUT);
+        indexChecker.waitUntilExact();
+        cluster.waitUntilReady(RECOVERY_TIMEOUT);
         waitForSchema();
         log.accept("phase: progress");
         for (int count = 0;
@@ -107,7 +108,8 @@ indexChecker.waitUntilExact(); cluster.waitUntilReady(RECOVERY_TIMEOUT);
         return new Result(
                 history.getRequests().size(),
                 history.getSuccessCount(),
-                faults.getFaultCount(), simulation.getEventCount(),
+                faults.getFaultCount(),
+                simulation.getEventCount(),
                 simulation.getDigest());
     }
 

@@ -52,15 +52,15 @@ public final class ClusterNode {
         return machine.isRunning() ? front : null;
     }
 
-/** Cuts the power for good. */
-public void retire() {
-isRetired = true;
-machine.crash();
-}
+    /** Cuts the power for good. */
+    public void retire() {
+        isRetired = true;
+        machine.crash();
+    }
 
-public boolean isRetired() {
-return isRetired;
-}
+    public boolean isRetired() {
+        return isRetired;
+    }
 
     public SimulatedNode getMachine() {
         return machine;
@@ -76,7 +76,8 @@ return isRetired;
     }
 
     private BooleanSupplier startStorage(NodeRuntime runtime) {
-        StorageNode node = new StorageNode(runtime, config, layout.raftOptions(), layout.partitionOptions(), layout.rebuildDelay());
+        StorageNode node = new StorageNode(
+                runtime, config, layout.raftOptions(), layout.partitionOptions(), layout.rebuildDelay());
         node.start();
         return node::isReady;
     }

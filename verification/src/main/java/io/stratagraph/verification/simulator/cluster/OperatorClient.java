@@ -11,17 +11,17 @@ import java.util.random.RandomGenerator;
 
 /** Repeats an idempotent operator command, through any running front server, until it succeeds. */
 public final class OperatorClient {
-private static final long RETRY_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+    private static final long RETRY_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
-private final SimulatedCluster cluster;
-private final Simulation simulation;
-private final RandomGenerator random;
+    private final SimulatedCluster cluster;
+    private final Simulation simulation;
+    private final RandomGenerator random;
 
-public OperatorClient(SimulatedCluster cluster) {
-this.cluster = cluster;
-this.simulation = cluster.getSimulation();
-this.random = simulation.getRandom();
-}
+    public OperatorClient(SimulatedCluster cluster) {
+        this.cluster = cluster;
+        this.simulation = cluster.getSimulation();
+        this.random = simulation.getRandom();
+    }
 
     public <T> CompletableFuture<T> callWithRetries(Function<FrontProcess, CompletableFuture<T>> step) {
         CompletableFuture<T> result = new CompletableFuture<>();

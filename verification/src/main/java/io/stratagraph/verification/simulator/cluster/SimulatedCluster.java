@@ -25,7 +25,7 @@ public final class SimulatedCluster {
     private final SimulatedLayout layout;
     private final Map<String, NodeAddress> metadataVoters = new LinkedHashMap<>();
     private final List<ClusterNode> nodes = new ArrayList<>();
-private final Map<String, ClusterNode> nodesEverAdded = new HashMap<>();
+    private final Map<String, ClusterNode> nodesEverAdded = new HashMap<>();
 
     /** Creates and starts the nodes {@code storage1}, {@code index1}, {@code front1} and so on. */
     public SimulatedCluster(Simulation simulation, SimulatedLayout layout) {
@@ -43,21 +43,24 @@ private final Map<String, ClusterNode> nodesEverAdded = new HashMap<>();
 
     /** Adds a node with an empty disk, whose process starts with the next event. */
     public ClusterNode addNode(NodeRole role) {
-        long number = 1 + nodesEverAdded.values().stream().filter(other -> other.getRole() == role).count();
-SimulatedNode machine = simulation.addNode(role.toString() + number);
+        long number = 1
+                + nodesEverAdded.values().stream()
+                        .filter(other -> other.getRole() == role)
+                        .count();
+        SimulatedNode machine = simulation.addNode(role.toString() + number);
         NodeInfo info = new NodeInfo(machine.getName(), role, machine.getAddress(), machine.getAddress(), "");
         ClusterNode node = new ClusterNode(
                 machine, new NodeConfig(info, metadataVoters, layout.shape(), layout.cacheBytes()), layout);
         nodesEverAdded.put(machine.getName(), node);
-nodes.add(node);
+        nodes.add(node);
         node.start();
         return node;
     }
 
-public void removeNode(ClusterNode node) {
-node.retire();
-nodes.remove(node);
-}
+    public void removeNode(ClusterNode node) {
+        node.retire();
+        nodes.remove(node);
+    }
 
     public Simulation getSimulation() {
         return simulation;
@@ -81,11 +84,13 @@ nodes.remove(node);
 
     /** Returns the front servers that a load balancer would send requests to. */
     public List<FrontProcess> getReadyFronts() {
-return getRunningFronts().stream().filter(front -> front.view().isReady()).toList();
-}
+        return getRunningFronts().stream()
+                .filter(front -> front.view().isReady())
+                .toList();
+    }
 
-/** Also returns the front servers without a cluster map, which an operator may still address. */
-public List<FrontProcess> getRunningFronts() {
+    /** Also returns the front servers without a cluster map, which an operator may still address. */
+    public List<FrontProcess> getRunningFronts() {
         return getNodes(NodeRole.FRONT).stream()
                 .map(ClusterNode::findFront)
                 .filter(Objects::nonNull)

@@ -14,11 +14,17 @@ public record SimulatedLayout(
         RaftOptions raftOptions,
         PartitionOptions partitionOptions,
         Duration rebuildDelay,
-long cacheBytes,
+        long cacheBytes,
         boolean forwardsIntents) {
     /** Three storage nodes with two partitions, one index shard with two replicas, and the production limits. */
     public static final SimulatedLayout SMALL = new SimulatedLayout(
-            2, new ClusterShape(3, 2, 2, 3, 2), RaftOptions.DEFAULT, PartitionOptions.DEFAULT, StorageNode.DEFAULT_REBUILD_DELAY, 16 << 20, false);
+            2,
+            new ClusterShape(3, 2, 2, 3, 2),
+            RaftOptions.DEFAULT,
+            PartitionOptions.DEFAULT,
+            StorageNode.DEFAULT_REBUILD_DELAY,
+            16 << 20,
+            false);
 
     /** Draws 3 or 5 replicas, and often limits so low that a short run truncates, collects, evicts and rebuilds. */
     public static SimulatedLayout draw(RandomGenerator random) {
@@ -39,8 +45,10 @@ long cacheBytes,
                 shape,
                 random.nextInt(4) == 0 ? RaftOptions.DEFAULT : RaftOptions.MINIMAL,
                 partitionOptions,
-random.nextInt(3) == 0 ? Duration.ofMillis(random.nextInt(1500, 4000)) : StorageNode.DEFAULT_REBUILD_DELAY,
-random.nextBoolean() ? 16 << 20 : random.nextInt(1 << 10, 32 << 10),
+                random.nextInt(3) == 0
+                        ? Duration.ofMillis(random.nextInt(1500, 4000))
+                        : StorageNode.DEFAULT_REBUILD_DELAY,
+                random.nextBoolean() ? 16 << 20 : random.nextInt(1 << 10, 32 << 10),
                 random.nextBoolean());
     }
 }

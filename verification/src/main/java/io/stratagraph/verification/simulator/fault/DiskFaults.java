@@ -21,7 +21,7 @@ final class DiskFaults {
     private final LossBudget budget;
 
     DiskFaults(SimulatedCluster cluster, RandomGenerator random, LossBudget budget) {
-this.budget = budget;
+        this.budget = budget;
         this.cluster = cluster;
         this.random = random;
     }
@@ -105,5 +105,4 @@ this.budget = budget;
         victim.getMachine().setSyncLatency(Duration.ofMillis(1), Duration.ofMillis(1L << random.nextInt(3, 10)));
         return () -> victim.getMachine().setSyncLatency(Duration.ofNanos(100_000), Duration.ofMillis(2));
     }
-
 }

@@ -32,14 +32,14 @@ public final class FaultInjector implements SimulatedNetwork.Interceptor {
 
     private static final int MIN_KIND_COUNT = 3;
 
-private record Trigger(int methodId, boolean isRequest) {}
+    private record Trigger(int methodId, boolean isRequest) {}
 
     private final SimulatedCluster cluster;
     private final Simulation simulation;
     private final RandomGenerator random;
     private final Consumer<String> log;
     private final DiskFaults diskFaults;
-private final MembershipFaults membershipFaults;
+    private final MembershipFaults membershipFaults;
     private final List<Map.Entry<String, Fault>> faults = new ArrayList<>();
     private final BitSet seenMethodIds = new BitSet();
     private final List<Trigger> triggers = new ArrayList<>();
@@ -54,20 +54,21 @@ private final MembershipFaults membershipFaults;
         this.random = simulation.getRandom();
         this.log = log;
         LossBudget budget = new LossBudget(cluster);
-this.diskFaults = new DiskFaults(cluster, random, budget);
-this.membershipFaults = new MembershipFaults(cluster, budget);
+        this.diskFaults = new DiskFaults(cluster, random, budget);
+        this.membershipFaults = new MembershipFaults(cluster, budget);
         this.interception = simulation.getNetwork().addInterceptor(this);
         Map<String, Fault> all = new TreeMap<>(diskFaults.getFaults());
         all.putAll(new ProcessFaults(cluster, random).getFaults());
         all.putAll(new NetworkFaults(cluster, random).getFaults());
         if (random.nextBoolean()) {
-all.putAll(membershipFaults.getFaults());
-}
-faults.addAll(all.entrySet());
+            all.putAll(membershipFaults.getFaults());
+        }
+        faults.addAll(all.entrySet());
         Collections.shuffle(faults, random);
-        faults.subList(random.nextInt(MIN_KIND_COUNT, faults.size() + 1), faults.size()).clear();
-// The others may all refuse a victim.
-faults.add(Map.entry("kill", Objects.requireNonNull(all.get("kill"))));
+        faults.subList(random.nextInt(MIN_KIND_COUNT, faults.size() + 1), faults.size())
+                .clear();
+        // The others may all refuse a victim.
+        faults.add(Map.entry("kill", Objects.requireNonNull(all.get("kill"))));
     }
 
     /** Schedules {@code count} faults and a few disk images at random times within {@code period}. */
@@ -89,11 +90,11 @@ faults.add(Map.entry("kill", Objects.requireNonNull(all.get("kill"))));
     }
 
     /** Returns the nodes whose decommission has not finished. */
-public List<ClusterNode> getLeavingNodes() {
-return membershipFaults.getLeavingNodes();
-}
+    public List<ClusterNode> getLeavingNodes() {
+        return membershipFaults.getLeavingNodes();
+    }
 
-public int getFaultCount() {
+    public int getFaultCount() {
         return faultCount;
     }
 

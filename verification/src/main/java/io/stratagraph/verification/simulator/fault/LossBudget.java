@@ -29,7 +29,8 @@ final class LossBudget {
         long otherLostCount = cluster.getNodes(NodeRole.STORAGE).stream()
                 .filter(node -> !node.equals(victim) && (recoveringNodes.contains(node) || isReserved(node)))
                 .count();
-        return victim.getRole() == NodeRole.INDEX || otherLostCount < cluster.getLayout().shape().replicaCount() / 2;
+        return victim.getRole() == NodeRole.INDEX
+                || otherLostCount < cluster.getLayout().shape().replicaCount() / 2;
     }
 
     /** Counts the stopped {@code node} as lost until it is ready. */

@@ -55,11 +55,13 @@ final class MembershipFaults {
         budget.reserve(victim);
         leavingNodes.add(victim);
         failure.run();
-        operator.callWithRetries(front -> front.view().decommissionNode(victim.toString()).thenAccept(progress -> {
-                    if (progress.state() != Decommission.State.REMOVED) {
-                        throw StratagraphException.retryable("Not removed yet: " + progress);
-                    }
-                }))
+        operator.callWithRetries(front -> front.view()
+                        .decommissionNode(victim.toString())
+                        .thenAccept(progress -> {
+                            if (progress.state() != Decommission.State.REMOVED) {
+                                throw StratagraphException.retryable("Not removed yet: " + progress);
+                            }
+                        }))
                 .thenRun(() -> cluster.getSimulation().schedule(0, () -> {
                     leavingNodes.remove(victim);
                     cluster.removeNode(victim);

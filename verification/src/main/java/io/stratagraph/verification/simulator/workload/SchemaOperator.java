@@ -2,20 +2,14 @@ package io.stratagraph.verification.simulator.workload;
 
 import io.stratagraph.front.admin.schema.IndexActivator;
 import io.stratagraph.front.admin.schema.SchemaStore;
-import io.stratagraph.model.StratagraphException;
 import io.stratagraph.model.schema.IndexDefinition;
 import io.stratagraph.model.schema.IndexType;
 import io.stratagraph.model.schema.SchemaSpec;
-import io.stratagraph.runtime.Futures;
-import io.stratagraph.simulation.Simulation;
-import io.stratagraph.verification.simulator.cluster.FrontProcess;
 import io.stratagraph.verification.simulator.cluster.OperatorClient;
 import io.stratagraph.verification.simulator.cluster.SimulatedCluster;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.TimeUnit;
-import java.util.function.Function;
 import java.util.random.RandomGenerator;
 
 /** Adds and drops indexes and the edge order under load, as {@code schema apply} does. */
@@ -25,8 +19,8 @@ public final class SchemaOperator {
     private CompletableFuture<?> lastChange = CompletableFuture.completedFuture(null);
 
     public SchemaOperator(SimulatedCluster cluster) {
-this.client = new OperatorClient(cluster);
-this.random = cluster.getSimulation().getRandom();
+        this.client = new OperatorClient(cluster);
+        this.random = cluster.getSimulation().getRandom();
     }
 
     /** Stores {@link Accounts#SCHEMA} in an empty cluster. */
@@ -55,7 +49,8 @@ this.random = cluster.getSimulation().getRandom();
 
     private void apply(SchemaSpec spec) {
         lastChange = lastChange
-                .thenCompose(ignored -> client.callWithRetries(front -> new SchemaStore(front.view()).apply(spec, false)))
+                .thenCompose(
+                        ignored -> client.callWithRetries(front -> new SchemaStore(front.view()).apply(spec, false)))
                 .thenCompose(change -> buildIndexes(new byte[0]));
     }
 
@@ -66,5 +61,4 @@ this.random = cluster.getSimulation().getRandom();
                         ? CompletableFuture.completedFuture(null)
                         : buildIndexes(progress.continuation()));
     }
-
 }
