@@ -80,9 +80,11 @@ public final class BenchmarkRecords {
             long id = getId(kind, runNumber, generatorIndex, chunk);
             String value = (chunk == chunkCount - 1 ? LAST_PREFIX : CONTINUED_PREFIX)
                     + text.substring(chunk * CHUNK_LENGTH, Math.min(text.length(), (chunk + 1) * CHUNK_LENGTH));
+            // While JanusGraph is in batch-loading mode, V(id) alone finds a vertex for any id.
             sender.executeWithFailover(
                     generatorIndex,
                     g.V(id)
+                            .has(CONTENT_KEY)
                             .fold()
                             .coalesce(__.unfold(), __.addV(LABEL).property(T.id, id))
                             .property(Cardinality.single, CONTENT_KEY, value)
