@@ -49,6 +49,16 @@ final class IntMultimap {
         return findFirst(key, value -> value >= bound);
     }
 
+    /** Counts the ascending values of {@code key} below {@code bound}, but returns at most {@code maxCount + 1}. */
+    int countBelow(int key, int bound, int maxCount) {
+        int start = getStart(key);
+        int count = (int) Math.min(getEnd(key) - start, maxCount + 1L);
+        while (count > 0 && values[start + count - 1] >= bound) {
+            count--;
+        }
+        return count;
+    }
+
     /** Returns the position of the first value of {@code key} for which the monotonic {@code predicate} holds. */
     int findFirst(int key, IntPredicate predicate) {
         int low = getStart(key);

@@ -94,11 +94,18 @@ final class LinkModel {
                 || dataset.getLinks().hasLink(account, identifier);
     }
 
+    /** Returns whether {@code vertex} certainly has more than {@code degree} possible neighbors, without listing them. */
+    boolean exceedsDegree(int vertex, Visibility visibility, int degree) {
+        return edgesByVertex.countBelow(vertex, visibility.writeHorizon(), degree) > degree
+                || (vertex < dataset.getVertexCount()
+                        && generatedAccounts.getEnd(vertex) - generatedAccounts.getStart(vertex) > degree);
+    }
+
     /** Returns at most {@code maxCount} neighbors, generated ones first; {@code maxCount} is at least 10. */
     Neighbors getNeighbors(int vertex, Visibility visibility, int maxCount) {
         boolean isAccount = dataset.getKind(vertex) == VertexKind.ACCOUNT;
         int writtenStart = edgesByVertex.getStart(vertex);
-        int writtenCount = edgesByVertex.getEndBelow(vertex, visibility.writeHorizon()) - writtenStart;
+        int writtenCount = edgesByVertex.countBelow(vertex, visibility.writeHorizon(), maxCount);
         int generatedCount = isAccount
                 ? GeneratedLinks.MAX_LINKS_PER_ACCOUNT
                 : generatedAccounts.getEnd(vertex) - generatedAccounts.getStart(vertex);

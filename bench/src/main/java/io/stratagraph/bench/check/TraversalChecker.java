@@ -108,20 +108,21 @@ final class TraversalChecker {
 
     /** Returns the bounds of the number of flagged accounts within two hops. They are equal if no limit applies. */
     Bounds getFlaggedCountBounds(int account, Visibility visibility) {
-        Neighbors identifiers = links.getNeighbors(account, visibility, MAX_ENUMERATED_DEGREE);
         int maxResultCount = NEIGHBOR_LIMIT * NEIGHBOR_LIMIT;
-        if (!identifiers.isComplete()) {
+        if (links.exceedsDegree(account, visibility, MAX_ENUMERATED_DEGREE)) {
             return new Bounds(0, maxResultCount);
         }
+        Neighbors identifiers = links.getNeighbors(account, visibility, Integer.MAX_VALUE);
         IntSet required = new IntOpenHashSet(4);
         IntSet possible = new IntOpenHashSet(4);
         int unenumeratedCount = 0;
         for (int index = 0; index < identifiers.count(); index++) {
-            Neighbors accounts = links.getNeighbors(identifiers.vertices()[index], visibility, MAX_ENUMERATED_DEGREE);
-            if (!accounts.isComplete()) {
+            int identifier = identifiers.vertices()[index];
+            if (links.exceedsDegree(identifier, visibility, MAX_ENUMERATED_DEGREE)) {
                 unenumeratedCount += NEIGHBOR_LIMIT;
                 continue;
             }
+            Neighbors accounts = links.getNeighbors(identifier, visibility, Integer.MAX_VALUE);
             boolean isFullyVisited = index < identifiers.requiredCount()
                     && identifiers.isWithin(NEIGHBOR_LIMIT)
                     && accounts.isWithin(NEIGHBOR_LIMIT);

@@ -47,7 +47,7 @@ import org.jspecify.annotations.Nullable;
 /** One pipelined WebSocket connection to a Gremlin server, which reconnects by itself. Confined to its event loop. */
 final class LeanConnection {
     private static final GraphBinaryMessageSerializerV1 SERIALIZER = new GraphBinaryMessageSerializerV1();
-    private static final Map<String, String> ALIASES = Map.of("g", "g");
+    private static final int INITIAL_REQUEST_BYTES = 1024;
     private static final int MAX_OPEN_REQUESTS = 8192;
     private static final int MAX_MESSAGE_BYTES = 10 << 20;
     private static final int CONNECT_TIMEOUT_MILLIS = 3_000;
@@ -81,25 +81,15 @@ final class LeanConnection {
         return channel != null && openRequests.size() < MAX_OPEN_REQUESTS;
     }
 
-    CompletableFuture<List<Object>> send(Bytecode bytecode) {
+    CompletableFuture<List<Object>> send(RequestTemplate template, List<Object> arguments) {
         Channel openChannel = channel;
         if (openChannel == null) {
             throw new IllegalStateException("The connection to endpoint=%s is closed".formatted(endpoint));
         }
         ThreadLocalRandom random = ThreadLocalRandom.current();
         UUID requestId = new UUID(random.nextLong(), random.nextLong());
-        RequestMessage message = RequestMessage.build(Tokens.OPS_BYTECODE)
-                .overrideRequestId(requestId)
-                .processor("traversal")
-                .addArg(Tokens.ARGS_GREMLIN, bytecode)
-                .addArg(Tokens.ARGS_ALIASES, ALIASES)
-                .create();
-        ByteBuf payload;
-        try {
-            payload = SERIALIZER.serializeRequestAsBinary(message, openChannel.alloc());
-        } catch (SerializationException exception) {
-            throw new IllegalArgumentException("Cannot serialize bytecode=" + bytecode, exception);
-        }
+        ByteBuf payload = openChannel.alloc().buffer(INITIAL_REQUEST_BYTES);
+        template.writeRequest(payload, requestId, arguments);
         OpenRequest request = new OpenRequest(new CompletableFuture<>(), new ArrayList<>());
         openRequests.put(requestId, request);
         openChannel.write(new BinaryWebSocketFrame(payload), openChannel.voidPromise());

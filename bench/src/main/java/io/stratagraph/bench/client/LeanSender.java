@@ -9,18 +9,22 @@ import io.netty.util.concurrent.DefaultThreadFactory;
 import io.stratagraph.model.ErrorCode;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.HashMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadFactory;
 import org.apache.tinkerpop.gremlin.process.traversal.Bytecode;
 
 /**
- * Sends the stock driver's messages without its connection pool, thread handoffs and flush per request. All methods but
+ * Sends the stock driver's messages without its serialization, thread handoffs and flush per request. All methods but
  * {@link #getConnectedFuture} run on one event loop. Like a load balancer, it skips endpoints that are disconnected.
  */
 public final class LeanSender implements Sender {
     private final int endpointCount;
     /** Connection {@code i} leads to endpoint {@code i % endpointCount}. */
     private final List<LeanConnection> connections = new ArrayList<>();
+
+    private final Map<Query.Shape, RequestTemplate> templates = new HashMap<>();
 
     public LeanSender(EventLoop loop, Servers servers, int connectionsPerEndpoint) {
         this.endpointCount = servers.endpoints().size();
@@ -45,11 +49,11 @@ public final class LeanSender implements Sender {
     }
 
     @Override
-    public CompletableFuture<List<Object>> send(int endpointIndex, Bytecode bytecode) {
+    public CompletableFuture<List<Object>> send(int endpointIndex, Query query) {
         for (int offset = 0; offset < endpointCount; offset++) {
             LeanConnection connection = connections.get((endpointIndex + offset) % connections.size());
             if (connection.canSend()) {
-                return connection.send(bytecode);
+                return connection.send(templates.computeIfAbsent(query.shape(), _ -> new RequestTemplate(query)), query.arguments());
             }
         }
         return CompletableFuture.failedFuture(

@@ -3,6 +3,8 @@ package io.stratagraph.bench.client;
 import io.stratagraph.runtime.NodeAddress;
 import java.util.ArrayList;
 import java.util.List;
+import org.apache.tinkerpop.gremlin.structure.util.empty.EmptyGraph;
+import org.apache.tinkerpop.gremlin.process.traversal.dsl.graph.GraphTraversalSource;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.TimeUnit;
@@ -21,6 +23,7 @@ public final class StockSender implements Sender {
     private static final int BLOCKING_TIMEOUT_SECONDS = 60;
     private static final int THREADS_PER_ENDPOINT = 2;
 
+    private final GraphTraversalSource g = EmptyGraph.instance().traversal();
     private final List<Cluster> clusters = new ArrayList<>();
     private final List<Client> clients = new ArrayList<>();
 
@@ -50,7 +53,12 @@ public final class StockSender implements Sender {
     }
 
     @Override
-    public CompletableFuture<List<Object>> send(int endpointIndex, Bytecode bytecode) {
+    public CompletableFuture<List<Object>> send(int endpointIndex, Query query) {
+        return send(endpointIndex, query.buildTraversal(g));
+    }
+
+    public CompletableFuture<List<Object>> send(int endpointIndex, Traversal<?, ?> traversal) {
+        Bytecode bytecode = traversal.asAdmin().getBytecode();
         CompletableFuture<List<Object>> future = new CompletableFuture<>();
         CompletableFuture.completedFuture(clients.get(endpointIndex % clients.size()))
                 .thenCompose(client -> client.submitAsync(bytecode))
@@ -68,7 +76,7 @@ public final class StockSender implements Sender {
     /** Sends {@code traversal} and waits for its results. */
     public List<Object> execute(int endpointIndex, Traversal<?, ?> traversal) {
         try {
-            return send(endpointIndex, traversal.asAdmin().getBytecode())
+            return send(endpointIndex, traversal)
                     .orTimeout(BLOCKING_TIMEOUT_SECONDS, TimeUnit.SECONDS)
                     .join();
         } catch (CompletionException exception) {

@@ -45,12 +45,12 @@ final class ContendedVertex {
 
     /** Sends a traversal that returns one number. The future fails for any other result, which is also reported. */
     CompletableFuture<Long> sendRead(int index, Traversal<?, ?> traversal) {
-        return sender.send(index, traversal.asAdmin().getBytecode()).thenApply(this::toNumber);
+        return sender.send(index, traversal).thenApply(this::toNumber);
     }
 
     CompletableFuture<Long> sendWrite(int index, Traversal<?, ?> traversal) {
         possibleCount.incrementAndGet();
-        return sender.send(index, traversal.asAdmin().getBytecode())
+        return sender.send(index, traversal)
                 .whenComplete((_, error) -> {
                     if (error == null) {
                         acknowledgedCount.incrementAndGet();

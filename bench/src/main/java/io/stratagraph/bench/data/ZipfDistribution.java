@@ -50,7 +50,9 @@ public final class ZipfDistribution {
             return position >= 0 ? position : -position - 2;
         }
         double root = (weight - headWeights[headSize]) * INTEGRAL_EXPONENT + tailOrigin;
-        return (int) Math.min(size - 1, StrictMath.pow(root, 1 / INTEGRAL_EXPONENT) - 0.5);
+        // The inverse of the integral is the tenth power.
+        double fifthPower = (root * root) * (root * root) * root;
+        return (int) Math.min(size - 1, fifthPower * fifthPower - 0.5);
     }
 
     public int getVertex(int rank) {

@@ -14,12 +14,13 @@ import io.stratagraph.bench.traffic.Schedule;
 import io.stratagraph.cli.CommandException;
 import java.util.ArrayList;
 import java.util.List;
+import io.stratagraph.bench.traffic.WriteLog;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 
 /** Runs the fraud-check traffic against a loaded graph, any number of times, and checks every answer. */
 public final class Benchmark implements AutoCloseable {
-    private static final int OPERATIONS_PER_SECOND_PER_THREAD = 20_000;
+    private static final int OPERATIONS_PER_SECOND_PER_THREAD = 25_000;
 
     private final RunSettings settings;
     private final ResourceMonitor monitor;
@@ -61,8 +62,11 @@ public final class Benchmark implements AutoCloseable {
     /** Runs the warm-up, the measured interval and the final checks at {@code rate}, the total of all generators. */
     public RunResult run(int rate) throws InterruptedException {
         Measurements measurements = new Measurements(settings.recordsWindows());
-        ResourceUsage usage = sendTraffic(rate, measurements);
-        AnswerChecker checker = new AnswerChecker(generatedIndexes, history.replay(null));
+        long operationCount = (long) rate * (settings.warmUpSeconds() + settings.durationSeconds());
+        WriteLog writes = history.replayWrites(
+                new Schedule(settings.seed(), history.getNextWrite(), 0, rate, operationCount, settings.generatorCount()));
+        ResourceUsage usage = sendTraffic(writes, measurements);
+        AnswerChecker checker = new AnswerChecker(generatedIndexes, history.collectOutcomes(writes));
         progress.accept("Checking %,d answers after the writes".formatted(settings.finalCheckCount()));
         new FinalChecks(stockSender, checker).run(settings.finalCheckCount(), settings.generatorIndex(), measurements);
         return new RunResult(
@@ -74,11 +78,10 @@ public final class Benchmark implements AutoCloseable {
                 usage);
     }
 
-    private ResourceUsage sendTraffic(int rate, Measurements measurements) throws InterruptedException {
-        long operationCount = (long) rate * (settings.warmUpSeconds() + settings.durationSeconds());
-        Schedule plan = new Schedule(
-                settings.seed(), history.getNextWrite(), 0, rate, operationCount, settings.generatorCount());
-        WriteOutcomes outcomes = history.replay(plan);
+    private ResourceUsage sendTraffic(WriteLog writes, Measurements measurements) throws InterruptedException {
+        Schedule plan = writes.getLastSchedule();
+        int rate = plan.rate();
+        WriteOutcomes outcomes = history.collectOutcomes(writes);
         AnswerChecker checker = new AnswerChecker(generatedIndexes, outcomes);
         int threadCount = getThreadCount(rate);
         ResourceUsage usage;
@@ -90,12 +93,12 @@ public final class Benchmark implements AutoCloseable {
             progress.accept("Sending %,d operations/s: %d s of warm-up, then %d s"
                     .formatted(rate, settings.warmUpSeconds(), settings.durationSeconds()));
             Schedule schedule = history.startRun(plan);
-            outcomes.getWrites().setStartMicros(schedule.startMicros());
+            writes.setStartMicros(schedule.startMicros());
             List<CompletableFuture<Measurements>> results =
                     loops.stream().map(SendLoop::start).toList();
             EpochClock.sleepUntil(schedule.getSendMicros((long) rate * settings.warmUpSeconds()));
             ResourceMonitor.Sample startSample = monitor.takeSample();
-            EpochClock.sleepUntil(schedule.getSendMicros(operationCount));
+            EpochClock.sleepUntil(schedule.getSendMicros(plan.operationCount()));
             usage = ResourceUsage.between(monitor.getProcessNames(), startSample, monitor.takeSample());
             results.forEach(result -> measurements.add(result.join()));
         }

@@ -37,7 +37,7 @@ final class FinalChecks {
         this.checker = checker;
         this.writes = checker.getOutcomes().getWrites();
         this.sampler = new RequestSampler(writes);
-        this.queries = new Queries(EmptyGraph.instance().traversal(), writes);
+        this.queries = new Queries(writes);
     }
 
     /** Runs {@code checkCount} checks, different ones for each generator, and records the wrong answers. */
@@ -81,7 +81,7 @@ final class FinalChecks {
 
     private Optional<String> findError(int endpointIndex, Request request) {
         try {
-            checker.checkAfterRun(request, sender.executeWithFailover(endpointIndex, queries.buildTraversal(request)));
+            checker.checkAfterRun(request, sender.executeWithFailover(endpointIndex, queries.buildQuery(request).buildTraversal(EmptyGraph.instance().traversal())));
             return Optional.empty();
         } catch (WrongAnswerException exception) {
             return Optional.of("After the writes: " + request + ": " + exception.getMessage());

@@ -66,13 +66,16 @@ final class RunHistory {
         return schedules.isEmpty() ? 0 : schedules.getLast().getEndWrite();
     }
 
-    /** Returns the writes of all earlier runs with their outcomes, followed by those of {@code plan} if it is given. */
-    WriteOutcomes replay(@Nullable Schedule plan) {
+    /** Returns the writes of all earlier runs, followed by those of {@code plan}. */
+    WriteLog replayWrites(Schedule plan) {
         List<Schedule> allSchedules = new ArrayList<>(schedules);
-        if (plan != null) {
-            allSchedules.add(plan);
-        }
-        WriteOutcomes outcomes = new WriteOutcomes(new WriteLog(dataset, allSchedules));
+        allSchedules.add(plan);
+        return new WriteLog(dataset, allSchedules);
+    }
+
+    /** Returns the outcomes that the finished runs have published. Writes that a killed run never reached are rejected. */
+    WriteOutcomes collectOutcomes(WriteLog writes) {
+        WriteOutcomes outcomes = new WriteOutcomes(writes);
         for (int runNumber = 0; runNumber < schedules.size(); runNumber++) {
             Schedule schedule = schedules.get(runNumber);
             long interruptedMicros = runNumber + 1 < schedules.size()

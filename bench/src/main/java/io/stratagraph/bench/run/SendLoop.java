@@ -25,7 +25,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class SendLoop {
     /** Requests that fall due within this interval share a flush. */
-    private static final long MIN_TICK_MICROS = 250;
+    private static final long MIN_TICK_MICROS = 500;
 
     private static final long MAX_TICK_MICROS = 10_000;
     /** Lets a loop that is behind its schedule read answers between bursts. */
@@ -73,7 +73,7 @@ final class SendLoop {
         this.checker = checker;
         this.writes = checker.getOutcomes().getWrites();
         this.sampler = new RequestSampler(writes);
-        this.queries = new Queries(EmptyGraph.instance().traversal(), writes);
+        this.queries = new Queries(writes);
         this.timeoutMicros = settings.timeout().toNanos() / 1000;
         this.indexStride = (long) loopCount * settings.generatorCount();
         this.nextIndex = (long) loopIndex * settings.generatorCount() + settings.generatorIndex();
@@ -141,9 +141,7 @@ final class SendLoop {
             return;
         }
         call.isInFlight = true;
-        sender.send(
-                        call.endpointIndex,
-                        queries.buildTraversal(call.request).asAdmin().getBytecode())
+        sender.send(call.endpointIndex, queries.buildQuery(call.request))
                 .whenComplete((results, error) -> {
                     Runnable handler = () -> handleResponse(call, sendMicros, results, error);
                     if (loop.inEventLoop()) {

@@ -9,11 +9,16 @@ import static io.stratagraph.bench.data.PropertyKeys.IP_NUMBER;
 import static io.stratagraph.bench.data.PropertyKeys.LAST_PAYMENT_AT;
 import static io.stratagraph.bench.data.PropertyKeys.PHONE;
 import static io.stratagraph.bench.data.PropertyKeys.STATUS;
+import static org.apache.tinkerpop.gremlin.util.CollectionUtil.asMap;
 import static org.apache.tinkerpop.gremlin.structure.VertexProperty.Cardinality.single;
 
 import io.stratagraph.bench.data.Dataset;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.List;
+import java.util.ArrayList;
+import io.stratagraph.bench.client.Query;
+import io.stratagraph.bench.client.Query.Shape;
 import org.apache.tinkerpop.gremlin.process.traversal.Merge;
 import org.apache.tinkerpop.gremlin.process.traversal.Order;
 import org.apache.tinkerpop.gremlin.process.traversal.P;
@@ -38,108 +43,127 @@ public final class Queries {
 
     private static final String[] LINKS = {"uses_card", "uses_device", "ships_to"};
 
-    private final GraphTraversalSource g;
+    // Each shape's comment lists its arguments.
+
+    /** buyer, seller, amount, time */
+    private static final Shape ADD_PAYMENT = (g, arguments) -> g.V(arguments.get(0))
+            .property(single, LAST_PAYMENT_AT, arguments.get(3))
+            .addE("paid")
+            .to(__.V(arguments.get(1)))
+            .property(AMOUNT, arguments.get(2))
+            .property(CREATED_AT, arguments.get(3))
+            .count();
+    /** account, device, ip_number */
+    private static final Shape LINK_DEVICE = (g, arguments) -> g.V(arguments.get(1))
+            .property(single, IP_NUMBER, arguments.get(2))
+            .mergeE(asMap(T.label, "uses_device", Direction.OUT, arguments.get(0), Direction.IN, arguments.get(1)))
+            .count();
+    /** account, card, email, then the keys and values of the account's other properties */
+    private static final Shape MERGE_ACCOUNT = (g, arguments) -> {
+        Map<Object, Object> onCreate = asMap(arguments.subList(3, arguments.size()).toArray());
+        onCreate.put(T.id, arguments.get(0));
+        return g.mergeV(asMap(T.label, "account", EMAIL, arguments.get(2)))
+                .option(Merge.onCreate, onCreate)
+                .addE("uses_card")
+                .to(__.V(arguments.get(1)))
+                .count();
+    };
+    /** card, status, time */
+    private static final Shape FLAG_CARD = (g, arguments) -> g.V(arguments.get(0))
+            .property(single, STATUS, arguments.get(1))
+            .property(single, FLAGGED_AT, arguments.get(2))
+            .count();
+    /** account */
+    private static final Shape ONE_HOP = (g, arguments) ->
+            g.V(arguments.get(0)).local(__.out(LINKS).limit(NEIGHBOR_LIMIT)).elementMap();
+    /** account */
+    private static final Shape TWO_HOP_COUNT = (g, arguments) ->
+            addTwoHops(g.V(arguments.get(0)), NEIGHBOR_LIMIT).dedup().has(FLAGGED, true).count();
+    /** account */
+    private static final Shape FOUR_HOP = (g, arguments) ->
+            addTwoHops(addTwoHops(g.V(arguments.get(0)), FOUR_HOP_NEIGHBOR_LIMIT), FOUR_HOP_NEIGHBOR_LIMIT)
+                    .dedup()
+                    .limit(FOUR_HOP_RESULT_LIMIT)
+                    .id();
+    /** account, start of the window */
+    private static final Shape HOURLY_TOTAL = (g, arguments) -> g.V(arguments.get(0))
+            .outE("paid")
+            .has(CREATED_AT, P.gte(arguments.get(1)))
+            .limit(HOURLY_PAYMENT_LIMIT)
+            .values(AMOUNT)
+            .fold()
+            .project(COUNT_KEY, SUM_KEY)
+            .by(__.count(Scope.local))
+            .by(__.sum(Scope.local));
+    /** seller */
+    private static final Shape NEWEST_PAYMENTS = (g, arguments) -> g.V(arguments.get(0))
+            .inE("paid")
+            .order()
+            .by(CREATED_AT, Order.desc)
+            .limit(NEWEST_PAYMENT_LIMIT)
+            .valueMap();
+    /** account */
+    private static final Shape LINK_COUNT = (g, arguments) -> g.V(arguments.get(0)).outE(LINKS).count();
+    /** label, property, value */
+    private static final Shape BY_VALUE = (g, arguments) ->
+            g.V().has((String) arguments.get(0), (String) arguments.get(1), arguments.get(2)).id();
+    /** lower bound, upper bound */
+    private static final Shape IP_RANGE = (g, arguments) -> g.V()
+            .has("device", IP_NUMBER, P.between(arguments.get(0), arguments.get(1)))
+            .limit(SEARCH_LIMIT)
+            .id();
+    /** start of the window */
+    private static final Shape RECENT_FLAGS = (g, arguments) ->
+            g.V().has("card", FLAGGED_AT, P.gte(arguments.get(0))).limit(SEARCH_LIMIT).id();
+
     private final WriteLog writes;
     private final Dataset dataset;
 
-    public Queries(GraphTraversalSource g, WriteLog writes) {
-        this.g = g;
+    public Queries(WriteLog writes) {
         this.writes = writes;
         this.dataset = writes.getDataset();
     }
 
-    public GraphTraversal<?, ?> buildTraversal(Request request) {
+    public Query buildQuery(Request request) {
         int key = request.key();
         return switch (request.operation()) {
-            case ADD_PAYMENT -> buildPayment(key).count();
-            case LINK_DEVICE -> buildDeviceLink(key).count();
-            case MERGE_ACCOUNT -> buildAccountMerge(key).count();
-            case FLAG_CARD ->
-                startAt(writes.getTarget(key))
-                        .property(single, STATUS, writes.getStatus(key))
-                        .property(single, FLAGGED_AT, writes.getTimeMillis(key))
-                        .count();
-            case ONE_HOP ->
-                startAt(key).local(__.out(LINKS).limit(NEIGHBOR_LIMIT)).elementMap();
-            case TWO_HOP_COUNT ->
-                addTwoHops(startAt(key), NEIGHBOR_LIMIT)
-                        .dedup()
-                        .has(FLAGGED, true)
-                        .count();
-            case FOUR_HOP ->
-                addTwoHops(addTwoHops(startAt(key), FOUR_HOP_NEIGHBOR_LIMIT), FOUR_HOP_NEIGHBOR_LIMIT)
-                        .dedup()
-                        .limit(FOUR_HOP_RESULT_LIMIT)
-                        .id();
-            case HOURLY_TOTAL ->
-                startAt(key)
-                        .outE("paid")
-                        .has(CREATED_AT, P.gte(request.lowerBound()))
-                        .limit(HOURLY_PAYMENT_LIMIT)
-                        .values(AMOUNT)
-                        .fold()
-                        .project(COUNT_KEY, SUM_KEY)
-                        .by(__.count(Scope.local))
-                        .by(__.sum(Scope.local));
+            case ADD_PAYMENT ->
+                new Query(ADD_PAYMENT, getAccountId(key), getTargetId(key), writes.getAmount(key), writes.getTimeMillis(key));
+            case LINK_DEVICE -> new Query(LINK_DEVICE, getAccountId(key), getTargetId(key), writes.getIpNumber(key));
+            case MERGE_ACCOUNT -> buildAccountMerge(key);
+            case FLAG_CARD -> new Query(FLAG_CARD, getTargetId(key), writes.getStatus(key), writes.getTimeMillis(key));
+            case ONE_HOP -> new Query(ONE_HOP, dataset.getId(key));
+            case TWO_HOP_COUNT -> new Query(TWO_HOP_COUNT, dataset.getId(key));
+            case FOUR_HOP -> new Query(FOUR_HOP, dataset.getId(key));
+            case HOURLY_TOTAL -> new Query(HOURLY_TOTAL, dataset.getId(key), request.lowerBound());
             case NEWEST_PAYMENTS ->
-                startAt(dataset.getPayments().getSellers().getVertex(key))
-                        .inE("paid")
-                        .order()
-                        .by(CREATED_AT, Order.desc)
-                        .limit(NEWEST_PAYMENT_LIMIT)
-                        .valueMap();
-            case BY_EMAIL -> g.V().has("account", EMAIL, dataset.getEmail(key)).id();
-            case BY_PHONE -> g.V().has("account", PHONE, dataset.getPhone(key)).id();
-            case IP_RANGE ->
-                g.V().has("device", IP_NUMBER, P.between(request.lowerBound(), request.upperBound()))
-                        .limit(SEARCH_LIMIT)
-                        .id();
-            case RECENT_FLAGS ->
-                g.V().has("card", FLAGGED_AT, P.gte(request.lowerBound()))
-                        .limit(SEARCH_LIMIT)
-                        .id();
-            case SEARCH_AFTER_FLAG ->
-                g.V().has("card", FLAGGED_AT, request.lowerBound()).id();
-            case LINK_COUNT -> startAt(key).outE(LINKS).count();
+                new Query(NEWEST_PAYMENTS, dataset.getId(dataset.getPayments().getSellers().getVertex(key)));
+            case LINK_COUNT -> new Query(LINK_COUNT, dataset.getId(key));
+            case BY_EMAIL -> new Query(BY_VALUE, "account", EMAIL, dataset.getEmail(key));
+            case BY_PHONE -> new Query(BY_VALUE, "account", PHONE, dataset.getPhone(key));
+            case IP_RANGE -> new Query(IP_RANGE, request.lowerBound(), request.upperBound());
+            case RECENT_FLAGS -> new Query(RECENT_FLAGS, request.lowerBound());
+            case SEARCH_AFTER_FLAG -> new Query(BY_VALUE, "card", FLAGGED_AT, request.lowerBound());
         };
     }
 
-    private GraphTraversal<?, ?> buildPayment(int write) {
-        long timeMillis = writes.getTimeMillis(write);
-        return startAt(writes.getAccount(write))
-                .property(single, LAST_PAYMENT_AT, timeMillis)
-                .addE("paid")
-                .to(__.V(dataset.getId(writes.getTarget(write))))
-                .property(AMOUNT, writes.getAmount(write))
-                .property(CREATED_AT, timeMillis);
-    }
-
-    private GraphTraversal<?, ?> buildDeviceLink(int write) {
-        Map<Object, Object> edge = new LinkedHashMap<>();
-        edge.put(T.label, "uses_device");
-        edge.put(Direction.OUT, dataset.getId(writes.getAccount(write)));
-        edge.put(Direction.IN, dataset.getId(writes.getTarget(write)));
-        return startAt(writes.getTarget(write))
-                .property(single, IP_NUMBER, writes.getIpNumber(write))
-                .mergeE(edge);
-    }
-
-    private GraphTraversal<?, ?> buildAccountMerge(int write) {
+    private Query buildAccountMerge(int write) {
         int account = writes.getAccount(write);
-        Map<Object, Object> match = new LinkedHashMap<>();
-        match.put(T.label, "account");
-        match.put(EMAIL, dataset.getEmail(account));
-        Map<Object, Object> onCreate = new LinkedHashMap<>(dataset.getProperties(account));
-        onCreate.remove(EMAIL);
-        onCreate.put(T.id, dataset.getId(account));
-        return g.mergeV(match)
-                .option(Merge.onCreate, onCreate)
-                .addE("uses_card")
-                .to(__.V(dataset.getId(writes.getTarget(write))));
+        List<Object> arguments = new ArrayList<>(List.of(getAccountId(write), getTargetId(write), dataset.getEmail(account)));
+        dataset.getProperties(account).forEach((key, value) -> {
+            if (!key.equals(EMAIL)) {
+                arguments.addAll(List.of(key, value));
+            }
+        });
+        return new Query(MERGE_ACCOUNT, arguments);
     }
 
-    private GraphTraversal<Vertex, Vertex> startAt(int vertex) {
-        return g.V(dataset.getId(vertex));
+    private Object getAccountId(int write) {
+        return dataset.getId(writes.getAccount(write));
+    }
+
+    private Object getTargetId(int write) {
+        return dataset.getId(writes.getTarget(write));
     }
 
     private static GraphTraversal<Vertex, Vertex> addTwoHops(GraphTraversal<Vertex, Vertex> traversal, int limit) {

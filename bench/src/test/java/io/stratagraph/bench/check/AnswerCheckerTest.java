@@ -40,11 +40,11 @@ class AnswerCheckerTest {
     private final WriteLog writes = new WriteLog(DATASET, List.of(SCHEDULE));
     private final WriteOutcomes outcomes = new WriteOutcomes(writes);
     private final RequestSampler sampler = new RequestSampler(writes);
-    private Queries queries;
+    private final Queries queries = new Queries(writes);
+    private final TinkerGraph graph = TinkerGraph.open();
 
     @BeforeEach
     void loadGraph() throws InterruptedException {
-        TinkerGraph graph = TinkerGraph.open();
         graph.createIndex("email", Vertex.class);
         GraphTraversalSource g = graph.traversal();
         BatchSender sender = new BatchSender(
@@ -53,7 +53,6 @@ class AnswerCheckerTest {
                 new BulkLoader(sender, new ProgressBar(new PrintWriter(Writer.nullWriter())), 1, 1, false)) {
             new DatasetBatches(DATASET, GremlinBatches.BATCH_ROW_COUNT).loadGraph(loader);
         }
-        queries = new Queries(g, writes);
     }
 
     @Test
@@ -129,7 +128,7 @@ class AnswerCheckerTest {
     }
 
     private List<?> execute(Request request) {
-        return queries.buildTraversal(request).toList();
+        return queries.buildQuery(request).buildTraversal(graph.traversal()).toList();
     }
 
     /** Returns the operations with a wrong answer. {@code server} returns null for a request without an answer. */

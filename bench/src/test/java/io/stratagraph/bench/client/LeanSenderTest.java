@@ -13,6 +13,9 @@ import io.stratagraph.bench.traffic.Schedule;
 import io.stratagraph.bench.traffic.WriteLog;
 import java.util.Arrays;
 import java.util.List;
+import org.apache.tinkerpop.gremlin.process.traversal.dsl.graph.GraphTraversalSource;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
@@ -29,8 +32,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 
 class LeanSenderTest {
-    /** The request id follows the MIME type with its length, and the version byte. */
-    private static final int REQUEST_ID_OFFSET = SerTokens.MIME_GRAPHBINARY_V1.length() + 2;
+    private static final Query ANY_QUERY = new Query((g, _) -> g.V());
 
     private final EventLoop loop = LeanSender.createEventLoops(1).next();
 
@@ -39,9 +41,10 @@ class LeanSenderTest {
         loop.parent().shutdownGracefully(0, 1, TimeUnit.SECONDS).syncUninterruptibly();
     }
 
-    @Test
-    void sendsTheBytesOfTheStockDriver() {
-        Dataset dataset = new Dataset(new DatasetSpec(10_000, 1, IdFormat.INTEGER));
+    @ParameterizedTest
+@EnumSource(names = {"INTEGER", "STRING"})
+    void sendsTheBytesOfTheStockDriver(IdFormat idFormat) {
+        Dataset dataset = new Dataset(new DatasetSpec(10_000, 1, idFormat));
         WriteLog writes = new WriteLog(dataset, List.of(new Schedule(1, 0, 0, 100, 500, 1)));
         RequestSampler sampler = new RequestSampler(writes);
         try (RecordingServer server = new RecordingServer(request -> List.of(ResponseMessage.build(request)
@@ -50,14 +53,14 @@ class LeanSenderTest {
             Cluster cluster = Cluster.build(server.address.host())
                     .port(server.address.port())
                     .create();
-            Queries queries = new Queries(
-                    AnonymousTraversalSource.traversal().with(DriverRemoteConnection.using(cluster, "g")), writes);
+            GraphTraversalSource g = AnonymousTraversalSource.traversal().with(DriverRemoteConnection.using(cluster, "g"));
+Queries queries = new Queries(writes);
             LeanSender sender = connect(server);
             for (int index = 0; index < 500; index++) {
-                Traversal<?, ?> traversal = queries.buildTraversal(sampler.getRequest(index));
-                send(sender, traversal.asAdmin().getBytecode());
+                Query query = queries.buildQuery(sampler.getRequest(index));
+send(sender, query);
                 byte[] leanFrame = eraseRequestId(server.frames.getLast());
-                assertThat(traversal.toList()).isEmpty();
+                assertThat(query.buildTraversal(g).toList()).isEmpty();
                 assertThat(leanFrame).isEqualTo(eraseRequestId(server.frames.getLast()));
             }
             assertThat(server.frames).hasSize(1000);
@@ -75,7 +78,7 @@ class LeanSenderTest {
                 ResponseMessage.build(request)
                         .result(List.of(new DefaultRemoteTraverser<>("b", 1)))
                         .create()))) {
-            assertThat(send(connect(server), new Bytecode())).containsExactly("a", "a", "b");
+            assertThat(send(connect(server), ANY_QUERY)).containsExactly("a", "a", "b");
         }
     }
 
@@ -86,7 +89,7 @@ class LeanSenderTest {
                 .statusMessage("Backend failed")
                 .create()))) {
             LeanSender sender = connect(server);
-            assertThatThrownBy(() -> send(sender, new Bytecode()))
+            assertThatThrownBy(() -> send(sender, ANY_QUERY))
                     .hasRootCauseMessage("UNKNOWN_OUTCOME: Backend failed");
         }
     }
@@ -97,10 +100,10 @@ class LeanSenderTest {
         return sender;
     }
 
-    private List<Object> send(LeanSender sender, Bytecode bytecode) {
+    private List<Object> send(LeanSender sender, Query query) {
         return CompletableFuture.supplyAsync(
                         () -> {
-                            CompletableFuture<List<Object>> results = sender.send(0, bytecode);
+                            CompletableFuture<List<Object>> results = sender.send(0, query);
                             sender.flush();
                             return results;
                         },
@@ -110,7 +113,7 @@ class LeanSenderTest {
     }
 
     private static byte[] eraseRequestId(byte[] frame) {
-        Arrays.fill(frame, REQUEST_ID_OFFSET, REQUEST_ID_OFFSET + 16, (byte) 0);
+        Arrays.fill(frame, RequestTemplate.REQUEST_ID_OFFSET, RequestTemplate.REQUEST_ID_OFFSET + 16, (byte) 0);
         return frame;
     }
 }
