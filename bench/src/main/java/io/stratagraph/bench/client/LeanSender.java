@@ -8,12 +8,11 @@ import io.netty.channel.nio.NioEventLoopGroup;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import io.stratagraph.model.ErrorCode;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.HashMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadFactory;
-import org.apache.tinkerpop.gremlin.process.traversal.Bytecode;
 
 /**
  * Sends the stock driver's messages without its serialization, thread handoffs and flush per request. All methods but
@@ -53,7 +52,8 @@ public final class LeanSender implements Sender {
         for (int offset = 0; offset < endpointCount; offset++) {
             LeanConnection connection = connections.get((endpointIndex + offset) % connections.size());
             if (connection.canSend()) {
-                return connection.send(templates.computeIfAbsent(query.shape(), _ -> new RequestTemplate(query)), query.arguments());
+                return connection.send(
+                        templates.computeIfAbsent(query.shape(), _ -> new RequestTemplate(query)), query.arguments());
             }
         }
         return CompletableFuture.failedFuture(

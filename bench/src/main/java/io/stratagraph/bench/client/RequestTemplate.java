@@ -2,7 +2,6 @@ package io.stratagraph.bench.client;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
-import io.netty.buffer.Unpooled;
 import io.netty.buffer.UnpooledByteBufAllocator;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
@@ -53,13 +52,16 @@ final class RequestTemplate {
         this.header = toBytes(message.substring(0, REQUEST_ID_OFFSET));
         int start = REQUEST_ID_OFFSET + REQUEST_ID_LENGTH;
         for (Matcher matcher = PLACEHOLDER.matcher(message); matcher.find(start); start = matcher.end()) {
-            segments.add(new Segment(toBytes(message.substring(start, matcher.start())), Integer.parseInt(matcher.group(1))));
+            segments.add(new Segment(
+                    toBytes(message.substring(start, matcher.start())), Integer.parseInt(matcher.group(1))));
         }
         segments.add(new Segment(toBytes(message.substring(start)), -1));
     }
 
     void writeRequest(ByteBuf buffer, UUID requestId, List<Object> arguments) {
-        buffer.writeBytes(header).writeLong(requestId.getMostSignificantBits()).writeLong(requestId.getLeastSignificantBits());
+        buffer.writeBytes(header)
+                .writeLong(requestId.getMostSignificantBits())
+                .writeLong(requestId.getLeastSignificantBits());
         for (Segment segment : segments) {
             buffer.writeBytes(segment.bytes());
             if (segment.argumentIndex() >= 0) {
@@ -75,7 +77,9 @@ final class RequestTemplate {
             case Boolean flag -> writeType(buffer, DataType.BOOLEAN).writeBoolean(flag);
             case String text ->
                 ByteBufUtil.writeUtf8(writeType(buffer, DataType.STRING).writeInt(ByteBufUtil.utf8Bytes(text)), text);
-            default -> throw new IllegalArgumentException("Unsupported argument type=" + value.getClass().getName());
+            default ->
+                throw new IllegalArgumentException(
+                        "Unsupported argument type=" + value.getClass().getName());
         }
     }
 
@@ -91,7 +95,8 @@ final class RequestTemplate {
                 .addArg(Tokens.ARGS_ALIASES, Map.of("g", "g"))
                 .create();
         try {
-            ByteBuf buffer = new GraphBinaryMessageSerializerV1().serializeRequestAsBinary(message, UnpooledByteBufAllocator.DEFAULT);
+            ByteBuf buffer = new GraphBinaryMessageSerializerV1()
+                    .serializeRequestAsBinary(message, UnpooledByteBufAllocator.DEFAULT);
             String text = buffer.toString(StandardCharsets.ISO_8859_1);
             buffer.release();
             return text;

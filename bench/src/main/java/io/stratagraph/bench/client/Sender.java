@@ -2,7 +2,6 @@ package io.stratagraph.bench.client;
 
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import org.apache.tinkerpop.gremlin.process.traversal.Bytecode;
 
 /** Sends traversals to a list of Gremlin servers. */
 public interface Sender extends AutoCloseable {

@@ -11,10 +11,10 @@ import io.stratagraph.bench.report.ResourceUsage;
 import io.stratagraph.bench.report.RunResult;
 import io.stratagraph.bench.run.BenchmarkRecords.LoadState;
 import io.stratagraph.bench.traffic.Schedule;
+import io.stratagraph.bench.traffic.WriteLog;
 import io.stratagraph.cli.CommandException;
 import java.util.ArrayList;
 import java.util.List;
-import io.stratagraph.bench.traffic.WriteLog;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 
@@ -63,8 +63,8 @@ public final class Benchmark implements AutoCloseable {
     public RunResult run(int rate) throws InterruptedException {
         Measurements measurements = new Measurements(settings.recordsWindows());
         long operationCount = (long) rate * (settings.warmUpSeconds() + settings.durationSeconds());
-        WriteLog writes = history.replayWrites(
-                new Schedule(settings.seed(), history.getNextWrite(), 0, rate, operationCount, settings.generatorCount()));
+        WriteLog writes = history.replayWrites(new Schedule(
+                settings.seed(), history.getNextWrite(), 0, rate, operationCount, settings.generatorCount()));
         ResourceUsage usage = sendTraffic(writes, measurements);
         AnswerChecker checker = new AnswerChecker(generatedIndexes, history.collectOutcomes(writes));
         progress.accept("Checking %,d answers after the writes".formatted(settings.finalCheckCount()));

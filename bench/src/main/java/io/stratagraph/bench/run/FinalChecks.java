@@ -81,7 +81,12 @@ final class FinalChecks {
 
     private Optional<String> findError(int endpointIndex, Request request) {
         try {
-            checker.checkAfterRun(request, sender.executeWithFailover(endpointIndex, queries.buildQuery(request).buildTraversal(EmptyGraph.instance().traversal())));
+            checker.checkAfterRun(
+                    request,
+                    sender.executeWithFailover(
+                            endpointIndex,
+                            queries.buildQuery(request)
+                                    .buildTraversal(EmptyGraph.instance().traversal())));
             return Optional.empty();
         } catch (WrongAnswerException exception) {
             return Optional.of("After the writes: " + request + ": " + exception.getMessage());

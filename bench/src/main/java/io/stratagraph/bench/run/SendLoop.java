@@ -16,7 +16,6 @@ import java.util.ArrayDeque;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
-import org.apache.tinkerpop.gremlin.structure.util.empty.EmptyGraph;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -141,15 +140,14 @@ final class SendLoop {
             return;
         }
         call.isInFlight = true;
-        sender.send(call.endpointIndex, queries.buildQuery(call.request))
-                .whenComplete((results, error) -> {
-                    Runnable handler = () -> handleResponse(call, sendMicros, results, error);
-                    if (loop.inEventLoop()) {
-                        runGuarded(handler);
-                    } else {
-                        loop.execute(() -> runGuarded(handler));
-                    }
-                });
+        sender.send(call.endpointIndex, queries.buildQuery(call.request)).whenComplete((results, error) -> {
+            Runnable handler = () -> handleResponse(call, sendMicros, results, error);
+            if (loop.inEventLoop()) {
+                runGuarded(handler);
+            } else {
+                loop.execute(() -> runGuarded(handler));
+            }
+        });
     }
 
     private void handleResponse(Call call, long sendMicros, List<Object> results, @Nullable Throwable error) {

@@ -9,22 +9,20 @@ import static io.stratagraph.bench.data.PropertyKeys.IP_NUMBER;
 import static io.stratagraph.bench.data.PropertyKeys.LAST_PAYMENT_AT;
 import static io.stratagraph.bench.data.PropertyKeys.PHONE;
 import static io.stratagraph.bench.data.PropertyKeys.STATUS;
-import static org.apache.tinkerpop.gremlin.util.CollectionUtil.asMap;
 import static org.apache.tinkerpop.gremlin.structure.VertexProperty.Cardinality.single;
+import static org.apache.tinkerpop.gremlin.util.CollectionUtil.asMap;
 
-import io.stratagraph.bench.data.Dataset;
-import java.util.LinkedHashMap;
-import java.util.Map;
-import java.util.List;
-import java.util.ArrayList;
 import io.stratagraph.bench.client.Query;
 import io.stratagraph.bench.client.Query.Shape;
+import io.stratagraph.bench.data.Dataset;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
 import org.apache.tinkerpop.gremlin.process.traversal.Merge;
 import org.apache.tinkerpop.gremlin.process.traversal.Order;
 import org.apache.tinkerpop.gremlin.process.traversal.P;
 import org.apache.tinkerpop.gremlin.process.traversal.Scope;
 import org.apache.tinkerpop.gremlin.process.traversal.dsl.graph.GraphTraversal;
-import org.apache.tinkerpop.gremlin.process.traversal.dsl.graph.GraphTraversalSource;
 import org.apache.tinkerpop.gremlin.process.traversal.dsl.graph.__;
 import org.apache.tinkerpop.gremlin.structure.Direction;
 import org.apache.tinkerpop.gremlin.structure.T;
@@ -60,7 +58,8 @@ public final class Queries {
             .count();
     /** account, card, email, then the keys and values of the account's other properties */
     private static final Shape MERGE_ACCOUNT = (g, arguments) -> {
-        Map<Object, Object> onCreate = asMap(arguments.subList(3, arguments.size()).toArray());
+        Map<Object, Object> onCreate =
+                asMap(arguments.subList(3, arguments.size()).toArray());
         onCreate.put(T.id, arguments.get(0));
         return g.mergeV(asMap(T.label, "account", EMAIL, arguments.get(2)))
                 .option(Merge.onCreate, onCreate)
@@ -77,14 +76,16 @@ public final class Queries {
     private static final Shape ONE_HOP = (g, arguments) ->
             g.V(arguments.get(0)).local(__.out(LINKS).limit(NEIGHBOR_LIMIT)).elementMap();
     /** account */
-    private static final Shape TWO_HOP_COUNT = (g, arguments) ->
-            addTwoHops(g.V(arguments.get(0)), NEIGHBOR_LIMIT).dedup().has(FLAGGED, true).count();
+    private static final Shape TWO_HOP_COUNT = (g, arguments) -> addTwoHops(g.V(arguments.get(0)), NEIGHBOR_LIMIT)
+            .dedup()
+            .has(FLAGGED, true)
+            .count();
     /** account */
-    private static final Shape FOUR_HOP = (g, arguments) ->
-            addTwoHops(addTwoHops(g.V(arguments.get(0)), FOUR_HOP_NEIGHBOR_LIMIT), FOUR_HOP_NEIGHBOR_LIMIT)
-                    .dedup()
-                    .limit(FOUR_HOP_RESULT_LIMIT)
-                    .id();
+    private static final Shape FOUR_HOP = (g, arguments) -> addTwoHops(
+                    addTwoHops(g.V(arguments.get(0)), FOUR_HOP_NEIGHBOR_LIMIT), FOUR_HOP_NEIGHBOR_LIMIT)
+            .dedup()
+            .limit(FOUR_HOP_RESULT_LIMIT)
+            .id();
     /** account, start of the window */
     private static final Shape HOURLY_TOTAL = (g, arguments) -> g.V(arguments.get(0))
             .outE("paid")
@@ -103,18 +104,21 @@ public final class Queries {
             .limit(NEWEST_PAYMENT_LIMIT)
             .valueMap();
     /** account */
-    private static final Shape LINK_COUNT = (g, arguments) -> g.V(arguments.get(0)).outE(LINKS).count();
+    private static final Shape LINK_COUNT =
+            (g, arguments) -> g.V(arguments.get(0)).outE(LINKS).count();
     /** label, property, value */
-    private static final Shape BY_VALUE = (g, arguments) ->
-            g.V().has((String) arguments.get(0), (String) arguments.get(1), arguments.get(2)).id();
+    private static final Shape BY_VALUE =
+            (g, arguments) -> g.V().has((String) arguments.get(0), (String) arguments.get(1), arguments.get(2))
+                    .id();
     /** lower bound, upper bound */
-    private static final Shape IP_RANGE = (g, arguments) -> g.V()
-            .has("device", IP_NUMBER, P.between(arguments.get(0), arguments.get(1)))
+    private static final Shape IP_RANGE =
+            (g, arguments) -> g.V().has("device", IP_NUMBER, P.between(arguments.get(0), arguments.get(1)))
+                    .limit(SEARCH_LIMIT)
+                    .id();
+    /** start of the window */
+    private static final Shape RECENT_FLAGS = (g, arguments) -> g.V().has("card", FLAGGED_AT, P.gte(arguments.get(0)))
             .limit(SEARCH_LIMIT)
             .id();
-    /** start of the window */
-    private static final Shape RECENT_FLAGS = (g, arguments) ->
-            g.V().has("card", FLAGGED_AT, P.gte(arguments.get(0))).limit(SEARCH_LIMIT).id();
 
     private final WriteLog writes;
     private final Dataset dataset;
@@ -128,7 +132,12 @@ public final class Queries {
         int key = request.key();
         return switch (request.operation()) {
             case ADD_PAYMENT ->
-                new Query(ADD_PAYMENT, getAccountId(key), getTargetId(key), writes.getAmount(key), writes.getTimeMillis(key));
+                new Query(
+                        ADD_PAYMENT,
+                        getAccountId(key),
+                        getTargetId(key),
+                        writes.getAmount(key),
+                        writes.getTimeMillis(key));
             case LINK_DEVICE -> new Query(LINK_DEVICE, getAccountId(key), getTargetId(key), writes.getIpNumber(key));
             case MERGE_ACCOUNT -> buildAccountMerge(key);
             case FLAG_CARD -> new Query(FLAG_CARD, getTargetId(key), writes.getStatus(key), writes.getTimeMillis(key));
@@ -137,7 +146,9 @@ public final class Queries {
             case FOUR_HOP -> new Query(FOUR_HOP, dataset.getId(key));
             case HOURLY_TOTAL -> new Query(HOURLY_TOTAL, dataset.getId(key), request.lowerBound());
             case NEWEST_PAYMENTS ->
-                new Query(NEWEST_PAYMENTS, dataset.getId(dataset.getPayments().getSellers().getVertex(key)));
+                new Query(
+                        NEWEST_PAYMENTS,
+                        dataset.getId(dataset.getPayments().getSellers().getVertex(key)));
             case LINK_COUNT -> new Query(LINK_COUNT, dataset.getId(key));
             case BY_EMAIL -> new Query(BY_VALUE, "account", EMAIL, dataset.getEmail(key));
             case BY_PHONE -> new Query(BY_VALUE, "account", PHONE, dataset.getPhone(key));
@@ -149,7 +160,8 @@ public final class Queries {
 
     private Query buildAccountMerge(int write) {
         int account = writes.getAccount(write);
-        List<Object> arguments = new ArrayList<>(List.of(getAccountId(write), getTargetId(write), dataset.getEmail(account)));
+        List<Object> arguments =
+                new ArrayList<>(List.of(getAccountId(write), getTargetId(write), dataset.getEmail(account)));
         dataset.getProperties(account).forEach((key, value) -> {
             if (!key.equals(EMAIL)) {
                 arguments.addAll(List.of(key, value));

@@ -13,9 +13,6 @@ import io.stratagraph.bench.traffic.Schedule;
 import io.stratagraph.bench.traffic.WriteLog;
 import java.util.Arrays;
 import java.util.List;
-import org.apache.tinkerpop.gremlin.process.traversal.dsl.graph.GraphTraversalSource;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.EnumSource;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
@@ -23,13 +20,13 @@ import org.apache.tinkerpop.gremlin.driver.Cluster;
 import org.apache.tinkerpop.gremlin.driver.remote.DriverRemoteConnection;
 import org.apache.tinkerpop.gremlin.process.remote.traversal.DefaultRemoteTraverser;
 import org.apache.tinkerpop.gremlin.process.traversal.AnonymousTraversalSource;
-import org.apache.tinkerpop.gremlin.process.traversal.Bytecode;
-import org.apache.tinkerpop.gremlin.process.traversal.Traversal;
+import org.apache.tinkerpop.gremlin.process.traversal.dsl.graph.GraphTraversalSource;
 import org.apache.tinkerpop.gremlin.util.message.ResponseMessage;
 import org.apache.tinkerpop.gremlin.util.message.ResponseStatusCode;
-import org.apache.tinkerpop.gremlin.util.ser.SerTokens;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 
 class LeanSenderTest {
     private static final Query ANY_QUERY = new Query((g, _) -> g.V());
@@ -42,7 +39,7 @@ class LeanSenderTest {
     }
 
     @ParameterizedTest
-@EnumSource(names = {"INTEGER", "STRING"})
+    @EnumSource(names = {"INTEGER", "STRING"})
     void sendsTheBytesOfTheStockDriver(IdFormat idFormat) {
         Dataset dataset = new Dataset(new DatasetSpec(10_000, 1, idFormat));
         WriteLog writes = new WriteLog(dataset, List.of(new Schedule(1, 0, 0, 100, 500, 1)));
@@ -53,12 +50,13 @@ class LeanSenderTest {
             Cluster cluster = Cluster.build(server.address.host())
                     .port(server.address.port())
                     .create();
-            GraphTraversalSource g = AnonymousTraversalSource.traversal().with(DriverRemoteConnection.using(cluster, "g"));
-Queries queries = new Queries(writes);
+            GraphTraversalSource g =
+                    AnonymousTraversalSource.traversal().with(DriverRemoteConnection.using(cluster, "g"));
+            Queries queries = new Queries(writes);
             LeanSender sender = connect(server);
             for (int index = 0; index < 500; index++) {
                 Query query = queries.buildQuery(sampler.getRequest(index));
-send(sender, query);
+                send(sender, query);
                 byte[] leanFrame = eraseRequestId(server.frames.getLast());
                 assertThat(query.buildTraversal(g).toList()).isEmpty();
                 assertThat(leanFrame).isEqualTo(eraseRequestId(server.frames.getLast()));
@@ -89,8 +87,7 @@ send(sender, query);
                 .statusMessage("Backend failed")
                 .create()))) {
             LeanSender sender = connect(server);
-            assertThatThrownBy(() -> send(sender, ANY_QUERY))
-                    .hasRootCauseMessage("UNKNOWN_OUTCOME: Backend failed");
+            assertThatThrownBy(() -> send(sender, ANY_QUERY)).hasRootCauseMessage("UNKNOWN_OUTCOME: Backend failed");
         }
     }
 
