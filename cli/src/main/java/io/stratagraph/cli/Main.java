@@ -27,6 +27,7 @@ import picocli.CommandLine.Command;
             NodeCommand.class,
             QueryCommand.class,
             LoadCommand.class,
+            UserCommand.class,
             SchemaCommand.class,
             IndexCommand.class,
             BackupCommand.class,

@@ -59,6 +59,10 @@ final class NodeProcessBuilder {
         command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
         command.add(node.toProcessMarker());
         command.addAll(createJavaOptions(memoryBytes));
+        if (!node.hasRole(NodeRole.FRONT)) {
+            // A front server fails only the query that exhausted the heap.
+            command.add("-XX:+ExitOnOutOfMemoryError");
+        }
         command.add(MAIN_CLASS);
         command.addAll(createNodeArguments(node));
         ProcessBuilder builder = new ProcessBuilder(command)
@@ -92,7 +96,6 @@ final class NodeProcessBuilder {
                 "-Xmx" + ((long) (memoryBytes * HEAP_SHARE) >> 20) + "m",
                 "-XX:ActiveProcessorCount=" + coreCount,
                 "-XX:+UseCompactObjectHeaders",
-                "-XX:+ExitOnOutOfMemoryError",
                 "-XX:-UsePerfData",
                 "-Djava.library.path=" + directory.resolve(NATIVE_DIRECTORY),
                 "--enable-native-access=ALL-UNNAMED",

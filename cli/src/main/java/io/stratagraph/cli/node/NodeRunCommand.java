@@ -3,7 +3,6 @@ package io.stratagraph.cli.node;
 import io.stratagraph.cli.CommandException;
 import io.stratagraph.cli.Main;
 import io.stratagraph.cli.cluster.LocalCluster;
-import io.stratagraph.front.server.ServerOptions;
 import io.stratagraph.protocol.cluster.Decommission;
 import io.stratagraph.protocol.cluster.NodeConfig;
 import io.stratagraph.protocol.cluster.NodeInfo;
@@ -106,6 +105,9 @@ public final class NodeRunCommand implements Callable<Integer> {
     @Mixin
     private SecurityOptions security;
 
+    @Mixin
+    private FrontOptions front;
+
     @Spec
     private CommandSpec command;
 
@@ -154,7 +156,8 @@ public final class NodeRunCommand implements Callable<Integer> {
                 Duration.ofNanos(TimeUnit.MICROSECONDS.toNanos(maxFlushDelayMicros)));
         NodeProcess process = new NodeProcess(options, config, listenHost);
         switch (role) {
-            case FRONT -> process.startFront(laneCount, ServerOptions.of(listenHost, port, security.getClientAccess()));
+            case FRONT ->
+                process.startFront(laneCount, front.toServerOptions(listenHost, port, security.getClientAccess()));
             case STORAGE -> process.startStorage(requireDataDirectory(), Duration.ofSeconds(rebuildDelaySeconds));
             case INDEX -> process.startIndex(requireDataDirectory());
         }

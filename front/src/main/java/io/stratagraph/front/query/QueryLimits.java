@@ -12,6 +12,8 @@ public final class QueryLimits {
     public static final int MAX_STEP_COUNT = 20_000;
     /** Items of all range literals of one script. */
     public static final int MAX_RANGE_ITEMS = 100_000;
+    /** Items of the bindings of one script, counted at each use. */
+    public static final int MAX_BOUND_ITEMS = 4_000_000;
     /** Digits of one number, and the magnitude of a decimal's exponent. */
     public static final int MAX_NUMBER_DIGITS = 10_000;
 

@@ -3,6 +3,8 @@ package io.stratagraph.front.query;
 import io.stratagraph.front.query.Statement.Terminal;
 import java.time.format.DateTimeParseException;
 import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -38,6 +40,7 @@ final class ScriptParser {
     private final StatementEvaluator evaluator;
     private int depth;
     private long rangeItemCount;
+    private long boundItemCount;
 
     ScriptParser(String script, Map<String, ?> bindings, StatementEvaluator evaluator) {
         this.scanner = new ScriptScanner(script);
@@ -280,6 +283,7 @@ final class ScriptParser {
         }
         // A binding hides an unqualified constant, so that "id", "label" and "value" can be binding names.
         if (bindings.containsKey(name)) {
+            chargeBinding(bindings.get(name));
             return bindings.get(name);
         }
         Object constant = ScriptConstants.find(name);
@@ -287,6 +291,20 @@ final class ScriptParser {
             throw scanner.newSyntaxError("no binding or constant is named " + name);
         }
         return constant;
+    }
+
+    /** Each use of a collection copies it. */
+    private void chargeBinding(@Nullable Object value) {
+        if (++boundItemCount > QueryLimits.MAX_BOUND_ITEMS) {
+            throw QueryLimits.newLimitError("items in the uses of bindings", QueryLimits.MAX_BOUND_ITEMS);
+        }
+        switch (value) {
+            case Collection<?> items -> items.forEach(this::chargeBinding);
+            case Map<?, ?> map -> map.forEach((key, member) -> chargeBinding(Arrays.asList(key, member)));
+            case Bytecode _, P<?> _, Bytecode.Binding<?> _ ->
+                throw scanner.newSyntaxError("a binding must be a value, not a traversal or a predicate");
+            case null, default -> {}
+        }
     }
 
     private @Nullable Object evaluateArgument(Statement statement) {

@@ -22,9 +22,11 @@ public record ServerOptions(
     public static final Duration DEFAULT_SLOW_QUERY_THRESHOLD = Duration.ofSeconds(1);
     public static final int DEFAULT_MAX_CONNECTIONS = 10_000;
 
-    /** Returns the default settings. */
-    public static ServerOptions of(String host, int port, AccessOptions access) {
-        return new ServerOptions(
-                host, port, access, DEFAULT_TIMEOUT, DEFAULT_SLOW_QUERY_THRESHOLD, DEFAULT_MAX_CONNECTIONS);
+    public ServerOptions {
+        if (!defaultTimeout.isPositive() || slowQueryThreshold.isNegative() || maxConnections < 1) {
+            throw new IllegalArgumentException(
+                    "defaultTimeout=%s and maxConnections=%d must be positive, and slowQueryThreshold=%s not negative"
+                            .formatted(defaultTimeout, maxConnections, slowQueryThreshold));
+        }
     }
 }

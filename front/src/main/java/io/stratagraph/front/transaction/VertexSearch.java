@@ -30,6 +30,10 @@ public final class VertexSearch {
         this.indexPlan = indexPlan;
     }
 
+    public boolean usesClaims() {
+        return claims != null;
+    }
+
     public boolean isScan() {
         return claims == null && indexPlan == null;
     }

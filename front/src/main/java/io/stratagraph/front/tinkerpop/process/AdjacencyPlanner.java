@@ -68,6 +68,10 @@ final class AdjacencyPlanner {
             planNeighborConditions();
             planLimitAndCount();
         }
+        if (neighbor != null && limit == NO_LIMIT && output != Output.COUNT) {
+            // One pair has few edges, and unfiltered look-ups of a pair share their cache entry.
+            filters.clear();
+        }
         VertexQuery guard = findGuard();
         return AdjacencyRequests.create(step.getDirection(), step.getEdgeLabels(), output).stream()
                 .map(AdjacencyRequest::query)

@@ -57,8 +57,7 @@ final class AdjacencyStep<E extends Element> extends VertexStep<E> {
         return StringFactory.stepString(
                 this,
                 getDirection(),
-                query.output().name().toLowerCase(Locale.ROOT),
-                query.neighbor() == null ? null : "one neighbor",
+                query.output().name().toLowerCase(Locale.ROOT) + (query.neighbor() == null ? "" : " of one pair"),
                 PushdownText.describe(query.labels(), query.filters(), query.order(), query.limit()));
     }
 

@@ -1,36 +1,23 @@
 package io.stratagraph.front.tinkerpop.process;
 
 import io.stratagraph.front.tinkerpop.structure.TransactionGraph;
-import java.util.ArrayList;
-import java.util.Arrays;
-import java.util.Collection;
-import java.util.List;
-import java.util.Map;
 import org.apache.tinkerpop.gremlin.process.traversal.Step;
 import org.apache.tinkerpop.gremlin.process.traversal.Traversal;
-import org.apache.tinkerpop.gremlin.process.traversal.lambda.ConstantTraversal;
 import org.apache.tinkerpop.gremlin.process.traversal.step.Barrier;
 import org.apache.tinkerpop.gremlin.process.traversal.step.Mutating;
 import org.apache.tinkerpop.gremlin.process.traversal.step.SideEffectCapable;
 import org.apache.tinkerpop.gremlin.process.traversal.step.TraversalParent;
 import org.apache.tinkerpop.gremlin.process.traversal.step.branch.RepeatStep;
 import org.apache.tinkerpop.gremlin.process.traversal.step.filter.HasStep;
-import org.apache.tinkerpop.gremlin.process.traversal.step.map.AddEdgeStepContract;
 import org.apache.tinkerpop.gremlin.process.traversal.step.map.EdgeOtherVertexStep;
 import org.apache.tinkerpop.gremlin.process.traversal.step.map.EdgeVertexStep;
 import org.apache.tinkerpop.gremlin.process.traversal.step.map.ElementMapStep;
 import org.apache.tinkerpop.gremlin.process.traversal.step.map.LabelStep;
-import org.apache.tinkerpop.gremlin.process.traversal.step.map.MergeElementStep;
 import org.apache.tinkerpop.gremlin.process.traversal.step.map.NoOpBarrierStep;
 import org.apache.tinkerpop.gremlin.process.traversal.step.map.PropertiesStep;
 import org.apache.tinkerpop.gremlin.process.traversal.step.sideEffect.FailStep;
-import org.apache.tinkerpop.gremlin.process.traversal.step.sideEffect.InjectStep;
 import org.apache.tinkerpop.gremlin.process.traversal.step.sideEffect.ProfileSideEffectStep;
 import org.apache.tinkerpop.gremlin.process.traversal.util.TraversalHelper;
-import org.apache.tinkerpop.gremlin.structure.Direction;
-import org.apache.tinkerpop.gremlin.structure.T;
-import org.apache.tinkerpop.gremlin.structure.Vertex;
-import org.jspecify.annotations.Nullable;
 
 /** Forms the cohorts that reads alone do not: of the ids that a query names, and of the survivors of filters. */
 final class ReadAheadPlanner {
@@ -39,7 +26,7 @@ final class ReadAheadPlanner {
 
     private final Traversal.Admin<?, ?> root;
     private final TransactionGraph graph;
-    private final List<@Nullable Object> namedIds = new ArrayList<>();
+    private final LiteralLookups literals = new LiteralLookups();
     /** Whether the result depends on how the steps interleave, which buffering would change. */
     private boolean hasSideEffects;
 
@@ -51,9 +38,7 @@ final class ReadAheadPlanner {
     void plan() {
         TraversalHelper.applyTraversalRecursively(
                 traversal -> traversal.getSteps().forEach(this::inspectStep), root);
-        if (namedIds.size() > 1) {
-            graph.getSearch().expectVertices(namedIds);
-        }
+        literals.prefetch(root, graph);
         if (!hasSideEffects) {
             insertFrontierSteps(root, 1);
         }
@@ -63,34 +48,7 @@ final class ReadAheadPlanner {
         hasSideEffects |= step instanceof Mutating
                 || step instanceof FailStep
                 || (step instanceof SideEffectCapable && !(step instanceof ProfileSideEffectStep));
-        if (step instanceof SearchStep<?, ?> search && search.returnsVertex() && search.getIds() != null) {
-            namedIds.addAll(Arrays.asList(search.getIds()));
-        } else if (step instanceof InjectStep<?> inject) {
-            collectIds(Arrays.asList(inject.getInjections()));
-        } else if (step instanceof MergeElementStep || step instanceof AddEdgeStepContract) {
-            for (Traversal.Admin<?, ?> argument : ((TraversalParent) step).getLocalChildren()) {
-                if (argument instanceof ConstantTraversal<?, ?> constant) {
-                    collectIds(constant.next());
-                }
-            }
-        }
-    }
-
-    /** Collects the vertices in {@code value}, and the ids in its maps that {@code mergeV} and {@code mergeE} take. */
-    private void collectIds(@Nullable Object value) {
-        if (value instanceof Vertex) {
-            namedIds.add(value);
-        } else if (value instanceof Collection<?> items) {
-            items.forEach(this::collectIds);
-        } else if (value instanceof Map<?, ?> map) {
-            map.forEach((key, member) -> {
-                if (key == T.id || key instanceof Direction) {
-                    namedIds.add(member);
-                } else {
-                    collectIds(member);
-                }
-            });
-        }
+        literals.inspectStep(step);
     }
 
     private void insertFrontierSteps(Traversal.Admin<?, ?> traversal, int minCohortSize) {

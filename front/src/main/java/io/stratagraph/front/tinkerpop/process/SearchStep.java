@@ -3,6 +3,7 @@ package io.stratagraph.front.tinkerpop.process;
 import io.stratagraph.front.tinkerpop.structure.ElementSearch;
 import io.stratagraph.front.tinkerpop.structure.TransactionGraph;
 import io.stratagraph.model.query.PropertyOrder;
+import io.stratagraph.model.query.VertexQuery;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
@@ -50,7 +51,7 @@ final class SearchStep<S, E extends Element> extends GraphStep<S, E> {
             return Collections.emptyIterator();
         }
         if (hasIds()) {
-            List<Object> clientIds = ids.length > 0 ? Arrays.asList(ids) : conditions.getDistinctIds();
+            List<Object> clientIds = getClientIds();
             return (Iterator<E>) (returnsVertex() ? search.getVertices(clientIds) : search.getEdges(clientIds));
         }
         if (returnsEdge()) {
@@ -82,6 +83,22 @@ final class SearchStep<S, E extends Element> extends GraphStep<S, E> {
         };
     }
 
+    /** Adds the vertex ids or the search that this step will look up. */
+    void announceLookups(List<@Nullable Object> vertexIds, List<VertexQuery> searches) {
+        if (returnsEdge() || ids == null) {
+            return;
+        }
+        if (hasIds()) {
+            vertexIds.addAll(getClientIds());
+        } else {
+            searches.add(conditions.toQuery());
+        }
+    }
+
+    private List<Object> getClientIds() {
+        return ids.length > 0 ? Arrays.asList(ids) : conditions.getDistinctIds();
+    }
+
     private boolean hasIds() {
         return ids == null || ids.length > 0 || conditions.ids() != null;
     }
@@ -95,7 +112,7 @@ final class SearchStep<S, E extends Element> extends GraphStep<S, E> {
                 this,
                 returnsVertex() ? "vertex" : "edge",
                 access,
-                hasIds() ? null : PushdownText.describe(conditions.labels(), conditions.filters(), order, limit));
+                hasIds() ? "" : PushdownText.describe(conditions.labels(), conditions.filters(), order, limit));
     }
 
     @Override

@@ -8,6 +8,7 @@ import io.stratagraph.model.graph.EdgeRecord;
 import io.stratagraph.model.graph.ReadCondition;
 import io.stratagraph.model.query.AdjacencyQuery;
 import io.stratagraph.model.query.VertexQuery;
+import io.stratagraph.runtime.Futures;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -37,12 +38,16 @@ final class AdjacencyCache {
         boolean volatileAnswers;
     }
 
+    /** The edges that an answer depends on; a null {@code neighbor} means any. */
+    private record Range(
+            ElementId vertex, Direction direction, @Nullable ElementId neighbor) {}
+
     private final TransactionGraph graph;
     private final TransactionBridge bridge;
     private final ElementCache elements;
     private final Map<AdjacencyQuery, Answers> answersByQuery = new HashMap<>();
-    /** The queries whose answers include a vertex, so that an eviction does not visit every query. */
-    private final Map<ElementId, List<Answers>> answersByVertex = new HashMap<>();
+    /** The queries that have an answer for a range, so that an eviction does not visit every query. */
+    private final Map<Range, List<Answers>> answersByRange = new HashMap<>();
 
     private long cachedItemCount;
 
@@ -80,12 +85,15 @@ final class AdjacencyCache {
     }
 
     void evictEndpoints(EdgeKey edge) {
-        evictVertex(edge.outVertex());
-        evictVertex(edge.inVertex());
+        for (Direction half : Direction.values()) {
+            evictRange(new Range(edge.getVertex(half), half, null));
+            evictRange(new Range(edge.getVertex(half), half, edge.getVertex(half.getOpposite())));
+        }
     }
 
     void handleVertexDrop(ElementId vertex) {
-        evictVertex(vertex);
+        evictRange(new Range(vertex, Direction.OUT, null));
+        evictRange(new Range(vertex, Direction.IN, null));
         answersByQuery.forEach((query, answers) -> {
             if (query.output() == AdjacencyQuery.Output.COUNT || query.limit() != AdjacencyQuery.NO_LIMIT) {
                 answers.volatileAnswers = true;
@@ -96,14 +104,38 @@ final class AdjacencyCache {
 
     void clear() {
         answersByQuery.clear();
-        answersByVertex.clear();
+        answersByRange.clear();
         cachedItemCount = 0;
     }
 
-    private void evictVertex(ElementId vertex) {
-        List<Answers> holders = answersByVertex.remove(vertex);
+    /** Reads the edges between each of {@code pairs} in one batch, as {@code mergeE} will ask for them. */
+    void loadPairs(List<EdgeLookup> pairs) {
+        List<Page<EdgeRecord>> pages = bridge.read(reader -> Futures.collectAll(pairs.stream()
+                .map(pair -> reader.readEdges(List.of(pair.outVertex()), pair.toQuery())
+                        .thenApply(List::getFirst))
+                .toList()));
+        List<CachedPage<EdgeRecord>> cached =
+                cachePages(pages, edge -> edge.key().inVertex());
+        for (int index = 0; index < pairs.size(); index++) {
+            putAnswer(pairs.get(index).toQuery(), pairs.get(index).outVertex(), cached.get(index));
+        }
+    }
+
+    private void putAnswer(AdjacencyQuery query, ElementId vertex, Object answer) {
+        Answers answers = answersByQuery.computeIfAbsent(query, _ -> new Answers());
+        answers.byVertex.put(vertex, answer);
+        cachedItemCount++;
+        if (!bridge.isReadOnly()) {
+            answersByRange
+                    .computeIfAbsent(new Range(vertex, query.direction(), query.neighbor()), _ -> new ArrayList<>(1))
+                    .add(answers);
+        }
+    }
+
+    private void evictRange(Range range) {
+        List<Answers> holders = answersByRange.remove(range);
         if (holders != null) {
-            holders.forEach(answers -> answers.byVertex.remove(vertex));
+            holders.forEach(answers -> answers.byVertex.remove(range.vertex()));
         }
     }
 
@@ -133,20 +165,16 @@ final class AdjacencyCache {
         }
         AdjacencyQuery query = request.query();
         Answers answers = answersByQuery.computeIfAbsent(query, _ -> new Answers());
+        // The starts of a loop have not passed the guard at the end of its body.
+        VertexQuery guard = mayPassGuard(missed.getId(), request.guard()) ? request.guard() : null;
         List<ElementId> ids = missed.selectBatch(
                 answers.volatileAnswers ? 1 : answers.batchSize.get(),
-                id -> !answers.byVertex.containsKey(id) && mayPassGuard(id, request.guard()));
+                id -> !answers.byVertex.containsKey(id) && mayPassGuard(id, guard));
         answers.batchSize.recordBatch(ids.size());
         List<?> loaded = readAnswers(ids, query);
         for (int index = 0; index < ids.size(); index++) {
-            answers.byVertex.put(ids.get(index), loaded.get(index));
-            if (!bridge.isReadOnly()) {
-                answersByVertex
-                        .computeIfAbsent(ids.get(index), _ -> new ArrayList<>(1))
-                        .add(answers);
-            }
+            putAnswer(query, ids.get(index), loaded.get(index));
         }
-        cachedItemCount += ids.size();
         graph.getBudget().charge(ids.size());
         return Objects.requireNonNull(loaded.getFirst());
     }

@@ -9,7 +9,9 @@ import io.stratagraph.model.graph.EdgeRecord;
 import io.stratagraph.model.graph.VertexRecord;
 import io.stratagraph.model.query.PropertyOrder;
 import io.stratagraph.model.query.VertexQuery;
+import io.stratagraph.runtime.Futures;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
@@ -28,6 +30,11 @@ public final class ElementSearch {
     public record Hits(Iterator<Vertex> vertices, boolean ordered) {}
 
     private record PlannedPage(Page<VertexRecord> page, boolean ordered) {}
+
+    private record SearchKey(VertexQuery query, @Nullable PropertyOrder order, int expectedCount) {}
+
+    /** The searches that ended within their first page since the last write. A mid-traversal V() repeats its search. */
+    private Map<SearchKey, PlannedPage> completeResults = new HashMap<>();
 
     private final TransactionGraph graph;
     private final TransactionBridge bridge;
@@ -84,14 +91,43 @@ public final class ElementSearch {
      * @param expectedCount how many the caller will probably take
      */
     public Hits findVertices(VertexQuery query, @Nullable PropertyOrder order, int expectedCount) {
-        PlannedPage first = bridge.read(reader -> {
+        SearchKey key = new SearchKey(query, order, expectedCount);
+        PlannedPage first = completeResults.get(key);
+        if (first == null) {
+            first = readFirstPage(query, order, expectedCount);
+            if (!first.page().hasNext()) {
+                completeResults.put(key, first);
+            }
+        }
+        return new Hits(iterateVertices(first.page()), first.ordered());
+    }
+
+    void forgetHits() {
+        if (!completeResults.isEmpty()) {
+            completeResults = new HashMap<>();
+        }
+    }
+
+    /** Runs those of {@code queries} that a unique claim answers in one batch; the transaction caches the claims. */
+    public void loadClaims(List<VertexQuery> queries) {
+        for (int start = 0; start < queries.size(); start += BatchSize.MAX_SIZE) {
+            List<VertexQuery> batch = queries.subList(start, Math.min(queries.size(), start + BatchSize.MAX_SIZE));
+            bridge.read(reader -> Futures.collectAll(batch.stream()
+                    .map(reader::planSearch)
+                    .filter(VertexSearch::usesClaims)
+                    .map(search -> reader.findVertices(search, 1))
+                    .toList()));
+        }
+    }
+
+    private PlannedPage readFirstPage(VertexQuery query, @Nullable PropertyOrder order, int expectedCount) {
+        return bridge.read(reader -> {
             VertexSearch ordered = order == null ? null : reader.planOrderedSearch(query, order, true);
             CompletableFuture<Page<VertexRecord>> page = ordered != null
                     ? reader.findVertices(ordered, expectedCount)
                     : reader.findVertices(query, order == null ? expectedCount : Integer.MAX_VALUE);
             return page.thenApply(hits -> new PlannedPage(hits, ordered != null));
         });
-        return new Hits(iterateVertices(first.page()), first.ordered());
     }
 
     /** Names the access path that {@link #findVertices} takes. */

@@ -27,6 +27,7 @@ public final class TransactionBridge {
     private final EventLoop loop;
     private final GraphTransaction transaction;
     private List<Consumer<GraphTransaction>> queuedOperations = new ArrayList<>();
+    /** Written on the loop while the request's thread waits. */
     private int readCount;
     /** Confined to the loop. */
     private boolean closed;
@@ -47,19 +48,22 @@ public final class TransactionBridge {
         }
     }
 
-    boolean isReadOnly() {
+    public boolean isReadOnly() {
         return transaction.isReadOnly();
     }
 
-    /** Returns the number of batches read so far. */
+    /** Returns the number of batches so far that had to wait for another node. */
     public int getReadCount() {
         return readCount;
     }
 
     /** Runs one batch of reads that registers no read condition. */
     <T> T read(Function<GraphReader, CompletableFuture<T>> batch) {
-        readCount++;
-        return callOnLoop(batch);
+        return callOnLoop(reader -> {
+            CompletableFuture<T> result = batch.apply(reader);
+            readCount += result.isDone() ? 0 : 1;
+            return result;
+        });
     }
 
     /** Runs one batch of reads that registers everything that it returns. */

@@ -85,6 +85,13 @@ public final class TransactionGraph implements Graph {
         vertices.forEach(vertex -> vertex.joinCohort(cohort, cohort.add(vertex.getId())));
     }
 
+    /** Reads the edges that {@code lookups} name, so that each later look-up finds them cached. */
+    public void loadEdges(List<EdgeLookup> lookups) {
+        for (int start = 0; start < lookups.size(); start += BatchSize.MAX_SIZE) {
+            adjacency.loadPairs(lookups.subList(start, Math.min(lookups.size(), start + BatchSize.MAX_SIZE)));
+        }
+    }
+
     /** Returns the neighbors or edges of {@code vertex}, as the output of the requests says. */
     @SuppressWarnings("unchecked")
     public <E extends Element> Iterator<E> readAdjacent(Vertex vertex, List<AdjacencyRequest> requests) {
@@ -132,7 +139,7 @@ public final class TransactionGraph implements Graph {
         KeyValues.collectProperties(keyValues)
                 .forEach((key, value) -> properties.put(key, List.of(PropertyValue.of(value))));
         VertexRecord record = new VertexRecord(id, label, properties);
-        bridge.enqueue(transaction -> transaction.addVertex(record, suppliedId.isEmpty()));
+        changeVertex(transaction -> transaction.addVertex(record, suppliedId.isEmpty()));
         return elements.addVertex(record);
     }
 
@@ -157,7 +164,12 @@ public final class TransactionGraph implements Graph {
 
     void dropVertex(ElementId id) {
         adjacency.handleVertexDrop(id);
-        bridge.enqueue(transaction -> transaction.dropVertex(id));
+        changeVertex(transaction -> transaction.dropVertex(id));
+    }
+
+    void changeVertex(Consumer<GraphTransaction> write) {
+        search.forgetHits();
+        bridge.enqueue(write);
     }
 
     Object generatePropertyId() {

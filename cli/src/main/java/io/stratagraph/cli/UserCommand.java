@@ -1,0 +1,86 @@
+package io.stratagraph.cli;
+
+import io.stratagraph.front.server.access.PasswordHash;
+import io.stratagraph.front.server.access.Role;
+import io.stratagraph.front.server.access.UserFile;
+import io.stratagraph.front.server.access.UserFile.User;
+import java.io.BufferedReader;
+import java.io.Console;
+import java.io.IOException;
+import java.io.InputStreamReader;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.LinkedHashMap;
+import java.util.Locale;
+import java.util.Map;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+import picocli.CommandLine.Spec;
+
+/** Edits a user file. Front servers reload the file when it changes. */
+@Command(name = "user", description = "Edits the file of users that 'node run --users' reads.")
+final class UserCommand {
+    private static final int MIN_PASSWORD_LENGTH = 8;
+
+    @Spec
+    @SuppressWarnings("NullAway.Init")
+    private CommandSpec spec;
+
+    @Command(
+            name = "add",
+            description = "Adds or replaces a user. Reads the password from the terminal or standard input.")
+    void addUser(
+            @Parameters(paramLabel = "NAME") String name,
+            @Option(names = "--users", paramLabel = "FILE", required = true) Path file,
+            @Option(names = "--role", paramLabel = "ROLE", required = true, description = "read, write or admin")
+                    Role role)
+            throws IOException {
+        Map<String, User> users = Files.exists(file) ? UserFile.read(file) : new LinkedHashMap<>();
+        try {
+            users.put(name, new User(name, role, PasswordHash.create(readPassword())));
+        } catch (IllegalArgumentException e) {
+            throw new CommandException("Cannot add user " + name + ": " + e.getMessage(), e);
+        }
+        UserFile.write(file, users.values());
+    }
+
+    @Command(name = "remove", description = "Removes a user.")
+    void removeUser(
+            @Parameters(paramLabel = "NAME") String name,
+            @Option(names = "--users", paramLabel = "FILE", required = true) Path file)
+            throws IOException {
+        Map<String, User> users = UserFile.read(file);
+        if (users.remove(name) == null) {
+            throw new CommandException("User file " + file + " has no user " + name);
+        }
+        UserFile.write(file, users.values());
+    }
+
+    @Command(name = "list", description = "Prints each user's name and role.")
+    void listUsers(@Option(names = "--users", paramLabel = "FILE", required = true) Path file) throws IOException {
+        for (User user : UserFile.read(file).values()) {
+            spec.commandLine()
+                    .getOut()
+                    .println(user.name() + " " + user.role().name().toLowerCase(Locale.ROOT));
+        }
+    }
+
+    @SuppressWarnings("SystemConsoleNull") // Since JDK 25 it is null again without a terminal.
+    private static String readPassword() throws IOException {
+        Console console = System.console();
+        String password;
+        if (console != null && console.isTerminal()) {
+            char[] typed = console.readPassword("Password: ");
+            password = typed == null ? null : new String(typed);
+        } else {
+            password = new BufferedReader(new InputStreamReader(System.in, StandardCharsets.UTF_8)).readLine();
+        }
+        if (password == null || password.length() < MIN_PASSWORD_LENGTH) {
+            throw new CommandException("A password needs at least " + MIN_PASSWORD_LENGTH + " characters");
+        }
+        return password;
+    }
+}

@@ -1,0 +1,39 @@
+import static org.apache.tinkerpop.gremlin.process.traversal.AnonymousTraversalSource.traversal;
+import static org.apache.tinkerpop.gremlin.process.traversal.dsl.graph.__.V;
+
+import org.apache.tinkerpop.gremlin.driver.remote.DriverRemoteConnection;
+import org.apache.tinkerpop.gremlin.process.traversal.dsl.graph.GraphTraversalSource;
+
+/** Records each payment exactly once, whichever front server fails. Arguments: HOST PORT BUYER SELLER COUNT. */
+public class SendPayments {
+    static final int MAX_ATTEMPTS = 100;
+
+    public static void main(String[] arguments) throws Exception {
+        var connection = DriverRemoteConnection.using(arguments[0], Integer.parseInt(arguments[1]), "g");
+        try (GraphTraversalSource g = traversal().withRemote(connection)) {
+            for (int number = 0; number < Integer.parseInt(arguments[4]); number++) {
+                sendPayment(g, arguments[2], arguments[3], arguments[2] + "-payment-" + number);
+                System.out.println("paid " + number);
+            }
+        }
+    }
+
+    static void sendPayment(GraphTraversalSource g, String buyer, String seller, String paymentId) throws InterruptedException {
+        for (int attempt = 1; ; attempt++) {
+            try {
+                g.with("idempotencyKey", paymentId)
+                        .V(buyer).addE("paid").to(V(seller))
+                        .property("payment_id", paymentId).property("created_at", System.currentTimeMillis())
+                        .iterate();
+                return;
+            } catch (RuntimeException error) {
+                // With the key, a resend is safe after RETRYABLE, UNKNOWN_OUTCOME and a lost connection alike.
+                String message = String.valueOf(error.getMessage());
+                if (attempt == MAX_ATTEMPTS || message.contains("INVALID_REQUEST:") || message.contains("CONSTRAINT_VIOLATION:")) {
+                    throw error;
+                }
+                Thread.sleep(100);
+            }
+        }
+    }
+}

@@ -1,0 +1,45 @@
+// Records each payment exactly once, whichever front server fails. Arguments: HOST PORT BUYER SELLER COUNT.
+import { setTimeout as sleep } from 'node:timers/promises';
+import gremlin from 'gremlin';
+
+const MAX_ATTEMPTS = 100;
+const TIMEOUT_MILLIS = 3000;
+const { AnonymousTraversalSource, statics: __ } = gremlin.process;
+const [host, port, buyer, seller, count] = process.argv.slice(2);
+const connect = () => new gremlin.driver.DriverRemoteConnection(`ws://${host}:${port}/gremlin`);
+let connection = connect();
+
+// The driver may never settle a request whose connection was lost.
+function withTimeout(request) {
+  let timer;
+  const timeout = new Promise((_, reject) => {
+    timer = setTimeout(() => reject(new Error(`no response within ${TIMEOUT_MILLIS} ms`)), TIMEOUT_MILLIS);
+  });
+  return Promise.race([request, timeout]).finally(() => clearTimeout(timer));
+}
+
+async function sendPayment(paymentId) {
+  for (let attempt = 1; ; attempt++) {
+    try {
+      const g = AnonymousTraversalSource.traversal().withRemote(connection);
+      return await withTimeout(g.with_('idempotencyKey', paymentId)
+        .V(buyer).addE('paid').to(__.V(seller))
+        .property('payment_id', paymentId).property('created_at', Date.now())
+        .iterate());
+    } catch (error) {
+      // With the key, a resend is safe after RETRYABLE, UNKNOWN_OUTCOME and a lost connection alike.
+      if (attempt === MAX_ATTEMPTS || /INVALID_REQUEST:|CONSTRAINT_VIOLATION:/.test(error.message)) {
+        throw error;
+      }
+      connection.close().catch(() => {});
+      await sleep(100);
+      connection = connect();
+    }
+  }
+}
+
+for (let number = 0; number < Number(count); number++) {
+  await sendPayment(`${buyer}-payment-${number}`);
+  console.log(`paid ${number}`);
+}
+await connection.close();

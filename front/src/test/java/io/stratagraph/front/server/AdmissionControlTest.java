@@ -1,0 +1,38 @@
+package io.stratagraph.front.server;
+
+import static io.stratagraph.front.server.AdmissionControl.BURST_LIMIT;
+import static io.stratagraph.front.server.AdmissionControl.BURST_NANOS;
+import static io.stratagraph.front.server.AdmissionControl.SUSTAINED_LIMIT;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+class AdmissionControlTest {
+    private final AdmissionControl admission = new AdmissionControl();
+
+    private long admitUpTo(int offeredCount, long nowNanos) {
+        return IntStream.range(0, offeredCount)
+                .filter(_ -> admission.tryAdmit(nowNanos))
+                .count();
+    }
+
+    private void release(int count) {
+        IntStream.range(0, count).forEach(_ -> admission.release());
+    }
+
+    @Test
+    void admitsABurstUpToItsLimit() {
+        assertThat(admitUpTo(2 * BURST_LIMIT, 0)).isEqualTo(BURST_LIMIT);
+    }
+
+    @Test
+    void shedsASustainedBacklogUntilRefusalsHaveStopped() {
+        admitUpTo(2 * SUSTAINED_LIMIT, 0);
+        assertThat(admitUpTo(1, BURST_NANOS + 1)).isZero();
+        release(2 * SUSTAINED_LIMIT);
+        assertThat(admitUpTo(2 * SUSTAINED_LIMIT, BURST_NANOS + 2)).isEqualTo(SUSTAINED_LIMIT);
+        release(SUSTAINED_LIMIT);
+        assertThat(admitUpTo(2 * SUSTAINED_LIMIT, 3 * BURST_NANOS)).isEqualTo(2 * SUSTAINED_LIMIT);
+    }
+}

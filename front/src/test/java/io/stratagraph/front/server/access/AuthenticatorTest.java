@@ -1,0 +1,43 @@
+package io.stratagraph.front.server.access;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.nio.file.attribute.FileTime;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class AuthenticatorTest {
+    private static final Credentials ANN = new Credentials("ann", "password-1");
+
+    @Test
+    void forgetsCachedVerdictsWhenTheFileChanges(@TempDir Path directory) throws IOException {
+        Path file = directory.resolve("users");
+        UserFile.write(file, List.of(new UserFile.User("ann", Role.WRITE, PasswordHash.create(ANN.password()))));
+        assertThat(Files.readString(file)).doesNotContain(ANN.password());
+        try (Authenticator authenticator = new Authenticator(file)) {
+            assertThat(authenticator.authenticate(ANN).join()).contains(Role.WRITE);
+            assertThat(authenticator.authenticate(new Credentials("ann", "")).join())
+                    .isEmpty();
+            UserFile.write(file, List.of());
+            Files.setLastModifiedTime(file, FileTime.fromMillis(0));
+            authenticator.reloadIfChanged();
+            assertThat(authenticator.authenticate(ANN).join()).isEmpty();
+        }
+    }
+
+    @Test
+    void namesAMalformedLineWithoutQuotingIt(@TempDir Path directory) throws IOException {
+        Path file = directory.resolve("users");
+        UserFile.write(file, List.of());
+        Files.writeString(file, "ann:write:clear-text\n", StandardOpenOption.APPEND);
+        assertThatThrownBy(() -> UserFile.read(file))
+                .hasMessageContaining("Line 2")
+                .hasMessageNotContaining("clear-text");
+    }
+}

@@ -1,0 +1,163 @@
+package io.stratagraph.verification.gremlin;
+
+import static io.stratagraph.verification.gremlin.DriverErrors.assertRefused;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.netty.handler.ssl.JdkSslContext;
+import io.netty.handler.ssl.SslContext;
+import io.netty.handler.ssl.SslContextBuilder;
+import io.netty.handler.ssl.SslProvider;
+import io.stratagraph.cli.cluster.ClusterLayout;
+import io.stratagraph.front.server.access.PasswordHash;
+import io.stratagraph.front.server.access.Role;
+import io.stratagraph.front.server.access.UserFile;
+import io.stratagraph.protocol.cluster.ClusterShape;
+import io.stratagraph.verification.cluster.TestCluster;
+import java.io.IOException;
+import java.net.http.HttpClient;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.Base64;
+import java.util.List;
+import java.util.Locale;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import javax.net.ssl.SSLException;
+import org.apache.tinkerpop.gremlin.driver.Client;
+import org.apache.tinkerpop.gremlin.driver.Cluster;
+import org.apache.tinkerpop.gremlin.driver.ResultSet;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** A front server with TLS and one user per role, named after the role. */
+class AccessTest {
+    private static final String PASSWORD = "correct:horse";
+
+    private static TestCluster cluster;
+    private static SslContext trustingContext;
+    private static HttpProbe https;
+
+    @BeforeAll
+    static void startCluster(@TempDir Path directory) throws Exception {
+        Path certificate = createCertificate(directory, "server");
+        Path users = directory.resolve("users");
+        PasswordHash hash = PasswordHash.create(PASSWORD);
+        UserFile.write(
+                users,
+                Arrays.stream(Role.values())
+                        .map(role -> new UserFile.User(role.name().toLowerCase(Locale.ROOT), role, hash))
+                        .toList());
+        List<String> arguments = List.of(
+                "--users=" + users, "--tls-certificate=" + certificate, "--tls-key=" + directory.resolve("server.key"));
+        cluster = TestCluster.start(
+                directory,
+                new ClusterLayout(
+                        1, ClusterShape.of(1, 1, 1), TestCluster.findFreeBasePort(), 2_000L << 20, arguments));
+        trustingContext = createClientContext(certificate);
+        https = createProbe(trustingContext);
+    }
+
+    @AfterAll
+    static void stopCluster() throws Exception {
+        cluster.close();
+    }
+
+    /** Writes a self-signed NAME.crt for localhost, which it returns, and NAME.key. */
+    private static Path createCertificate(Path directory, String name) throws Exception {
+        String command =
+                "openssl req -x509 -newkey rsa:2048 -nodes -subj /CN=localhost -addext subjectAltName=DNS:localhost"
+                        + " -keyout %1$s.key -out %1$s.crt".formatted(name);
+        Process openssl = new ProcessBuilder(command.split(" "))
+                .directory(directory.toFile())
+                .redirectError(ProcessBuilder.Redirect.DISCARD)
+                .start();
+        assertThat(openssl.waitFor()).isZero();
+        return directory.resolve(name + ".crt");
+    }
+
+    private static SslContext createClientContext(Path trusted) throws SSLException {
+        return SslContextBuilder.forClient()
+                .sslProvider(SslProvider.JDK)
+                .trustManager(trusted.toFile())
+                .build();
+    }
+
+    private static HttpProbe createProbe(SslContext context) {
+        HttpClient client = HttpClient.newBuilder()
+                .sslContext(((JdkSslContext) context).context())
+                .build();
+        return new HttpProbe(
+                client, "https://localhost:" + cluster.getEndpoint(0).port());
+    }
+
+    /** Sends {@code script} several times at once, so that some requests wait for the authentication of the first. */
+    private static void submit(String user, String password, String script) {
+        Cluster driver = Cluster.build("localhost")
+                .port(cluster.getEndpoint(0).port())
+                .enableSsl(true)
+                .sslContext(trustingContext)
+                .credentials(user, password)
+                .create();
+        try {
+            Client client = driver.connect();
+            IntStream.range(0, 4)
+                    .mapToObj(_ -> client.submitAsync(script).thenCompose(ResultSet::all))
+                    .toList()
+                    .forEach(CompletableFuture::join);
+        } finally {
+            driver.close();
+        }
+    }
+
+    private static String[] authorize(String user, String password) {
+        byte[] pair = (user + ":" + password).getBytes(StandardCharsets.UTF_8);
+        return new String[] {"Authorization", "Basic " + Base64.getEncoder().encodeToString(pair)};
+    }
+
+    @Test
+    void authenticatesDriversBySasl() {
+        submit("read", PASSWORD, "g.V().count()");
+        submit("write", PASSWORD, "g.addV()");
+        assertRefused(401, () -> submit("write", "wrong-password", "g.V()"));
+        assertRefused(401, () -> submit("nobody", PASSWORD, "g.V()"));
+    }
+
+    @Test
+    void authenticatesHttpByBasic() throws Exception {
+        assertThat(https.postScript("g.V()", authorize("read", PASSWORD)).statusCode())
+                .isEqualTo(200);
+        assertThat(https.postScript("g.V()", authorize("read", "wrong-password"))
+                        .statusCode())
+                .isEqualTo(401);
+        assertThat(https.postScript("g.V()").statusCode()).isEqualTo(401);
+        assertThat(https.post("/admin/status", "").statusCode()).isEqualTo(401);
+        assertThat(Files.readString(cluster.getCluster().getDirectory().resolve("logs/front1.log")))
+                .doesNotContain(PASSWORD, "wrong-password");
+    }
+
+    @Test
+    void refusesWhatTheRoleDoesNotAllow() throws Exception {
+        assertRefused(403, () -> submit("read", PASSWORD, "g.V().where(sideEffect(drop()))"))
+                .contains("role write");
+        assertRefused(403, () -> submit("read", PASSWORD, "g.inject(g.addV().next())"));
+        assertThat(https.post("/admin/schema/apply", "{}", authorize("write", PASSWORD))
+                        .statusCode())
+                .isEqualTo(403);
+        assertThat(https.post("/admin/schema/apply", "{}", authorize("admin", PASSWORD))
+                        .statusCode())
+                .isNotIn(401, 403, 404);
+    }
+
+    @Test
+    void refusesPlainTextAndIsRefusedByAClientThatTrustsAnotherCertificate(@TempDir Path directory) throws Exception {
+        assertThatThrownBy(() -> HttpProbe.of(cluster.getEndpoint(0)).postScript("g.V()"))
+                .isInstanceOf(IOException.class);
+        HttpProbe distrusting = createProbe(createClientContext(createCertificate(directory, "other")));
+        assertThatThrownBy(() -> distrusting.postScript("g.V()")).isInstanceOf(SSLException.class);
+    }
+}

@@ -1,0 +1,126 @@
+package io.stratagraph.verification.gremlin;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
+
+import io.stratagraph.cli.cluster.LocalNode;
+import io.stratagraph.verification.cluster.TestCluster;
+import java.io.BufferedReader;
+import java.io.File;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Map;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+/** Runs the examples of docs/guide.md on every supported driver, through HAProxy with the shipped configuration. */
+@Timeout(180)
+class ExamplesTest {
+    private static final int PAYMENT_COUNT = 1_500;
+    private static final int FRONT_COUNT = 2;
+
+    private static TestCluster cluster;
+    private static Process haproxy;
+    private static int proxyPort;
+
+    @BeforeAll
+    static void startClusterAndProxy(@TempDir Path directory) throws Exception {
+        assumeTrue(
+                Stream.of("haproxy", "node", "npm", "curl").allMatch(ExamplesTest::isInstalled),
+                "needs haproxy, node, npm and curl");
+        cluster = TestCluster.start(directory);
+        cluster.applySchema(Files.readString(StockDriver.EXAMPLES.resolve("schema.yaml")));
+        proxyPort = TestCluster.findFreeBasePort();
+        ProcessBuilder builder = new ProcessBuilder("haproxy", "-db", "-f", "../deploy/haproxy/haproxy.cfg")
+                .redirectErrorStream(true)
+                .redirectOutput(directory.resolve("haproxy.log").toFile());
+        Map<String, String> environment = builder.environment();
+        environment.put("GREMLIN_ADDRESS", LocalNode.HOST + ":" + proxyPort);
+        for (int number = 1; number <= FRONT_COUNT; number++) {
+            LocalNode front = cluster.getCluster().getNode("front" + number);
+            environment.put("FRONT" + number + "_ADDRESS", front.toAddress().toString());
+            environment.put("FRONT" + number + "_ADMIN_PORT", Integer.toString(front.adminPort()));
+        }
+        haproxy = builder.start();
+    }
+
+    private static boolean isInstalled(String program) {
+        return Stream.of(System.getenv("PATH").split(File.pathSeparator, -1))
+                .anyMatch(directory -> Files.isExecutable(Path.of(directory, program)));
+    }
+
+    @AfterAll
+    static void stopClusterAndProxy() throws Exception {
+        if (haproxy != null) {
+            haproxy.destroyForcibly().waitFor();
+        }
+        if (cluster != null) {
+            cluster.close();
+        }
+    }
+
+    @BeforeEach
+    void clearGraph() throws Exception {
+        HttpProbe.of(cluster.getEndpoint(0)).query("g.V().drop()");
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void findsTheRing(StockDriver driver) throws Exception {
+        assertRing(driver.startExample("FindRing.java", "find-ring.js", LocalNode.HOST, proxyPort));
+    }
+
+    @Test
+    void findsTheRingWithCurl() throws Exception {
+        String script = StockDriver.EXAMPLES.resolve("curl/find-ring.sh").toString();
+        assertRing(new ProcessBuilder(
+                        script,
+                        LocalNode.HOST,
+                        Integer.toString(cluster.getEndpoint(0).port()))
+                .redirectErrorStream(true)
+                .start());
+    }
+
+    private static void assertRing(Process example) throws Exception {
+        assertThat(StockDriver.readOutput(example))
+                .containsSubsequence("ann@example.com", "bob@example.com", "cat@example.com")
+                .doesNotContain("dan@example.com");
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void recordsEachPaymentOnceWhileFrontServersAreKilled(StockDriver driver) throws Exception {
+        String buyer = driver.name();
+        HttpProbe.of(cluster.getEndpoint(0))
+                .query("g.addV().property(id, 'seller').addV().property(id, '" + buyer + "')");
+        Process payer = driver.startExample(
+                "SendPayments.java", "send-payments.js", LocalNode.HOST, proxyPort, buyer, "seller", PAYMENT_COUNT);
+        try {
+            // The client is connected to one of the two, so at least one kill interrupts it.
+            BufferedReader output = payer.inputReader();
+            for (int number = 1; number <= FRONT_COUNT; number++) {
+                String marker = "paid " + 20 * number;
+                assertThat(output.lines().anyMatch(marker::equals))
+                        .as("%s printed '%s'", driver, marker)
+                        .isTrue();
+                cluster.getCluster().killNode("front" + number);
+                cluster.getCluster().startNode("front" + number);
+            }
+            StockDriver.readOutput(payer);
+        } finally {
+            payer.destroyForcibly();
+        }
+        assertThat(HttpProbe.of(cluster.getEndpoint(0))
+                        .query(
+                                "g.V('seller').inE('paid').values('payment_id').fold().union(count(local), unfold().dedup().count())")
+                        .toString())
+                .isEqualTo("[%1$d,%1$d]".formatted(PAYMENT_COUNT));
+    }
+}

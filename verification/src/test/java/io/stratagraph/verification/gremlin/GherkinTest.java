@@ -1,0 +1,86 @@
+package io.stratagraph.verification.gremlin;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.cucumber.core.options.CommandlineOptionsParser;
+import io.cucumber.core.options.RuntimeOptions;
+import io.cucumber.plugin.ConcurrentEventListener;
+import io.cucumber.plugin.event.Status;
+import io.cucumber.plugin.event.TestCaseFinished;
+import io.stratagraph.verification.cluster.TestCluster;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.regex.Pattern;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Runs TinkerPop's Gherkin suite through the stock Java driver on a running cluster. */
+class GherkinTest {
+    private static final String EXCLUDED_TAGS =
+            "not @GraphComputerOnly and not @AllowNullPropertyValues and not @TinkerServiceRegistry and not @StepRead and not @StepWrite";
+    /** Every failing scenario is a list item of this page, under its reason. */
+    private static final Path CONFORMANCE_PAGE = Path.of("../docs/conformance.md");
+
+    private static final Pattern LISTED_SCENARIO = Pattern.compile("^- `(\\w+)`$", Pattern.MULTILINE);
+
+    @Test
+    void passesEveryScenarioThatIsNotListed(@TempDir Path directory) throws Exception {
+        List<TestCaseFinished> results = new ArrayList<>();
+        try (TestCluster cluster = TestCluster.start(directory)) {
+            ClusterWorld.install(cluster.openDriver(0).connect());
+            runScenarios(results);
+        }
+        Map<String, String> failures = new TreeMap<>();
+        results.stream()
+                .filter(result -> !result.getResult().getStatus().isOk())
+                .forEach(result -> failures.put(
+                        result.getTestCase().getName(),
+                        String.valueOf(result.getResult().getError())));
+        long passedCount = results.stream()
+                .filter(result -> result.getResult().getStatus() == Status.PASSED)
+                .count();
+        System.out.printf(
+                "Gherkin: %d of %d scenarios passed, %d failed%n", passedCount, results.size(), failures.size());
+
+        List<String> listed = LISTED_SCENARIO
+                .matcher(Files.readString(CONFORMANCE_PAGE))
+                .results()
+                .map(match -> match.group(1))
+                .toList();
+        failures.keySet().removeAll(listed);
+        failures.forEach((name, error) -> System.out.println("FAILED " + name + ": " + error.replace('\n', ' ')));
+        assertThat(failures.keySet()).isEmpty();
+        assertThat(results).hasSizeGreaterThan(2_000);
+        assertThat((double) passedCount / results.size()).isGreaterThanOrEqualTo(0.98);
+    }
+
+    private static void runScenarios(List<TestCaseFinished> results) {
+        RuntimeOptions options = new CommandlineOptionsParser(System.out)
+                .parse(
+                        "--glue",
+                        "org.apache.tinkerpop.gremlin.features",
+                        "--object-factory",
+                        ClusterWorld.Factory.class.getName(),
+                        "--tags",
+                        EXCLUDED_TAGS,
+                        "classpath:/org/apache/tinkerpop/gremlin/test/features")
+                // Each change of the first step, which names the graph, reloads the cluster.
+                .setPickleOrder(pickles -> pickles.stream()
+                        .sorted(Comparator.comparing(
+                                pickle -> pickle.getSteps().getFirst().getText()))
+                        .toList())
+                .build();
+        ConcurrentEventListener collector =
+                publisher -> publisher.registerHandlerFor(TestCaseFinished.class, results::add);
+        io.cucumber.core.runtime.Runtime.builder()
+                .withRuntimeOptions(options)
+                .withAdditionalPlugins(collector)
+                .build()
+                .run();
+    }
+}

@@ -1,0 +1,161 @@
+package io.stratagraph.verification.gremlin;
+
+import static io.stratagraph.verification.gremlin.DriverErrors.assertRefused;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.stratagraph.cli.cluster.ClusterLayout;
+import io.stratagraph.protocol.cluster.ClusterShape;
+import io.stratagraph.verification.cluster.TestCluster;
+import java.net.Socket;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.net.http.WebSocket;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionStage;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.apache.tinkerpop.gremlin.driver.Client;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** A query past a limit is refused, and the front server, which has a small heap here, goes on serving. */
+@Timeout(120)
+class QueryLimitsTest {
+    private static final int MAX_CONNECTIONS = 20;
+
+    private static TestCluster cluster;
+    private static Client client;
+
+    @BeforeAll
+    static void startCluster(@TempDir Path directory) throws Exception {
+        List<String> arguments = List.of("--max-connections=" + MAX_CONNECTIONS, "--query-timeout-ms=100000");
+        cluster = TestCluster.start(
+                directory,
+                new ClusterLayout(
+                        1, ClusterShape.of(1, 1, 1), TestCluster.findFreeBasePort(), 2_000L << 20, arguments));
+        client = cluster.openDriver(0).connect();
+    }
+
+    @AfterAll
+    static void stopCluster() throws Exception {
+        cluster.close();
+    }
+
+    @AfterEach
+    void checkThatServerStillServes() {
+        assertThat(client.submit("g.V().count()").one().getLong()).isZero();
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiterString = " => ", quoteCharacter = '"', textBlock = """
+            g.inject('a').repeat(concat(identity())).times(40) => exceeds the limit|more memory
+            g.inject(1).repeat(union(identity(), identity()).barrier()).times(40).fold() => exceeds the limit
+            g.inject(1).repeat(constant(1..1000).unfold()).times(5).path().fold() => exceeds the limit|more memory
+            g.inject(1).repeat(constant(1..1000).unfold()).times(5).path().order() => exceeds the limit|more memory
+            g.inject(1).repeat(local(fold())).times(1000) => nests too many|nesting levels
+            g.inject(1..50000).unfold().union(addV(), addV(), addV()).count() => 100000
+            g.inject('a').repeat(concat(identity())).times(21).as('s').addV().property('k', select('s')) => maxValueBytes
+            """)
+    void refusesRunawayQuery(String script, String expectedReason) {
+        assertRefused(499, () -> client.submit(script).all().join()).containsPattern(expectedReason);
+    }
+
+    @Test
+    void refusesOversizedRequestsByTheirId() throws Exception {
+        String script = "g.inject('" + "x".repeat(17 << 20) + "')";
+        assertRefused(499, () -> client.submit(script).all().join()).contains("limit of 16777216 bytes");
+        assertThat(HttpProbe.of(cluster.getEndpoint(0)).postScript(script).body())
+                .contains("limit of 16777216 bytes");
+    }
+
+    @Test
+    void refusesAScriptThatMultipliesABinding() {
+        String script = "g.inject(" + "x,".repeat(100_000) + "x)";
+        assertRefused(
+                        499,
+                        () -> client.submit(script, Map.of("x", Collections.nCopies(100_000, 1)))
+                                .all()
+                                .join())
+                .contains("items");
+    }
+
+    @Test
+    void runsOrRefusesAVeryLongChain() throws Exception {
+        HttpResponse<String> response =
+                HttpProbe.of(cluster.getEndpoint(0)).postScript("g.inject(1)" + ".constant(1)".repeat(15_000));
+        assertThat(response.statusCode()).as(response.body()).isIn(200, 400);
+    }
+
+    @Test
+    void refusesConnectionsPastTheLimit() throws Exception {
+        List<Socket> idleSockets = new ArrayList<>();
+        try {
+            for (int count = 0; count < MAX_CONNECTIONS; count++) {
+                idleSockets.add(new Socket(
+                        cluster.getEndpoint(0).host(), cluster.getEndpoint(0).port()));
+            }
+            HttpResponse<String> response = HttpProbe.of(cluster.getEndpoint(0)).postScript("g.V()");
+            assertThat(response.statusCode()).isEqualTo(503);
+            assertThat(response.body()).contains("RETRYABLE: ", "20 connections");
+        } finally {
+            for (Socket socket : idleSockets) {
+                socket.close();
+            }
+        }
+    }
+
+    @Test
+    void streamsAnEndlessResultToASlowClientAndStopsWhenItLeaves() throws Exception {
+        double errorsBefore = readRetryableErrorCount();
+        CompletableFuture<String> firstMessage = new CompletableFuture<>();
+        WebSocket socket = HttpClient.newHttpClient()
+                .newWebSocketBuilder()
+                .buildAsync(URI.create("ws://" + cluster.getEndpoint(0) + "/gremlin"), new WebSocket.Listener() {
+                    @Override
+                    public CompletionStage<?> onText(WebSocket source, CharSequence text, boolean last) {
+                        // No further message is requested, so the socket's buffers fill.
+                        firstMessage.complete(text.toString());
+                        return null;
+                    }
+                })
+                .join();
+        String script = "g.inject('" + "x".repeat(1_000) + "').repeat(identity()).emit()";
+        socket.sendText(
+                HttpProbe.JSON.writeValueAsString(
+                        Map.of("requestId", UUID.randomUUID(), "op", "eval", "args", Map.of("gremlin", script))),
+                true);
+        assertThat(firstMessage.join()).contains("\"code\":206");
+        checkThatServerStillServes();
+        socket.abort();
+        while (readRetryableErrorCount() == errorsBefore) {
+            Thread.onSpinWait();
+        }
+    }
+
+    private static double readRetryableErrorCount() throws Exception {
+        URI metrics =
+                URI.create("http://" + cluster.getCluster().getNode("front1").toAdminAddress() + "/metrics");
+        try (HttpClient scraper = HttpClient.newHttpClient()) {
+            String text = scraper.send(HttpRequest.newBuilder(metrics).build(), HttpResponse.BodyHandlers.ofString())
+                    .body();
+            Matcher count = Pattern.compile("request_errors_total\\{.*RETRYABLE.*} (\\S+)")
+                    .matcher(text);
+            assertThat(count.find()).isTrue();
+            return Double.parseDouble(count.group(1));
+        }
+    }
+}
