@@ -7,20 +7,23 @@ import java.util.concurrent.CompletableFuture;
 
 /** {@code dedup}: passes the first row of each value in each group. As in TinkerPop, values compare by equals. */
 final class DedupOperator implements Operator {
-    private record GroupValue(int group, Object value) {}
+    static final Stage STAGE = (context, groupCount, next) -> new DedupOperator(groupCount, next);
 
-    private final Set<Object> seenValues = new HashSet<>();
+private record GroupValue(int group, Object value) {}
+
+    private Set<Object> seenValues = Set.of();
     private final boolean hasOneGroup;
     private final Operator next;
 
-    DedupOperator(int groupCount, Operator next) {
+    private DedupOperator(int groupCount, Operator next) {
         this.hasOneGroup = groupCount == 1;
         this.next = next;
     }
 
     @Override
     public CompletableFuture<Void> push(List<Row> rows) {
-        return next.push(Transform.retainRows(
+        if (seenValues.isEmpty()) { seenValues = HashSet.newHashSet(rows.size()); }
+return next.push(Transform.retainRows(
                 rows, row -> seenValues.add(hasOneGroup ? row.value() : new GroupValue(row.group(), row.value()))));
     }
 

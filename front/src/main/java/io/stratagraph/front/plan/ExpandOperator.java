@@ -97,7 +97,7 @@ final class ExpandOperator implements Operator {
         if (window.isEmpty()) {
             return DONE;
         }
-        CompletableFuture<Void> expanded = readFirstPages(window).thenCompose(this::emitRows);
+        CompletableFuture<Void> expanded = expandWindow(window);
         int nextStart = end;
         return end == rows.size()
                 ? expanded
@@ -105,14 +105,14 @@ final class ExpandOperator implements Operator {
                         done -> expandWindows(rows, nextStart, Math.min(4 * windowSize, MAX_WINDOW_SIZE)));
     }
 
-    private CompletableFuture<List<PendingList>> readFirstPages(List<Row> window) {
+    private CompletableFuture<Void> expandWindow(List<Row> window) {
         List<ElementId> ids = VertexLoader.getIds(window);
         CompletableFuture<? extends List<? extends Page<?>>> first = readPages(ids, queries.getFirst());
         if (queries.size() == 1) {
-            return first.thenApply(pages -> createLists(window, List.of(pages)));
+            return first.thenCompose(pages -> emitFirstPages(window, pages));
         }
         return first.thenCombine(
-                readPages(ids, queries.getLast()), (pages, others) -> createLists(window, List.of(pages, others)));
+                readPages(ids, queries.getLast()), (pages, others) -> createLists(window, List.of(pages, others))).thenCompose(this::emitRows);
     }
 
     private CompletableFuture<? extends List<? extends Page<?>>> readPages(List<ElementId> ids, AdjacencyQuery query) {
@@ -121,7 +121,19 @@ final class ExpandOperator implements Operator {
                 : context.reader.readEdges(ids, query);
     }
 
-    private List<PendingList> createLists(List<Row> window, List<List<? extends Page<?>>> pagesByQuery) {
+    private CompletableFuture<Void> emitFirstPages(List<Row> window, List<? extends Page<?>> pages) {
+int rowCount = 0;
+for (Page<?> page : pages) {
+if (page.hasNext()) { return emitRows(createLists(window, List.of(pages))); }
+rowCount += page.items().size();
+}
+List<Row> output = new ArrayList<>(rowCount);
+Direction otherEnd = queries.getFirst().direction().getOpposite();
+for (int index = 0; index < window.size(); index++) { addRows(window.get(index), otherEnd, pages.get(index), output); }
+return next.push(output);
+}
+
+private List<PendingList> createLists(List<Row> window, List<List<? extends Page<?>>> pagesByQuery) {
         List<PendingList> lists = new ArrayList<>(window.size() * queries.size());
         for (int index = 0; index < window.size(); index++) {
             for (int queryIndex = 0; queryIndex < queries.size(); queryIndex++) {
@@ -136,14 +148,13 @@ final class ExpandOperator implements Operator {
     }
 
     private void addPage(PendingList list, Page<?> page) {
-        context.chargeRows(page.items().size());
         list.page = page;
-        for (Object item : page.items()) {
-            list.rows.add(list.input.moveTo(
-                    item instanceof ElementId id
-                            ? new VertexValue(id)
-                            : new EdgeValue((EdgeRecord) item, list.otherEnd)));
-        }
+addRows(list.input, list.otherEnd, page, list.rows);
+}
+
+private void addRows(Row input, Direction otherEnd, Page<?> page, List<Row> output) {
+context.chargeRows(page.items().size());
+for (Object item : page.items()) { output.add(input.moveTo(item instanceof ElementId id ? new VertexValue(id) : new EdgeValue((EdgeRecord) item, otherEnd))); }
     }
 
     /** Emits each group's rows through its first unfinished list, then continues the lists that are still needed. */

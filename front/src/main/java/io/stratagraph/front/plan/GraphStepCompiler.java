@@ -103,7 +103,7 @@ final class GraphStepCompiler {
             compileCount(queries, limit);
             return;
         }
-        stages.add((context, groupCount, next) -> new ExpandOperator(context, queries, groupCount, next));
+        stages.add(new Expansion(queries));
         if (returnsEdges) {
             compiler.markEdgesRead();
         }

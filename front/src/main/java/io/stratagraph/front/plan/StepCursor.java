@@ -21,8 +21,7 @@ import org.jspecify.annotations.Nullable;
  * arguments. A conversion declines for any argument that it does not expect.
  */
 final class StepCursor {
-    /** The rows with an index in [low, high). */
-    record Range(long low, long high) {}
+    
 
     /** A sort by one property, of which only the first {@code limit} rows are used. */
     record TopRows(PropertyOrder order, long limit) {}
@@ -151,7 +150,7 @@ final class StepCursor {
             case "skip" -> new Range(last, Operator.UNBOUNDED);
             default -> new Range(toLong(arguments[0]), high);
         };
-        declineUnless(range.low >= 0 && range.low <= range.high, "A range is not legal");
+        declineUnless(range.low() >= 0 && range.low() <= range.high(), "A range is not legal");
         return range;
     }
 

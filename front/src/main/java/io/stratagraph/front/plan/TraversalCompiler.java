@@ -159,7 +159,8 @@ final class TraversalCompiler {
                 default -> false;
             };
         }
-        return new Pipeline(stages);
+        if (!tracksPaths) { StageRewrites.removeDuplicatesEarly(stages); }
+return new Pipeline(stages);
     }
 
     private Stage compileStep(Instruction step, StepCursor steps) {
@@ -171,10 +172,7 @@ final class TraversalCompiler {
                 writeCount++;
                 yield stage;
             }
-            case "limit", "range", "skip" -> {
-                StepCursor.Range range = StepCursor.toRange(step);
-                yield asBarrier((context, groups, next) -> new RangeOperator(range.low(), range.high(), groups, next));
-            }
+            case "limit", "range", "skip" -> asBarrier(StepCursor.toRange(step));
             case "count" -> compileReduction(Reduction.COUNT, arguments);
             case "sum" -> compileReduction(Reduction.SUM, arguments);
             case "min" -> compileReduction(Reduction.MIN, arguments);
@@ -218,7 +216,7 @@ final class TraversalCompiler {
                 declineUnless(isAtIncidentEdge, "otherV() does not follow a step to incident edges");
                 yield ValueSteps.OTHER_VERTEX;
             }
-            case "dedup" -> asBarrier((context, groupCount, next) -> new DedupOperator(groupCount, next));
+            case "dedup" -> asBarrier(DedupOperator.STAGE);
             case "order" -> asBarrier(compileSort(steps));
             case "mean" -> asBarrier(Reduction.MEAN);
             case "fold" -> asBarrier(Reduction.FOLD);
@@ -244,7 +242,7 @@ final class TraversalCompiler {
 
     private Stage compileUnaryParent(String name, Object argument, StepCursor steps) {
         return switch (name) {
-            case "local" -> ChildSteps.createLocal(compileReadingChild(argument, steps.peekLimit()), steps.peekLimit());
+            case "local" -> StageRewrites.createLocal(compileReadingChild(argument, steps.peekLimit()), steps.peekLimit());
             case "flatMap" ->
                 ChildSteps.createFlatMap(compileReadingChild(argument, steps.peekLimit()), steps.peekLimit());
             case "map" -> ChildSteps.createFlatMap(compileReadingChild(argument, 1), 1);
