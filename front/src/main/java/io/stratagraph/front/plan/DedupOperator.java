@@ -9,7 +9,7 @@ import java.util.concurrent.CompletableFuture;
 final class DedupOperator implements Operator {
     static final Stage STAGE = (context, groupCount, next) -> new DedupOperator(groupCount, next);
 
-private record GroupValue(int group, Object value) {}
+    private record GroupValue(int group, Object value) {}
 
     private Set<Object> seenValues = Set.of();
     private final boolean hasOneGroup;
@@ -22,8 +22,10 @@ private record GroupValue(int group, Object value) {}
 
     @Override
     public CompletableFuture<Void> push(List<Row> rows) {
-        if (seenValues.isEmpty()) { seenValues = HashSet.newHashSet(rows.size()); }
-return next.push(Transform.retainRows(
+        if (seenValues.isEmpty()) {
+            seenValues = HashSet.newHashSet(rows.size());
+        }
+        return next.push(Transform.retainRows(
                 rows, row -> seenValues.add(hasOneGroup ? row.value() : new GroupValue(row.group(), row.value()))));
     }
 

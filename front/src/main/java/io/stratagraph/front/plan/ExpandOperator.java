@@ -112,7 +112,9 @@ final class ExpandOperator implements Operator {
             return first.thenCompose(pages -> emitFirstPages(window, pages));
         }
         return first.thenCombine(
-                readPages(ids, queries.getLast()), (pages, others) -> createLists(window, List.of(pages, others))).thenCompose(this::emitRows);
+                        readPages(ids, queries.getLast()),
+                        (pages, others) -> createLists(window, List.of(pages, others)))
+                .thenCompose(this::emitRows);
     }
 
     private CompletableFuture<? extends List<? extends Page<?>>> readPages(List<ElementId> ids, AdjacencyQuery query) {
@@ -122,18 +124,22 @@ final class ExpandOperator implements Operator {
     }
 
     private CompletableFuture<Void> emitFirstPages(List<Row> window, List<? extends Page<?>> pages) {
-int rowCount = 0;
-for (Page<?> page : pages) {
-if (page.hasNext()) { return emitRows(createLists(window, List.of(pages))); }
-rowCount += page.items().size();
-}
-List<Row> output = new ArrayList<>(rowCount);
-Direction otherEnd = queries.getFirst().direction().getOpposite();
-for (int index = 0; index < window.size(); index++) { addRows(window.get(index), otherEnd, pages.get(index), output); }
-return next.push(output);
-}
+        int rowCount = 0;
+        for (Page<?> page : pages) {
+            if (page.hasNext()) {
+                return emitRows(createLists(window, List.of(pages)));
+            }
+            rowCount += page.items().size();
+        }
+        List<Row> output = new ArrayList<>(rowCount);
+        Direction otherEnd = queries.getFirst().direction().getOpposite();
+        for (int index = 0; index < window.size(); index++) {
+            addRows(window.get(index), otherEnd, pages.get(index), output);
+        }
+        return next.push(output);
+    }
 
-private List<PendingList> createLists(List<Row> window, List<List<? extends Page<?>>> pagesByQuery) {
+    private List<PendingList> createLists(List<Row> window, List<List<? extends Page<?>>> pagesByQuery) {
         List<PendingList> lists = new ArrayList<>(window.size() * queries.size());
         for (int index = 0; index < window.size(); index++) {
             for (int queryIndex = 0; queryIndex < queries.size(); queryIndex++) {
@@ -149,12 +155,15 @@ private List<PendingList> createLists(List<Row> window, List<List<? extends Page
 
     private void addPage(PendingList list, Page<?> page) {
         list.page = page;
-addRows(list.input, list.otherEnd, page, list.rows);
-}
+        addRows(list.input, list.otherEnd, page, list.rows);
+    }
 
-private void addRows(Row input, Direction otherEnd, Page<?> page, List<Row> output) {
-context.chargeRows(page.items().size());
-for (Object item : page.items()) { output.add(input.moveTo(item instanceof ElementId id ? new VertexValue(id) : new EdgeValue((EdgeRecord) item, otherEnd))); }
+    private void addRows(Row input, Direction otherEnd, Page<?> page, List<Row> output) {
+        context.chargeRows(page.items().size());
+        for (Object item : page.items()) {
+            output.add(input.moveTo(
+                    item instanceof ElementId id ? new VertexValue(id) : new EdgeValue((EdgeRecord) item, otherEnd)));
+        }
     }
 
     /** Emits each group's rows through its first unfinished list, then continues the lists that are still needed. */

@@ -15,7 +15,9 @@ final class StageRewrites {
         return stages.size() == 2
                         && stages.getFirst() instanceof Expansion expansion
                         && expansion.queries().size() == 1
-                        && stages.getLast().equals(new Range(0, expansion.queries().getFirst().limit()))
+                        && stages.getLast()
+                                .equals(new Range(
+                                        0, expansion.queries().getFirst().limit()))
                 ? expansion
                 : ChildSteps.createLocal(child, limitPerInput);
     }

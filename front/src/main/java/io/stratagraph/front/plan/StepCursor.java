@@ -21,7 +21,6 @@ import org.jspecify.annotations.Nullable;
  * arguments. A conversion declines for any argument that it does not expect.
  */
 final class StepCursor {
-    
 
     /** A sort by one property, of which only the first {@code limit} rows are used. */
     record TopRows(PropertyOrder order, long limit) {}

@@ -159,8 +159,10 @@ final class TraversalCompiler {
                 default -> false;
             };
         }
-        if (!tracksPaths) { StageRewrites.removeDuplicatesEarly(stages); }
-return new Pipeline(stages);
+        if (!tracksPaths) {
+            StageRewrites.removeDuplicatesEarly(stages);
+        }
+        return new Pipeline(stages);
     }
 
     private Stage compileStep(Instruction step, StepCursor steps) {
@@ -242,7 +244,8 @@ return new Pipeline(stages);
 
     private Stage compileUnaryParent(String name, Object argument, StepCursor steps) {
         return switch (name) {
-            case "local" -> StageRewrites.createLocal(compileReadingChild(argument, steps.peekLimit()), steps.peekLimit());
+            case "local" ->
+                StageRewrites.createLocal(compileReadingChild(argument, steps.peekLimit()), steps.peekLimit());
             case "flatMap" ->
                 ChildSteps.createFlatMap(compileReadingChild(argument, steps.peekLimit()), steps.peekLimit());
             case "map" -> ChildSteps.createFlatMap(compileReadingChild(argument, 1), 1);

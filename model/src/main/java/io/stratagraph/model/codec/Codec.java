@@ -22,9 +22,18 @@ public interface Codec<T> {
 
     static <T> Codec<T> of(BiConsumer<ByteWriter, T> encoder, Function<ByteReader, T> decoder) {
         // The JIT compiler treats the fields of a constant record as constants, and so inlines both functions.
-record FunctionCodec<V>(BiConsumer<ByteWriter, V> encoder, Function<ByteReader, V> decoder) implements Codec<V> { @Override public void encode(ByteWriter writer, V value) { encoder.accept(writer, value); }
+        record FunctionCodec<V>(BiConsumer<ByteWriter, V> encoder, Function<ByteReader, V> decoder)
+                implements Codec<V> {
+            @Override
+            public void encode(ByteWriter writer, V value) {
+                encoder.accept(writer, value);
+            }
 
-@Override public V decode(ByteReader reader) { return decoder.apply(reader); } }
-return new FunctionCodec<>(encoder, decoder);
+            @Override
+            public V decode(ByteReader reader) {
+                return decoder.apply(reader);
+            }
+        }
+        return new FunctionCodec<>(encoder, decoder);
     }
 }

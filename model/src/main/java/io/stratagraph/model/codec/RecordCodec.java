@@ -95,7 +95,9 @@ final class RecordCodec<T> implements Codec<T> {
         constructor.setAccessible(true);
         int componentCount = componentCodecs.size();
         MethodHandle fromReaders = MethodHandles.filterArguments(
-                MethodHandles.lookup().unreflectConstructor(constructor).asType(MethodType.genericMethodType(componentCount)),
+                MethodHandles.lookup()
+                        .unreflectConstructor(constructor)
+                        .asType(MethodType.genericMethodType(componentCount)),
                 0,
                 componentCodecs.stream().map(DECODE::bindTo).toArray(MethodHandle[]::new));
         return MethodHandles.permuteArguments(

@@ -74,7 +74,10 @@ final class ReadGenerator {
             case 6 -> filterEdges(traversal.outE(data.nextEdgeLabels())).inV();
             case 7 -> filterEdges(traversal.bothE(data.nextEdgeLabels())).otherV();
             case 8 -> filterEdges(traversal.inE(data.nextEdgeLabels())).toV(data.pickOne(Direction.values()));
-            case 9 -> data.nextChance(50) ? traversal.dedup() : traversal.out().in(data.nextEdgeLabels()).both().dedup();
+            case 9 ->
+                data.nextChance(50)
+                        ? traversal.dedup()
+                        : traversal.out().in(data.nextEdgeLabels()).both().dedup();
             case 10 -> traversal.local(addVertexStep(createChild(depth), depth + 1));
             case 11 -> traversal.where(createChild(depth));
             case 12 -> traversal.not(createChild(depth));
