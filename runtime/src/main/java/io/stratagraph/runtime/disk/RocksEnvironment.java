@@ -20,6 +20,11 @@ public final class RocksEnvironment implements AutoCloseable {
     static final int LEVEL0_SLOWDOWN_FILE_COUNT = 40;
 
     private static final long MEBIBYTE = 1 << 20;
+    private static final int LEVEL_SIZE_MULTIPLIER = 8;
+    private static final int LEVEL0_FILE_COUNT = 4;
+    /** Prefix filters let a scan skip files, so more can accumulate; see journal/rocksdb-tuning.md. */
+    private static final int LEVEL0_FILTERED_FILE_COUNT = 12;
+
     private static final int BLOOM_BITS_PER_KEY = 10;
     private static final long BLOCK_BYTES = 8 << 10;
     private static final double MEMTABLE_BLOOM_RATIO = 0.02;
@@ -59,6 +64,8 @@ public final class RocksEnvironment implements AutoCloseable {
                 .setBottommostCompressionType(CompressionType.ZSTD_COMPRESSION)
                 .setBottommostCompressionOptions(bottomCompression)
                 .setMaxBytesForLevelBase(Math.max(4 * writeBufferBytes, 64 * MEBIBYTE))
+                .setMaxBytesForLevelMultiplier(LEVEL_SIZE_MULTIPLIER)
+                .setLevel0FileNumCompactionTrigger(prefixLength > 0 ? LEVEL0_FILTERED_FILE_COUNT : LEVEL0_FILE_COUNT)
                 .setLevel0SlowdownWritesTrigger(LEVEL0_SLOWDOWN_FILE_COUNT)
                 .setLevel0StopWritesTrigger(2 * LEVEL0_SLOWDOWN_FILE_COUNT)
                 .setMaxBackgroundJobs(Math.clamp(memoryBytes / (256 * MEBIBYTE), 2, 4))

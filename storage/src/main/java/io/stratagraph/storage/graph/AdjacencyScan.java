@@ -9,6 +9,7 @@ import io.stratagraph.model.query.PropertyFilter;
 import io.stratagraph.model.query.PropertyOrder;
 import io.stratagraph.model.query.ValuePredicate;
 import io.stratagraph.model.value.GremlinValues;
+import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -254,10 +255,28 @@ final class AdjacencyScan {
 
     /** Breaks ties by key, so that the order agrees with the direction in which a sorted list is read. */
     private int compareCandidates(Candidate left, Candidate right) {
-        int comparison = GremlinValues.compareForOrder(right.orderValue, left.orderValue);
+        int comparison = compareValues(right.orderValue, left.orderValue);
         if (comparison == 0) {
             comparison = Arrays.compareUnsigned(left.entry.key(), right.entry.key());
         }
         return Objects.requireNonNull(query.order()).descending() ? comparison : -Integer.signum(comparison);
+    }
+
+    /**
+     * Refines Gremlin's order to a transitive one, which paging needs. Gremlin rounds one of two numbers of different
+     * types, so -0.0 is below 0 although both equal a decimal zero.
+     */
+    private static int compareValues(Object left, Object right) {
+        if (left.getClass() == right.getClass() || !(left instanceof Number first && right instanceof Number second)) {
+            return GremlinValues.compareForOrder(left, right);
+        }
+        int comparison = Double.compare(first.doubleValue(), second.doubleValue());
+        return comparison != 0 || !Double.isFinite(first.doubleValue())
+                ? comparison
+                : toDecimal(first).compareTo(toDecimal(second));
+    }
+
+    private static BigDecimal toDecimal(Number number) {
+        return number instanceof Float ? BigDecimal.valueOf(number.doubleValue()) : new BigDecimal(number.toString());
     }
 }

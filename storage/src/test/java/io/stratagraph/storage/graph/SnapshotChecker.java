@@ -102,12 +102,13 @@ record SnapshotChecker(ReferenceGraph expected, RandomGraphData data) {
             Comparator<EdgeRecord> ascending = Comparator.comparing(
                     edge -> edge.properties().get(query.order().key()), GremlinValues::compareForOrder);
             Comparator<EdgeRecord> order = query.order().descending() ? ascending.reversed() : ascending;
-            List<EdgeRecord> sorted = matches.stream().sorted(order).toList();
-            for (int index = 0; index < count; index++) {
-                assertThat(order.compare(returned.get(index), sorted.get(index)))
+            // Gremlin's order is not transitive across number types, so there is no single sorted list to compare with.
+            for (int index = 1; index < count; index++) {
+                assertThat(order.compare(returned.get(index - 1), returned.get(index)))
                         .as("index=%d of %s", index, query)
-                        .isZero();
+                        .isNotPositive();
             }
+            assertThat(unreturned.values()).noneMatch(edge -> count > 0 && order.compare(edge, returned.getLast()) < 0);
         }
     }
 

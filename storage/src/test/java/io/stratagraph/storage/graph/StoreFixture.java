@@ -61,6 +61,10 @@ final class StoreFixture {
     /** Writes back and opens the store again, which empties its cache and history. */
     void reopen() {
         writeBack();
+        openWithoutWriteBack();
+    }
+
+    void openWithoutWriteBack() {
         graph.close();
         graph = engine.open(PREFIX);
         graph.setSchema(schema);
