@@ -3,8 +3,10 @@ package io.stratagraph.bench.check;
 import static io.stratagraph.bench.check.TraversalChecker.MAX_ENUMERATED_DEGREE;
 
 import io.stratagraph.bench.check.LinkModel.Neighbors;
+import io.stratagraph.bench.traffic.Queries;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Finds paths start, identifier, middle account, identifier, end for the results of one four-hop traversal.
@@ -20,6 +22,8 @@ final class FourHopPathSearch {
     private final LinkModel links;
     private final int start;
     private final Visibility visibility;
+    /** All identifiers of the start, or null if it has too many to list. */
+    private final @Nullable IntSet firstHop;
     /** Identifiers known to be three hops from the start. */
     private final IntSet thirdHop = new IntOpenHashSet(512);
 
@@ -30,9 +34,11 @@ final class FourHopPathSearch {
         this.start = start;
         this.visibility = visibility;
         this.remainingLookupCount = maxLookupCount;
-        Neighbors identifiers = getNeighbors(start, FORWARD_DEGREE);
-        for (int index = 0; index < identifiers.count(); index++) {
-            Neighbors accounts = getNeighbors(identifiers.vertices()[index], FORWARD_DEGREE);
+        Neighbors identifiers = getNeighbors(start, MAX_ENUMERATED_DEGREE);
+        this.firstHop =
+                identifiers.isComplete() ? new IntOpenHashSet(identifiers.vertices(), 0, identifiers.count()) : null;
+        for (int index = 0; index < Math.min(FORWARD_DEGREE, identifiers.count()); index++) {
+            Neighbors accounts = getNeighbors(identifiers.vertices()[index], Queries.FOUR_HOP_NEIGHBOR_LIMIT);
             for (int position = 0; position < accounts.count(); position++) {
                 addMiddleAccount(accounts.vertices()[position]);
             }
@@ -45,11 +51,12 @@ final class FourHopPathSearch {
     }
 
     boolean findPath(int end) {
+        if (containsAny(thirdHop, links.getGeneratedIdentifiers(end))) {
+            return true;
+        }
         Neighbors identifiers = getNeighbors(end, MAX_ENUMERATED_DEGREE);
-        for (int index = 0; index < identifiers.count(); index++) {
-            if (thirdHop.contains(identifiers.vertices()[index])) {
-                return true;
-            }
+        if (containsAny(thirdHop, identifiers)) {
+            return true;
         }
         if (!identifiers.isComplete()
                 && thirdHop.intStream().anyMatch(identifier -> links.isPossibleLink(end, identifier, visibility))) {
@@ -83,7 +90,7 @@ final class FourHopPathSearch {
     private boolean sharesIdentifierWithStart(int account) {
         for (int maxDegree = MAX_ENUMERATED_DEGREE; !isExhausted(); maxDegree *= DEGREE_GROWTH) {
             Neighbors identifiers = getNeighbors(account, maxDegree);
-            if (linksToAny(start, identifiers)) {
+            if (firstHop == null ? linksToAny(start, identifiers) : containsAny(firstHop, identifiers)) {
                 return true;
             }
             if (identifiers.isComplete()) {
@@ -101,6 +108,15 @@ final class FourHopPathSearch {
         for (int index = 0; index < identifiers.count(); index++) {
             remainingLookupCount--;
             if (links.isPossibleLink(account, identifiers.vertices()[index], visibility)) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    private static boolean containsAny(IntSet set, Neighbors neighbors) {
+        for (int index = 0; index < neighbors.count(); index++) {
+            if (set.contains(neighbors.vertices()[index])) {
                 return true;
             }
         }

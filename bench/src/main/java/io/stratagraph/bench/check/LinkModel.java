@@ -101,7 +101,14 @@ final class LinkModel {
                         && generatedAccounts.getEnd(vertex) - generatedAccounts.getStart(vertex) > degree);
     }
 
-    /** Returns at most {@code maxCount} neighbors, generated ones first; {@code maxCount} is at least 10. */
+    /** Returns the generated links alone, which takes no memory access. */
+    Neighbors getGeneratedIdentifiers(int account) {
+        int[] identifiers = new int[GeneratedLinks.MAX_LINKS_PER_ACCOUNT];
+        int count = dataset.getLinks().getIdentifiers(account, identifiers);
+        return new Neighbors(identifiers, count, count, false);
+    }
+
+    /** Returns at most {@code maxCount} neighbors, generated ones first; for an account, {@code maxCount} is at least 10. */
     Neighbors getNeighbors(int vertex, Visibility visibility, int maxCount) {
         boolean isAccount = dataset.getKind(vertex) == VertexKind.ACCOUNT;
         int writtenStart = edgesByVertex.getStart(vertex);
