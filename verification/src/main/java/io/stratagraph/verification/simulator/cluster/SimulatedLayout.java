@@ -34,7 +34,7 @@ public record SimulatedLayout(
         ClusterShape shape = new ClusterShape(storageCount, indexCount, random.nextInt(2, 5), replicaCount, 2);
         PartitionOptions partitionOptions = new PartitionOptions(
                 random.nextBoolean()
-                        ? Duration.ofMillis(random.nextInt(1000, 3000))
+                        ? Duration.ofMillis(random.nextInt(100, 2000))
                         : PartitionOptions.DEFAULT.outcomeWindow(),
                 random.nextBoolean()
                         ? Duration.ofMillis(random.nextInt(1000, 3000))

@@ -1,0 +1,76 @@
+package io.stratagraph.verification.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.stratagraph.protocol.cluster.MetadataProtocol;
+import io.stratagraph.simulation.SimulatedNode;
+import io.stratagraph.simulation.Simulation;
+import io.stratagraph.verification.simulator.cluster.FrontProcess;
+import io.stratagraph.verification.simulator.cluster.SimulatedCluster;
+import io.stratagraph.verification.simulator.cluster.SimulatedLayout;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+
+/** The trace that breaks the rule "a recovering replica confirms timestamps". */
+class TimestampTraceTest {
+    private final Simulation simulation = new Simulation(1);
+    private final SimulatedCluster cluster = new SimulatedCluster(simulation, SimulatedLayout.SMALL);
+    private final SimulatedNode deposed = cluster.getNode("storage1").getMachine();
+    private final SimulatedNode restored = cluster.getNode("storage2").getMachine();
+    private final SimulatedNode current = cluster.getNode("storage3").getMachine();
+
+    @Test
+    void oldDiskDoesNotConfirmDeposedLeader() {
+        cluster.waitUntilReady(Duration.ofSeconds(10));
+        FrontProcess informedFront = cluster.getReadyFronts().get(0);
+        FrontProcess misledFront = cluster.getReadyFronts().get(1);
+        SimulatedNode.DiskImage oldDisk = restored.captureDisk();
+
+        // With its clock almost stopped, the leader never notices that it has lost its followers.
+        deposed.adjustClock(Duration.ZERO, 1e-6);
+        simulation
+                .getNetwork()
+                .partition(
+                        List.of(deposed),
+                        List.of(restored, current, cluster.getNode("front1").getMachine()));
+        long latest = simulation.await(informedFront.call(front -> front.view().getTimestamp()));
+
+        restored.crash();
+        restored.restoreDisk(oldDisk);
+        simulation
+                .getNetwork()
+                .partition(
+                        List.of(current),
+                        List.of(restored, cluster.getNode("front2").getMachine()));
+        cluster.getNode("storage2").start();
+        Map<String, MetadataProtocol.TimestampResponse> answers = recordAnswersTo("front2");
+        CompletableFuture<Long> timestamp =
+                misledFront.call(front -> front.view().getTimestamp());
+        simulation.runFor(Duration.ofSeconds(1));
+
+        assertThat(answers.get("storage1").grant().timestamp()).isLessThan(latest);
+        assertThat(answers.get("storage2").term())
+                .isEqualTo(answers.get("storage1").term());
+        assertThat(timestamp).isNotDone();
+
+        deposed.adjustClock(Duration.ZERO, 1);
+        simulation.getNetwork().heal();
+        assertThat(simulation.await(timestamp)).isGreaterThan(latest);
+    }
+
+    private Map<String, MetadataProtocol.TimestampResponse> recordAnswersTo(String frontName) {
+        Map<String, MetadataProtocol.TimestampResponse> answers = new HashMap<>();
+        simulation.getNetwork().addInterceptor(message -> {
+            if (message.getTarget().getName().equals(frontName)
+                    && message.decodeBody().orElse(null) instanceof MetadataProtocol.TimestampResponse answer) {
+                answers.put(message.getSource().getName(), answer);
+            }
+            return false;
+        });
+        return answers;
+    }
+}
