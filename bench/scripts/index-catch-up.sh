@@ -75,7 +75,7 @@ run_under_traffic() {
 
 mkdir "$directory"
 "$stratagraph" cluster start --directory "$cluster" --base-port "$base_port" --memory-mib 16000
-trap 'kill -CONT "$(get_field index1 pid)"; "$stratagraph" cluster stop --directory "$cluster"' EXIT
+trap 'kill -CONT "$(get_field index1 pid)" || true; "$stratagraph" cluster stop --directory "$cluster"' EXIT
 "$stratagraph" bench load --edges 2000000 --endpoint "$endpoint"
 load_counters
 run_under_traffic 50 measure_pause sleep 30
