@@ -40,7 +40,7 @@ public final class FrontServer implements AutoCloseable {
 
     private static Lane createLane(NettyRuntime runtime, NodeConfig config, ServerOptions options) {
         ClusterView view = new ClusterView(runtime, config);
-        TransactionManager transactions = new TransactionManager(runtime, view);
+        TransactionManager transactions = new TransactionManager(runtime, view, options.forwardsIntents());
         Map<String, AdminOperation> operations = AdminOperations.create(runtime, view, transactions).stream()
                 .collect(Collectors.toMap(AdminOperation::getName, operation -> operation));
         RequestDispatcher dispatcher = new RequestDispatcher(runtime, transactions, options);

@@ -6,55 +6,36 @@ import io.stratagraph.protocol.index.PostingScan;
 import io.stratagraph.protocol.index.PostingScanResponse;
 import io.stratagraph.runtime.EventLoop;
 import io.stratagraph.runtime.NodeRuntime;
-import java.util.ArrayList;
-import java.util.HashMap;
+import java.util.ArrayDeque;
+import java.util.Collection;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
-import org.jspecify.annotations.Nullable;
 
 /**
- * Fills empty indexes from storage, one partition after another, while the replica keeps following the logs. A rebuild
- * and the backfill of a new index are the same.
+ * Fills empty indexes from storage while the replica keeps following the logs. A rebuild and the backfill of a new
+ * index are the same. The indexes then serve only later snapshots, because a scan says nothing about earlier values.
  *
- * <p>Invariant: every record that a scanned page does not reflect is applied after that page. Records of a partition
- * that is not scanned yet are dropped, and its pages must reflect them; those of the partition that is being scanned
- * are deferred; those of a scanned partition are applied.
- *
- * <p>The indexes are complete once the replica has applied every log through the end that its pages reflect. They then
- * serve only later snapshots, because the pages say nothing about earlier values.
+ * <p>The build yields on both tiers: a storage node reads pages on one background thread, and while this replica serves
+ * searches, applying pages takes at most half of its event loop.
  */
 final class IndexBuilder {
-    /** More deferred records than this are applied, and the scan continues in a newer snapshot. */
-    private static final int MAX_DEFERRED_COUNT = 65_536;
-
+    private static final int CONCURRENT_SCAN_COUNT = 4;
     private static final long RETRY_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
-    /** Under live traffic the build pauses after each page for as long as the page took, up to this. */
-    private static final long MAX_PAUSE_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
+    /** Guarantees progress when the clock has jumped during a page. */
+    private static final long MAX_PAUSE_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
 
-    private static final long LIVE_TRAFFIC_WINDOW_NANOS = TimeUnit.SECONDS.toNanos(1);
-
-    private final NodeRuntime runtime;
     private final EventLoop loop;
     private final ClusterView view;
     private final ShardStore store;
-    private final List<PartitionFollower> followers;
     private final Runnable completionListener;
     private final Map<Integer, IndexPostings> indexes = new TreeMap<>();
-    private final long schemaVersion;
-
-    /** By partition id, for those whose scan has begun: the highest log end of its pages. */
-    private final Map<Integer, Long> scannedLogEnds = new HashMap<>();
-
-    private final List<IntentRecord> deferredRecords = new ArrayList<>();
-    private @Nullable PostingScan scan;
-    /** The records of the current partition after this position are deferred. */
-    private long deferralPosition;
-
-    private int followerIndex = -1;
+    private final Map<Integer, PartitionBuild> partitions = new TreeMap<>();
+    private final ArrayDeque<PartitionBuild> unstartedPartitions;
     private long scannedPostingCount;
-    private long lastTrafficNanos;
+    private boolean servesSearches;
     private boolean cancelled;
 
     /** Discards whatever postings {@code indexIds} have. */
@@ -62,29 +43,33 @@ final class IndexBuilder {
             NodeRuntime runtime,
             ClusterView view,
             ShardStore store,
-            List<PartitionFollower> followers,
+            Collection<PartitionFollower> followers,
             List<Integer> indexIds,
             Runnable completionListener) {
-        this.runtime = runtime;
         this.loop = runtime.getLoop();
         this.view = view;
         this.store = store;
-        this.followers = followers;
         this.completionListener = completionListener;
-        this.schemaVersion = view.getMap().schema().version();
-        this.lastTrafficNanos = loop.getNanos() - LIVE_TRAFFIC_WINDOW_NANOS;
         indexIds.forEach(indexId -> indexes.put(indexId, store.resetIndex(indexId)));
+        long schemaVersion = view.getMap().schema().version();
+        for (PartitionFollower follower : followers) {
+            PostingScan scan = new PostingScan(runtime, view, follower.getPartitionId(), schemaVersion, indexIds);
+            partitions.put(follower.getPartitionId(), new PartitionBuild(follower, scan, this::apply));
+        }
+        this.unstartedPartitions = new ArrayDeque<>(partitions.values());
     }
 
     void start() {
-        store.writeBack().thenRun(() -> loop.execute(this::startNextPartition));
+        store.writeBack().thenRun(() -> {
+            for (int i = 0; i < CONCURRENT_SCAN_COUNT; i++) {
+                loop.execute(this::startNextPartition);
+            }
+        });
     }
 
     void cancel() {
         cancelled = true;
-        if (scan != null) {
-            scan.close();
-        }
+        partitions.values().forEach(PartitionBuild::cancel);
     }
 
     List<Integer> getIndexIds() {
@@ -95,86 +80,61 @@ final class IndexBuilder {
         return scannedPostingCount;
     }
 
-    /** Notes that the cluster is in use, so that the build leaves it half of the time. */
-    void recordLiveTraffic() {
-        lastTrafficNanos = loop.getNanos();
+    /** Notes that the replica has answered a search from another index. */
+    void recordSearch() {
+        servesSearches = true;
     }
 
     /** Takes the next record of a partition's log, for an index that is not built. */
     void onRecord(int partitionId, IntentRecord record) {
-        if (scan != null && scan.getPartitionId() == partitionId) {
-            deferredRecords.add(record);
-        } else if (scannedLogEnds.containsKey(partitionId)) {
-            apply(record);
-        }
+        Objects.requireNonNull(partitions.get(partitionId)).onRecord(record);
     }
 
     private void startNextPartition() {
-        if (cancelled) {
-            return;
+        if (!unstartedPartitions.isEmpty()) {
+            readPage(unstartedPartitions.remove());
         }
-        if (++followerIndex == followers.size()) {
-            finish();
-            return;
-        }
-        PartitionFollower follower = followers.get(followerIndex);
-        scan = new PostingScan(runtime, view, follower.getPartitionId(), schemaVersion, getIndexIds());
-        deferralPosition = follower.getAppliedPosition();
-        readPage(scan);
     }
 
-    private void readPage(PostingScan current) {
+    private void readPage(PartitionBuild partition) {
         if (cancelled) {
             return;
         }
         if (store.isBufferFull()) {
-            store.writeBack().thenRun(() -> loop.execute(() -> readPage(current)));
+            store.writeBack().thenRun(() -> loop.execute(() -> readPage(partition)));
             return;
         }
-        if (deferredRecords.size() > MAX_DEFERRED_COUNT) {
-            releaseSnapshot(current);
-        }
+        // A task, unlike a callback, takes the node out of service if it throws.
+        partition
+                .readPage()
+                .whenComplete((page, error) -> loop.execute(() -> {
+                    if (cancelled) {
+                        return;
+                    }
+                    if (error == null && partition.isCurrent(page)) {
+                        applyPage(partition, page);
+                    } else {
+                        partition.releaseSnapshot();
+                        loop.schedule(RETRY_DELAY_NANOS, () -> readPage(partition));
+                    }
+                }));
+    }
+
+    private void applyPage(PartitionBuild partition, PostingScanResponse.Page page) {
         long startNanos = loop.getNanos();
-        current.readPage(PostingScan.PAGE_VERTEX_COUNT).whenComplete((page, error) -> {
-            if (cancelled) {
-                return;
-            }
-            // A deposed leader may lack records that the replica has already dropped or applied.
-            if (error != null || page.logEnd() < deferralPosition) {
-                releaseSnapshot(current);
-                loop.schedule(RETRY_DELAY_NANOS, () -> readPage(current));
-            } else {
-                loop.execute(() -> applyPage(current, page, startNanos));
-            }
-        });
-    }
-
-    private void applyPage(PostingScan current, PostingScanResponse.Page page, long startNanos) {
-        if (cancelled) {
-            return;
-        }
-        page.postings().forEach(this::apply);
+        partition.applyPage(page);
         scannedPostingCount += page.postings().size();
-        scannedLogEnds.merge(current.getPartitionId(), page.logEnd(), Math::max);
         store.writeBackIfDue();
-        current.advance(page);
-        if (current.isFinished()) {
-            releaseSnapshot(current);
-            scan = null;
+        if (partitions.values().stream().allMatch(PartitionBuild::isScanned)) {
+            finish();
+        } else if (partition.isScanned()) {
             startNextPartition();
-        } else if (loop.getNanos() - lastTrafficNanos < LIVE_TRAFFIC_WINDOW_NANOS) {
-            loop.schedule(Math.min(loop.getNanos() - startNanos, MAX_PAUSE_NANOS), () -> readPage(current));
+        } else if (servesSearches) {
+            long pauseNanos = (2 * CONCURRENT_SCAN_COUNT - 1) * (loop.getNanos() - startNanos);
+            loop.schedule(Math.min(pauseNanos, MAX_PAUSE_NANOS), () -> readPage(partition));
         } else {
-            readPage(current);
+            readPage(partition);
         }
-    }
-
-    /** Applies the deferred records; later pages must reflect them. No page may be in flight. */
-    private void releaseSnapshot(PostingScan current) {
-        current.close();
-        deferredRecords.forEach(this::apply);
-        deferredRecords.clear();
-        deferralPosition = followers.get(followerIndex).getAppliedPosition();
     }
 
     private void apply(IntentRecord record) {
@@ -188,9 +148,7 @@ final class IndexBuilder {
         if (cancelled) {
             return;
         }
-        if (followers.stream()
-                .anyMatch(follower ->
-                        follower.getAppliedPosition() < scannedLogEnds.getOrDefault(follower.getPartitionId(), 0L))) {
+        if (!partitions.values().stream().allMatch(PartitionBuild::isComplete)) {
             loop.schedule(RETRY_DELAY_NANOS, this::finish);
             return;
         }

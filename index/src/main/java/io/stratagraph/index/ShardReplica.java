@@ -104,17 +104,13 @@ final class ShardReplica implements IntentPuller.Listener {
         unbuiltIds.removeAll(store.getBuiltIndexIds());
         if (builder == null && !unbuiltIds.isEmpty()) {
             LOG.info("Building indexIds={} of shard={}", unbuiltIds, shardId);
-            builder = new IndexBuilder(
-                    runtime, view, store, List.copyOf(followers.values()), unbuiltIds, this::finishBuild);
+            builder = new IndexBuilder(runtime, view, store, followers.values(), unbuiltIds, this::finishBuild);
             builder.start();
         }
         readinessListener.run();
     }
 
     CompletableFuture<SearchResponse> search(SearchRequest request) {
-        if (builder != null) {
-            builder.recordLiveTraffic();
-        }
         if (findExpiry(request) != null || request.readTimestamp() <= getFreshTimestamp()) {
             return CompletableFuture.completedFuture(readPage(request));
         }
@@ -219,9 +215,6 @@ final class ShardReplica implements IntentPuller.Listener {
         } else if (builder != null) {
             builder.onRecord(partitionId, record);
         }
-        if (builder != null) {
-            builder.recordLiveTraffic();
-        }
     }
 
     /** Returns null if the replica can serve the request once it is fresh. Throws while it builds the index. */
@@ -248,6 +241,9 @@ final class ShardReplica implements IntentPuller.Listener {
         List<List<IntentRecord>> pendingWrites = new ArrayList<>(followers.size());
         followers.values().forEach(follower -> pendingWrites.add(follower.getPendingWrites()));
         metrics.searches().increment();
+        if (builder != null) {
+            builder.recordSearch();
+        }
         return getBuiltIndex(request.indexId()).search(store.getKeyValueStore(), request, pendingWrites);
     }
 

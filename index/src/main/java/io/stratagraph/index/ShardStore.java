@@ -24,7 +24,7 @@ import org.jspecify.annotations.Nullable;
 final class ShardStore {
     private static final int CACHE_BYTES_PER_CHANGE = 1024;
     private static final int MIN_WRITE_BACK_COUNT = 4096;
-    private static final int MAX_WRITE_BACK_COUNT = 32_768;
+    private static final int MAX_WRITE_BACK_COUNT = 131_072;
     private static final int CACHE_BYTES_PER_RETIRED_BYTE = 16;
 
     private final NodeRuntime runtime;

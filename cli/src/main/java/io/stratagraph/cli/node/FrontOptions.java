@@ -25,6 +25,15 @@ final class FrontOptions {
             description = "Refuse client connections beyond this many (default: ${DEFAULT-VALUE}).")
     private int maxConnections = ServerOptions.DEFAULT_MAX_CONNECTIONS;
 
+    /**
+     * Gains nothing measurable, because a search pulls anyway, and costs two messages per indexed write. Turn it on
+     * only if index nodes have a slow link to storage. See journal/index-freshness.md.
+     */
+    @Option(
+            names = "--forward-intents",
+            description = "Send each commit's index updates to the index replicas ahead of their own pull.")
+    private boolean forwardsIntents;
+
     ServerOptions toServerOptions(String host, int port, AccessOptions access) {
         return new ServerOptions(
                 host,
@@ -32,6 +41,7 @@ final class FrontOptions {
                 access,
                 Duration.ofMillis(timeoutMillis),
                 Duration.ofMillis(slowQueryMillis),
-                maxConnections);
+                maxConnections,
+                forwardsIntents);
     }
 }

@@ -4,11 +4,12 @@ import io.stratagraph.front.server.access.AccessOptions;
 import java.time.Duration;
 
 /**
- * The settings of the Gremlin port.
+ * The settings of a front server.
  *
  * @param port 0 picks a free port
  * @param defaultTimeout the deadline of a request without {@code evaluationTimeout}
  * @param slowQueryThreshold a request that takes longer is logged, without its values
+ * @param forwardsIntents whether each commit also sends its intent records to the index replicas
  */
 public record ServerOptions(
         String host,
@@ -16,7 +17,8 @@ public record ServerOptions(
         AccessOptions access,
         Duration defaultTimeout,
         Duration slowQueryThreshold,
-        int maxConnections) {
+        int maxConnections,
+        boolean forwardsIntents) {
 
     public static final Duration DEFAULT_TIMEOUT = Duration.ofSeconds(30);
     public static final Duration DEFAULT_SLOW_QUERY_THRESHOLD = Duration.ofSeconds(1);
