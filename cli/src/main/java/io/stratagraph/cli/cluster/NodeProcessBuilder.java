@@ -102,6 +102,10 @@ final class NodeProcessBuilder {
                 "--sun-misc-unsafe-memory-access=allow"));
         if (coreCount == 1) {
             options.addAll(List.of("-XX:+UseSerialGC", "-Xms16m"));
+        } else if (Files.exists(Path.of("/sys/kernel/mm/transparent_hugepage/enabled"))) {
+            // Random reads of a large heap miss the TLB. Small nodes go without, since huge pages raise their
+            // footprint.
+            options.add("-XX:+UseTransparentHugePages");
         }
         if (nodeCount > hostCoreCount) {
             // With several JVMs per core, the optimizing compiler takes more CPU than its code saves.

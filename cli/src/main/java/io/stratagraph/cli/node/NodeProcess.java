@@ -29,11 +29,13 @@ final class NodeProcess {
     private final ProcessRuntime process;
     private final NodeConfig config;
     private final String listenHost;
+    private final int ioThreadCount;
 
-    NodeProcess(RuntimeOptions options, NodeConfig config, String listenHost) {
+    NodeProcess(RuntimeOptions options, NodeConfig config, String listenHost, int ioThreadCount) {
         this.process = new ProcessRuntime(options);
         this.config = config;
         this.listenHost = listenHost;
+        this.ioThreadCount = ioThreadCount;
         ProcessMetrics.register(process.getMeterRegistry(), config.node());
     }
 
@@ -75,7 +77,7 @@ final class NodeProcess {
     }
 
     private void listen(NettyRuntime runtime, Runnable start) {
-        runtime.listen(new NodeAddress(listenHost, config.address().port()));
+        runtime.getRpc().listen(new NodeAddress(listenHost, config.address().port()), ioThreadCount);
         runOnLoop(runtime, start);
     }
 

@@ -81,6 +81,14 @@ public final class NodeRunCommand implements Callable<Integer> {
     private int laneCount = Math.max(1, Runtime.getRuntime().availableProcessors() / 2);
 
     @Option(
+            names = "--io-threads",
+            paramLabel = "N",
+            defaultValue = "${sys:stratagraph.ioThreads:-0}",
+            description = "Threads that take socket I/O off the event loop of a storage or index node. Use 1 or 2"
+                    + " where that loop is saturated and cores are idle (default: ${DEFAULT-VALUE}).")
+    private int ioThreadCount;
+
+    @Option(
             names = "--max-flush-delay-us",
             paramLabel = "MICROS",
             description = "The longest that a busy node delays a message to batch it (default: ${DEFAULT-VALUE}).")
@@ -142,6 +150,9 @@ public final class NodeRunCommand implements Callable<Integer> {
         if (laneCount < 1) {
             throw new IllegalArgumentException("--lanes=%d must be at least 1".formatted(laneCount));
         }
+        if (ioThreadCount < 0) {
+            throw new IllegalArgumentException("--io-threads=%d must not be negative".formatted(ioThreadCount));
+        }
         String listenHost = Objects.requireNonNullElse(bindHost, host);
         List<String> hosts = Stream.concat(
                         Stream.of(listenHost), metadataVoters.values().stream().map(NodeAddress::host))
@@ -154,7 +165,7 @@ public final class NodeRunCommand implements Callable<Integer> {
                 security.getNodeTls(hosts),
                 (long) (heapBytes * STORE_SHARE),
                 Duration.ofNanos(TimeUnit.MICROSECONDS.toNanos(maxFlushDelayMicros)));
-        NodeProcess process = new NodeProcess(options, config, listenHost);
+        NodeProcess process = new NodeProcess(options, config, listenHost, ioThreadCount);
         switch (role) {
             case FRONT ->
                 process.startFront(laneCount, front.toServerOptions(listenHost, port, security.getClientAccess()));

@@ -8,6 +8,7 @@ import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.WriteBufferWaterMark;
 import io.netty.handler.codec.LengthFieldBasedFrameDecoder;
+import io.netty.handler.flush.FlushConsolidationHandler;
 import io.stratagraph.model.StratagraphException;
 import io.stratagraph.model.codec.ByteReader;
 import io.stratagraph.model.codec.ByteWriter;
@@ -69,16 +70,25 @@ abstract class Connection extends ChannelInboundHandlerAdapter {
         newChannel.config().setRecvByteBufAllocator(new AdaptiveRecvByteBufAllocator(16 << 10, 16 << 10, 1 << 20));
         NettyTransport.enableDeadPeerDetection(newChannel);
         rpc.getSecurity().addTls(newChannel, server);
-        Handshake handshake = new Handshake(rpc.getSecurity(), server != null, () -> {
-            isEstablished = true;
-            scheduleFlush();
-        });
+        NettyLoop loop = rpc.getLoop();
+        boolean isOnIoThread = !newChannel.eventLoop().equals(loop.getNettyLoop());
+        if (isOnIoThread) {
+            // An I/O thread that lags then sends the frames of several iterations with one system call.
+            newChannel.pipeline().addLast(new FlushConsolidationHandler(Integer.MAX_VALUE, true));
+        }
+        Handshake handshake = new Handshake(
+                rpc.getSecurity(),
+                server != null,
+                () -> loop.runNowOrExecute(() -> {
+                    isEstablished = true;
+                    scheduleFlush();
+                }));
         newChannel
                 .pipeline()
                 .addLast(
                         handshake,
                         new LengthFieldBasedFrameDecoder(MAX_FRAME_BYTES, 0, Integer.BYTES, 0, Integer.BYTES),
-                        this);
+                        isOnIoThread ? new LoopHandoff(loop, this) : this);
     }
 
     /** Appends a message to the current frame. If encoding throws, the frame is unchanged. */

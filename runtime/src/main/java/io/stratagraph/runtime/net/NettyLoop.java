@@ -140,6 +140,15 @@ public final class NettyLoop implements EventLoop, AutoCloseable {
         requestEndOfIteration();
     }
 
+    /** Runs {@code task} at once when called on the loop, and otherwise queues it. */
+    void runNowOrExecute(Runnable task) {
+        if (nettyLoop.inEventLoop()) {
+            task.run();
+        } else {
+            execute(task);
+        }
+    }
+
     void recordReceivedMessages(int count) {
         pacer.recordMessages(count);
         requestEndOfIteration();

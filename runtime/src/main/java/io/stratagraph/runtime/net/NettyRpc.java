@@ -1,6 +1,7 @@
 package io.stratagraph.runtime.net;
 
 import io.netty.channel.Channel;
+import io.netty.channel.EventLoopGroup;
 import io.stratagraph.runtime.HandlerTable;
 import io.stratagraph.runtime.NodeAddress;
 import io.stratagraph.runtime.Rpc;
@@ -14,10 +15,12 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -43,10 +46,11 @@ public final class NettyRpc implements Rpc {
     private final Map<Long, InboundConnection> inbound = new HashMap<>();
     private final List<Consumer<RpcPeer>> inboundCloseListeners = new CopyOnWriteArrayList<>();
     private final List<Consumer<NodeAddress>> outboundCloseListeners = new CopyOnWriteArrayList<>();
+    private final AtomicLong nextConnectionId = new AtomicLong();
     private byte[] receiveBuffer = new byte[0];
-    private long nextConnectionId;
     private long nextWarningNanos;
     private volatile @Nullable Channel listener;
+    private volatile @Nullable EventLoopGroup ioThreads;
     private volatile boolean isStopped;
 
     public NettyRpc(NettyLoop loop, TransportSecurity security, RpcMetrics metrics) {
@@ -57,12 +61,20 @@ public final class NettyRpc implements Rpc {
         this.nextWarningNanos = loop.getNanos();
     }
 
-    /** Accepts connections and returns the bound address. Blocks, so it must not be called on the loop. */
-    public NodeAddress listen(NodeAddress address) {
-        Channel bound = NettyTransport.listen(loop.getNettyLoop(), address, channel -> {
-            InboundConnection connection = new InboundConnection(this, nextConnectionId++);
-            inbound.put(connection.getConnectionId(), connection);
+    /**
+     * Accepts connections and returns the bound address. Blocks, so it must not be called on the loop.
+     *
+     * <p>With {@code ioThreadCount > 0}, that many threads make the system calls and run TLS for accepted connections.
+     * That frees the loop for requests but adds two thread switches per frame and so costs CPU in total. It is off by
+     * default; turn it on where the loop is saturated and cores are idle. See journal/storage-loop.md.
+     */
+    public NodeAddress listen(NodeAddress address, int ioThreadCount) {
+        ioThreads = ioThreadCount == 0 ? null : NettyTransport.createGroup("io", ioThreadCount);
+        EventLoopGroup group = Objects.requireNonNullElse(ioThreads, loop.getNettyLoop());
+        Channel bound = NettyTransport.listen(group, address, channel -> {
+            InboundConnection connection = new InboundConnection(this, nextConnectionId.getAndIncrement());
             connection.attach(channel, null);
+            loop.runNowOrExecute(() -> inbound.put(connection.getConnectionId(), connection));
         });
         listener = bound;
         return new NodeAddress(address.host(), ((InetSocketAddress) bound.localAddress()).getPort());
@@ -79,6 +91,10 @@ public final class NettyRpc implements Rpc {
             List<Connection> connections = new ArrayList<>(inbound.values());
             connections.addAll(outbound.values());
             connections.forEach(connection -> connection.close("this node is out of service"));
+            EventLoopGroup threads = ioThreads;
+            if (threads != null) {
+                threads.shutdownGracefully(0, 1, TimeUnit.SECONDS);
+            }
         });
     }
 

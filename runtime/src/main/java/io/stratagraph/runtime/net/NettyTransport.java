@@ -34,8 +34,14 @@ public final class NettyTransport {
     private NettyTransport() {}
 
     public static EventLoopGroup createSingleThreadGroup(String threadName) {
+        return createGroup(threadName, 1);
+    }
+
+    static EventLoopGroup createGroup(String threadName, int threadCount) {
         ThreadFactory threads = new DefaultThreadFactory(threadName);
-        return Epoll.isAvailable() ? new EpollEventLoopGroup(1, threads) : new NioEventLoopGroup(1, threads);
+        return Epoll.isAvailable()
+                ? new EpollEventLoopGroup(threadCount, threads)
+                : new NioEventLoopGroup(threadCount, threads);
     }
 
     public static Class<? extends ServerChannel> getServerChannelClass() {

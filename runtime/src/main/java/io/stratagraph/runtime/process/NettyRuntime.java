@@ -42,7 +42,7 @@ public final class NettyRuntime implements NodeRuntime, DiskContext {
      * so it must not be called on the loop.
      */
     public NodeAddress listen(NodeAddress address) {
-        return rpc.listen(address);
+        return rpc.listen(address, 0);
     }
 
     /** Runs {@code task} on the loop and waits for its result. For start-up and shutdown, from another thread. */

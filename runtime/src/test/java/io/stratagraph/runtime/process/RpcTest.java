@@ -24,7 +24,12 @@ import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.Parameter;
+import org.junit.jupiter.params.ParameterizedClass;
+import org.junit.jupiter.params.provider.ValueSource;
 
+@ParameterizedClass(name = "ioThreadCount={0}")
+@ValueSource(ints = {0, 2})
 class RpcTest {
     private static final Codec<byte[]> BYTES = Codec.of(ByteWriter::writeBytes, ByteReader::readBytes);
     private static final RpcMethod<byte[], byte[]> ECHO = new RpcMethod<>(200, "echo", BYTES, BYTES);
@@ -33,6 +38,9 @@ class RpcTest {
 
     private final List<ProcessRuntime> processes = new ArrayList<>();
     private final AtomicInteger requestCount = new AtomicInteger();
+
+    @Parameter
+    int ioThreadCount;
 
     @TempDir
     Path directory;
@@ -89,7 +97,9 @@ class RpcTest {
         server.getRpc().register(ECHO, (peer, request) -> {
             throw StratagraphException.constraintViolation("duplicate");
         });
-        assertThatThrownBy(call(start("secret", null), server.listen(ANY_PORT), TIMEOUT_NANOS)::join)
+        assertThatThrownBy(
+                        call(start("secret", null), server.getRpc().listen(ANY_PORT, ioThreadCount), TIMEOUT_NANOS)
+                                ::join)
                 .cause()
                 .isInstanceOf(StratagraphException.class)
                 .hasMessage("CONSTRAINT_VIOLATION: duplicate");
@@ -99,7 +109,7 @@ class RpcTest {
     void reportsWhatTheCallerMayConclude() {
         NettyRuntime server = start("secret", null);
         NettyRuntime client = start("secret", null);
-        NodeAddress address = server.listen(ANY_PORT);
+        NodeAddress address = server.getRpc().listen(ANY_PORT, ioThreadCount);
         CompletableFuture<NodeAddress> closed = new CompletableFuture<>();
         client.getRpc().addOutboundCloseListener(closed::complete);
         assertFailsAs(RpcException.Kind.NOT_SENT, call(client, address, TIMEOUT_NANOS));
@@ -160,7 +170,7 @@ class RpcTest {
             requestCount.incrementAndGet();
             return CompletableFuture.completedFuture(request);
         });
-        return server.listen(ANY_PORT);
+        return server.getRpc().listen(ANY_PORT, ioThreadCount);
     }
 
     private static CompletableFuture<byte[]> call(NettyRuntime client, NodeAddress server, long timeoutNanos) {
