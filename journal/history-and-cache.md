@@ -61,4 +61,7 @@ the storage loop's samples are reported.
 
 By calculation, with Zipf 0.9 over 9 million accounts about a quarter of the draws are still first-time keys after
 6 million operations, so a cache that fills only on misses stays cold for the whole benchmark. A leader therefore scans
-its partition once into the free part of the cache when reads keep missing and no bulk load is running.
+a key space into the free part of the cache once the misses in that space have cost as much as its previous scan.
+
+The first trigger told a bulk load from live traffic by the write rate. A slow load would have passed for live traffic,
+used up the one scan, and filled the cache with lists that were still growing.

@@ -15,21 +15,19 @@ import org.jspecify.annotations.Nullable;
  * Fills the unused part of the cache from a sequential scan of a partition that this node leads. Under skewed traffic
  * the long tail of keys keeps missing for hours, and a scan loads a group for a fraction of the cost of a miss.
  *
- * <p>A pass starts when reads keep missing and no bulk load is running. It scans one page at a time on a background
- * thread and stops when the cache has no room left, so it never evicts anything.
+ * <p>A pass covers one key space. It starts once the misses in that space have cost about as much as its previous pass,
+ * so warming at most doubles the cost of misses, and a bulk load, which reads no edges, does not warm them. It scans one
+ * page at a time on a background thread and stops when the cache has no room left, so it never evicts anything.
  */
 final class CacheWarmer {
     private static final long CHECK_PERIOD_NANOS = TimeUnit.SECONDS.toNanos(1);
     private static final long MIN_MISS_COUNT = 1000;
-    /** Faster writing is a bulk load, which would only have to keep the warmed groups current. */
-    private static final long MAX_WRITE_BYTES_PER_CHECK = 4 << 20;
-    /** Another pass is useful only after this much new data. */
-    private static final long MIN_WRITE_BYTES_BETWEEN_PASSES = 64 << 20;
-
+    private static final long SCANNED_GROUPS_PER_MISS = 10;
     private static final int PAGE_BYTES = 128 << 10;
     private static final int BYTES_PER_GROUP = 64;
+    /** The cheapest pass comes first. */
     private static final List<KeySpace> SPACES =
-            List.of(KeySpace.VERTEX, KeySpace.IN_EDGE, KeySpace.OUT_EDGE, KeySpace.CLAIM);
+            List.of(KeySpace.VERTEX, KeySpace.CLAIM, KeySpace.IN_EDGE, KeySpace.OUT_EDGE);
 
     private record Page(List<StoredEntry> groups, byte @Nullable [] nextKey) {}
 
@@ -43,9 +41,8 @@ final class CacheWarmer {
     private @Nullable Cancellable timer;
 
     private boolean passRunning;
-    private long missCountAtLastPass;
-    private long appendedBytesAtLastCheck;
-    private long bulkBytesSinceLastPass = MIN_WRITE_BYTES_BETWEEN_PASSES;
+    /** Per key space, the {@link VersionedStore#getFoundMissCount} above which the next pass is due. */
+    private final long[] dueMissCounts = new long[KeySpace.COUNT];
 
     CacheWarmer(
             EventLoop loop, KeyValueReader disk, KeyLayout layout, VersionedStore store, BooleanSupplier cacheHasRoom) {
@@ -66,40 +63,28 @@ final class CacheWarmer {
     }
 
     private void startPassIfUseful() {
-        long writtenBytes = store.getAppendedBytes() - appendedBytesAtLastCheck;
-        appendedBytesAtLastCheck = store.getAppendedBytes();
-        if (writtenBytes > MAX_WRITE_BYTES_PER_CHECK) {
-            bulkBytesSinceLastPass += writtenBytes;
-            missCountAtLastPass = store.getMissCount();
-        } else if (!passRunning
-                && bulkBytesSinceLastPass >= MIN_WRITE_BYTES_BETWEEN_PASSES
-                && store.getMissCount() - missCountAtLastPass >= MIN_MISS_COUNT) {
-            passRunning = true;
-            loadPages(0, layout.getFirstKey(SPACES.getFirst()));
+        for (KeySpace space : SPACES) {
+            if (!passRunning && store.getFoundMissCount(space) >= dueMissCounts[space.ordinal()] + MIN_MISS_COUNT) {
+                passRunning = true;
+                loadPages(space, layout.getFirstKey(space), 0);
+            }
         }
     }
 
-    private void loadPages(int spaceIndex, byte[] fromKey) {
-        if (timer == null || !cacheHasRoom.getAsBoolean()) {
+    private void loadPages(KeySpace space, byte @Nullable [] fromKey, long scannedGroupCount) {
+        if (fromKey == null || timer == null || !cacheHasRoom.getAsBoolean()) {
             passRunning = false;
+            dueMissCounts[space.ordinal()] =
+                    store.getFoundMissCount(space) + scannedGroupCount / SCANNED_GROUPS_PER_MISS;
             return;
         }
         long loadAddress = store.getWrittenAddress();
-        loop.runInBackground(() -> readPage(SPACES.get(spaceIndex), fromKey)).whenComplete((page, failure) -> {
-            if (failure != null) {
-                passRunning = false;
-                return;
-            }
-            page.groups.forEach(group -> store.offerLoadedGroup(group.key(), group.value(), loadAddress));
-            if (page.nextKey != null) {
-                loadPages(spaceIndex, page.nextKey);
-            } else if (spaceIndex + 1 < SPACES.size()) {
-                loadPages(spaceIndex + 1, layout.getFirstKey(SPACES.get(spaceIndex + 1)));
-            } else {
-                passRunning = false;
-                bulkBytesSinceLastPass = 0;
-            }
-        });
+        loop.runInBackground(() -> readPage(space, fromKey))
+                .exceptionally(failure -> new Page(List.of(), null))
+                .thenAccept(page -> {
+                    page.groups.forEach(group -> store.offerLoadedGroup(group.key(), group.value(), loadAddress));
+                    loadPages(space, page.nextKey, scannedGroupCount + page.groups.size());
+                });
     }
 
     /** Reads whole groups from {@code fromKey}, which is a group key or the start of {@code space}. */

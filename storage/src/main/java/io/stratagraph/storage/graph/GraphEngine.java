@@ -70,9 +70,8 @@ public final class GraphEngine {
         return historyBytes / Math.max(1, openStores.size());
     }
 
-    /** Returns true until the cache is so full that hits start to move entries away from eviction. */
     boolean hasCacheRoom() {
-        return cache.getUsedBytes() < cache.getRingBytes() / 10 * 7;
+        return cache.getUsedBytes() < cache.getRingBytes() / 10 * 9;
     }
 
     private void registerMetrics(MeterRegistry registry) {

@@ -107,12 +107,12 @@ final class GroupLoader {
     }
 
     private void loadInBackground(List<byte[]> keys, List<Waiter> waiters) {
-        store.countPrefetchedMisses(keys.size());
         long loadAddress = store.getWrittenAddress();
         loop.runInBackground(
                         () -> keys.stream().map(key -> cache.load(disk, key)).toList())
                 .thenAccept(values -> {
                     for (int index = 0; index < keys.size(); index++) {
+                        store.countMiss(keys.get(index), values.get(index));
                         store.offerLoadedGroup(keys.get(index), values.get(index), loadAddress);
                     }
                 })

@@ -130,11 +130,12 @@ final class ReadCache {
             long address = getAddress(slots[slot]);
             byte[] segment = getSegment(address);
             int offset = getOffset(address);
-            if (value.length() <= (char) CHAR.get(segment, offset + VALUE_CAPACITY_OFFSET)) {
+            int oldCapacity = (char) CHAR.get(segment, offset + VALUE_CAPACITY_OFFSET);
+            if (value.length() <= oldCapacity) {
                 writeValue(segment, offset, key, value);
             } else {
                 // An entry that grew once is likely to grow again; spare capacity bounds the garbage that it leaves.
-                int valueCapacity = Math.min(maxValueLength, value.length() + value.length() / 4);
+                int valueCapacity = Math.min(maxValueLength, value.length() + oldCapacity / 4);
                 slots[slot] = append(namespace, mixedHash, key, value, valueCapacity);
             }
         }

@@ -34,6 +34,7 @@ final class VersionedStore {
     private long writtenBytes;
     private long lookupCount;
     private long missCount;
+    private final long[] foundMissCounts = new long[KeySpace.COUNT];
     /** The highest timestamp in the state store when it was opened. */
     private final long initialTimestamp;
     /** Snapshots below this are refused. {@code initialTimestamp <= floorTimestamp}. */
@@ -64,9 +65,10 @@ final class VersionedStore {
         if (cached != null) {
             return cached;
         }
-        missCount++;
         byte[] key = groupKey.toByteArray();
-        return Slice.of(cacheLoadedGroup(key, cache.load(disk, key), writtenAddress));
+        byte[] loaded = cache.load(disk, key);
+        countMiss(key, loaded);
+        return Slice.of(cacheLoadedGroup(key, loaded, writtenAddress));
     }
 
     /** Caches {@code value}, which was loaded when {@link #getWrittenAddress} was {@code loadAddress} or higher. */
@@ -191,8 +193,16 @@ final class VersionedStore {
         writtenBytes = Math.max(writtenBytes, state.getAppendedBytes());
     }
 
-    void countPrefetchedMisses(int count) {
-        missCount += count;
+    void countMiss(byte[] groupKey, byte[] loaded) {
+        missCount++;
+        if (loaded.length > 0) {
+            foundMissCounts[layout.getSpaceOrdinal(groupKey)]++;
+        }
+    }
+
+    /** Returns how many misses in {@code space} found their group in the state store. */
+    long getFoundMissCount(KeySpace space) {
+        return foundMissCounts[space.ordinal()];
     }
 
     long getLookupCount() {
@@ -209,10 +219,6 @@ final class VersionedStore {
 
     long getDirtyBytes() {
         return log.getAppendedBytes() - writtenBytes;
-    }
-
-    long getAppendedBytes() {
-        return log.getAppendedBytes();
     }
 
     long getHistoryBytes() {

@@ -44,6 +44,17 @@ class GraphStoreTest {
             AdjacencyQuery.Output.EDGES,
             null);
 
+    private static final AdjacencyQuery OLDEST_PARALLEL_PAYMENTS = new AdjacencyQuery(
+            Direction.OUT,
+            List.of(),
+            ElementId.of(0),
+            List.of(),
+            new PropertyOrder("time", false),
+            AdjacencyQuery.NO_LIMIT,
+            AdjacencyQuery.Output.EDGES,
+            List.of("time"));
+    private static final List<EdgeOrder> ORDER_BY_TIME = List.of(new EdgeOrder("paid", "time"));
+
     private final StoreFixture fixture = new StoreFixture(1, 16 << 20);
 
     @Test
@@ -129,7 +140,7 @@ class GraphStoreTest {
     @Test
     void migratesExistingEdgesToNewOrderAcrossRestart() {
         addPayments(1, 5000);
-        fixture.setSchema(List.of(), List.of(new EdgeOrder("paid", "time")));
+        fixture.setSchema(List.of(), ORDER_BY_TIME);
         AdjacencyPage firstPage = fixture.readPage(NEWEST_PAYMENT, CARD, null, 1);
         assertThat(firstPage.cursor()).isNotNull();
         fixture.simulation.runUntil(() -> fixture.graph.getDirtyBytes() > 10_000);
@@ -145,22 +156,94 @@ class GraphStoreTest {
     }
 
     @Test
-    void leaderWarmsCacheAfterManyMisses() {
+    void refusesSnapshotThatPredatesMigratedEdge() {
+        addPayments(5, 1);
+        fixture.setSchema(List.of(), ORDER_BY_TIME);
+        assertThat(fixture.readPage(NEWEST_PAYMENT, CARD, null, 4).count()).isZero();
+        fixture.simulation.runUntil(() -> !fixture.graph.isMigratingEdgeOrder());
+
+        assertThatThrownBy(() -> fixture.readPage(NEWEST_PAYMENT, CARD, null, 4))
+                .hasMessageStartingWith("RETRYABLE");
+    }
+
+    @Test
+    void findsParallelEdgeWhoseRemovalWasAppliedBeforeOlderRemoval() {
+        fixture.setSchema(List.of(), ORDER_BY_TIME);
+        addPayments(1, 500);
+        fixture.commit(1, new Mutation.AddEdge(Direction.OUT, createParallelPayment(2)));
+        fixture.commit(9, new Mutation.RemoveEdge(Direction.OUT, createParallelPayment(2)));
+        fixture.commit(5, new Mutation.RemoveEdge(Direction.OUT, createPayment(0)));
+
+        assertThat(fixture.readPage(OLDEST_PARALLEL_PAYMENTS, CARD, null, 7).edges())
+                .containsExactly(createParallelPayment(2));
+    }
+
+    @Test
+    void pagesBackwardThroughParallelEdgesWithOneOrderValue() {
+        fixture.setSchema(List.of(), ORDER_BY_TIME);
+        // Large values end a page before its batch is full.
+        for (int localId = 0; localId < 600; localId++) {
+            EdgeRecord edge =
+                    new EdgeRecord(createParallelPayment(localId).key(), Map.of("time", 0L, "note", "x".repeat(2000)));
+            fixture.commit(1, new Mutation.AddEdge(Direction.OUT, edge));
+        }
+
+        assertThat(fixture.readAllPages(OLDEST_PARALLEL_PAYMENTS, CARD, 1, () -> {})
+                        .edges())
+                .map(EdgeRecord::key)
+                .hasSize(600)
+                .doesNotHaveDuplicates();
+    }
+
+    @Test
+    void backgroundLoadIncludesCommitWrittenBackWhileItRan() {
+        fixture.commit(1, createCard(CARD));
+        fixture.reopen();
+        VersionedStore store = fixture.graph.getVersionedStore();
+        byte[] key = new KeyLayout(StoreFixture.PREFIX).getGroupKey(KeySpace.VERTEX, CARD);
+        long loadAddress = store.getWrittenAddress();
+        byte[] staleRow = fixture.disk.get(key);
+        store.write(key, 2, staleRow, null, null);
+        fixture.writeBack();
+
+        store.offerLoadedGroup(key, staleRow, loadAddress);
+
+        assertThat(fixture.graph.containsVertex(CARD)).isFalse();
+    }
+
+    @Test
+    void leaderWarmsOnlyKeySpacesThatKeepMissing() {
         List<ElementId> ids = LongStream.range(0, 5000).mapToObj(ElementId::of).toList();
-        ids.forEach(id -> fixture.commit(1, createCard(id)));
+        for (ElementId id : ids) {
+            EdgeRecord edge = new EdgeRecord(new EdgeKey(id, "uses", id, id, false), Map.of());
+            fixture.commit(
+                    1,
+                    createCard(id),
+                    new Mutation.AddEdge(Direction.OUT, edge),
+                    new Mutation.AddEdge(Direction.IN, edge));
+        }
         addPayments(1, 500);
         fixture.reopen();
         fixture.graph.setLeader(true);
-        fixture.graph.read(new ReadOperation.Vertices(VertexQuery.WHOLE, ids.subList(0, 1000)), 1);
-        fixture.simulation.runFor(Duration.ofSeconds(2));
+        countReadAccesses(Direction.OUT, ids.subList(2, 1002));
+        fixture.simulation.runFor(Duration.ofSeconds(4));
 
-        AdjacencyQuery neighbors = AdjacencyQuery.of(Direction.OUT, List.of(), 20, AdjacencyQuery.Output.NEIGHBORS);
-        assertThat(fixture.disk.countAccesses(() -> {
-                    fixture.graph.read(new ReadOperation.Vertices(VertexQuery.WHOLE, ids), 1);
-                    assertThat(fixture.readPage(neighbors, CARD, null, 1).count())
-                            .isEqualTo(20);
-                }))
-                .isZero();
+        assertThat(countReadAccesses(Direction.OUT, ids)).isZero();
+        assertThat(countReadAccesses(Direction.IN, ids)).isGreaterThan(ids.size());
+    }
+
+    private long countReadAccesses(Direction direction, List<ElementId> ids) {
+        AdjacencyQuery query = AdjacencyQuery.of(direction, List.of(), 20, AdjacencyQuery.Output.NEIGHBORS);
+        return fixture.disk.countAccesses(() -> {
+            fixture.graph.read(new ReadOperation.Vertices(VertexQuery.WHOLE, ids), 1);
+            fixture.graph.read(new ReadOperation.Adjacency(query, ids, null), 1);
+        });
+    }
+
+    /** Has the target and the order value of {@code createPayment(0)}. */
+    private static EdgeRecord createParallelPayment(long localId) {
+        return new EdgeRecord(
+                new EdgeKey(CARD, "paid", ElementId.of(0), ElementId.of(localId), false), Map.of("time", 0L));
     }
 
     private void addPayments(long timestamp, int count) {

@@ -19,7 +19,7 @@ import java.util.List;
 
 /** A {@link GraphStore} on a simulated node, with the calls that a partition replica makes around it. */
 final class StoreFixture {
-    private static final byte[] PREFIX = {7, (byte) 0xFF};
+    static final byte[] PREFIX = {7, (byte) 0xFF};
 
     final Simulation simulation;
     final CountingStore disk;
