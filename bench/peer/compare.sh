@@ -1,7 +1,8 @@
 #!/usr/bin/env bash
-# Usage: compare.sh WORK_DIRECTORY
+# Usage: compare.sh WORK_DIRECTORY [prepare|measure]
 # Builds and starts JanusGraph and Stratagraph, loads the same graph into both, finds each one's peak, and drives them
 # alternately at those rates. JanusGraph's peak allows a p99 of 2 s and wrong answers; ours allows neither.
+# `prepare` ends after the loads and leaves both running; `measure` continues from there and stops them.
 # Environment: EDGES, ROUNDS, DURATION and WARM_UP (seconds), BASE_PORT (ours), those of peer.sh, and
 #   PEER_RATE and OWN_RATE, which skip the search for that system's peak.
 # Needs a Java 17 runtime beside the JDK 25, Maven, python3 and about 50 GiB of memory.
@@ -22,7 +23,7 @@ stop_systems() {
 start_peer() {
   "${peer[@]}" build
   "${peer[@]}" start-storage
-  "${peer[@]}" create-schema 10 >&2
+  "${peer[@]}" create-schema
   GRAPH_PROPERTIES=storage.batch-loading=true "${peer[@]}" start-server 1 2
   "$stratagraph" bench load --endpoints "$("${peer[@]}" list-endpoints)" --edges "$edge_count" --ids janusgraph \
     --through-gremlin --concurrency 64
@@ -50,18 +51,26 @@ get_best_rate() {
   python3 -c 'import json, sys; print(json.load(sys.stdin)["best"]["offered_rate"])' < "$work_directory/$1.json"
 }
 
-mkdir "$work_directory"
+phase=${2:-all}
+[[ $phase =~ ^(all|prepare|measure)$ ]] || { echo "unknown phase: $phase" >&2; exit 2; }
+[ "$phase" = measure ] || mkdir "$work_directory"
 trap stop_systems EXIT
-start_peer
-start_own
-run_peer janusgraph-warm-up --rate 300 --warm-up 0 --duration 30
-run_own stratagraph-warm-up --rate 10000 --warm-up 0 --duration 20
+if [ "$phase" != measure ]; then
+  start_peer
+  start_own
+fi
+if [ "$phase" = prepare ]; then
+  trap - EXIT
+  exit
+fi
+run_peer janusgraph-warm-up --rate "${PEER_RATE:-500}" --warm-up 0 --duration 30
+run_own stratagraph-warm-up --rate "${OWN_RATE:-15000}" --warm-up 0 --duration 20
 if [ -z "${PEER_RATE:-}" ]; then
-  run_peer janusgraph-search --find-max-rate --rate 800 --warm-up 3 --duration 12
+  run_peer janusgraph-search --find-max-rate --rate 1200 --warm-up 3 --duration 12
   PEER_RATE=$(get_best_rate janusgraph-search)
 fi
 if [ -z "${OWN_RATE:-}" ]; then
-  run_own stratagraph-search --find-max-rate --rate 20000 --warm-up 4 --duration 8 --final-checks 200
+  run_own stratagraph-search --find-max-rate --rate 40000 --warm-up 4 --duration 8 --final-checks 200
   OWN_RATE=$(get_best_rate stratagraph-search)
 fi
 for round in $(seq "${ROUNDS:-3}"); do

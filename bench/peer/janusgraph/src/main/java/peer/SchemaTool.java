@@ -1,6 +1,5 @@
 package peer;
 
-import java.time.Duration;
 import java.util.List;
 import org.apache.tinkerpop.gremlin.process.traversal.Order;
 import org.apache.tinkerpop.gremlin.structure.Direction;
@@ -12,22 +11,12 @@ import org.janusgraph.core.schema.ConsistencyModifier;
 import org.janusgraph.core.schema.JanusGraphManagement;
 import org.janusgraph.core.schema.Mapping;
 
-/** Arguments: properties_file [lock_wait_ms]. Creates the schema if absent. No server may be running. */
+/** Arguments: properties_file. Creates the schema if absent. No server may be running. */
 public final class SchemaTool {
     public static void main(String[] arguments) {
         try (JanusGraph graph = JanusGraphFactory.open(arguments[0])) {
             JanusGraphManagement management = graph.openManagement();
             if (!management.containsVertexLabel("account")) createSchema(management);
-            if (arguments.length > 1) {
-                // A GLOBAL_OFFLINE option can change only while one instance is registered.
-                for (String instance : management.getOpenInstances()) {
-                    if (!instance.endsWith("(current)")) management.forceCloseInstance(instance);
-                }
-                management.commit();
-                management = graph.openManagement();
-                management.set("storage.lock.wait-time", Duration.ofMillis(Long.parseLong(arguments[1])));
-            }
-            System.out.println("storage.lock.wait-time=" + management.get("storage.lock.wait-time"));
             management.commit();
         }
         System.exit(0);

@@ -73,6 +73,13 @@ public final class StockSender implements Sender {
         return future;
     }
 
+    /** Opens the pools now, since the driver otherwise does so inside the first request. Skips endpoints that are down. */
+    public void openConnections() {
+        for (int index = 0; index < clients.size(); index++) {
+            send(index, g.inject(0)).exceptionally(_ -> List.of()).join();
+        }
+    }
+
     /** Sends {@code traversal} and waits for its results. */
     public List<Object> execute(int endpointIndex, Traversal<?, ?> traversal) {
         try {

@@ -34,12 +34,13 @@ public record DatasetLoader(StockSender gremlin, DatasetSpec spec, int concurren
     /** Applies the workload's schema and loads the graph through the bulk loader. */
     public BulkLoader.Summary loadInBulk(AdminClient client, int batchRowCount)
             throws IOException, InterruptedException {
+        BatchSender sender = BatchSender.discoverServers(client);
         LoadState state = beginLoad(batchRowCount, true);
         try (InputStream schema = Objects.requireNonNull(DatasetLoader.class.getResourceAsStream("schema.yaml"))) {
             String yaml = new String(schema.readAllBytes(), StandardCharsets.UTF_8);
             new SchemaClient(client).apply(SchemaFile.parse(yaml, "the benchmark's schema"), true, progress::println);
         }
-        return loadGraph(BatchSender.discoverServers(client), state);
+        return loadGraph(sender, state);
     }
 
     /** Loads the graph into any Gremlin server that already has the schema and accepts supplied ids. */

@@ -19,6 +19,9 @@ final class SenderPool implements AutoCloseable {
 
     SenderPool(RunSettings settings, int threadCount, StockSender stockSender) {
         this.group = LeanSender.createEventLoops(threadCount);
+        if (settings.driver() == RunSettings.Driver.STOCK) {
+            stockSender.openConnections();
+        }
         for (int index = 0; index < threadCount; index++) {
             EventLoop loop = group.next();
             if (settings.driver() == RunSettings.Driver.STOCK) {
