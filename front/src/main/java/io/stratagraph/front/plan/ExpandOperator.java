@@ -19,7 +19,7 @@ import java.util.concurrent.CompletableFuture;
  */
 final class ExpandOperator implements Operator {
     private static final int MIN_WINDOW_SIZE = 16;
-    private static final int MAX_WINDOW_SIZE = 1024;
+    private static final int MAX_WINDOW_SIZE = 512;
 
     /** One list that is being read: the rows that are not emitted yet, and the last page. */
     private static final class PendingList {

@@ -172,7 +172,7 @@ final class GraphStepCompiler {
         return !childSteps.isEmpty()
                 && isExpansion(childSteps.getFirst().getOperator())
                 && childSteps.stream().noneMatch(step -> switch (step.getOperator()) {
-                    case "count", "fold", "groupCount" -> true;
+                    case "count", "fold", "group", "groupCount" -> true;
                     default -> false;
                 });
     }

@@ -19,7 +19,7 @@ enum Reduction implements Barrier {
     MAX,
     MEAN,
     FOLD,
-    GROUP_COUNT,
+    
     /** Adds up counts that storage nodes computed. Unlike {@link #SUM}, an empty input gives 0. */
     SUM_OF_COUNTS;
 
@@ -58,11 +58,7 @@ enum Reduction implements Barrier {
                         (left, right) -> NumberHelper.add(NumberHelper.mul(left, 1L), NumberHelper.mul(right, 1L)));
                 yield sum == null ? null : NumberHelper.div(sum, (long) values.size(), true);
             }
-            case GROUP_COUNT -> {
-                Map<Object, Long> counts = new HashMap<>();
-                values.forEach(value -> counts.merge(value, 1L, Long::sum));
-                yield counts;
-            }
+            
             case SUM_OF_COUNTS -> values.isEmpty() ? (Object) 0L : SUM.reduceValues(values);
         };
     }

@@ -9,38 +9,15 @@ import org.jspecify.annotations.Nullable;
 
 /** A step without state: the output for a batch depends on that batch alone. */
 interface Transform extends Stage {
-    /** The least demand passed upstream, because a transform may reject most of its input. */
-    long MIN_DEMAND = 16;
+    
 
     /** Returns the output for the non-empty batch {@code rows}. */
     CompletableFuture<List<Row>> apply(QueryContext context, List<Row> rows);
 
     @Override
     default Operator createOperator(QueryContext context, int groupCount, Operator next) {
-        return new Operator() {
-            @Override
-            public CompletableFuture<Void> push(List<Row> rows) {
-                if (rows.isEmpty()) {
-                    return DONE;
-                }
-                return apply(context, rows).thenCompose(output -> {
-                    context.chargeRows(output.size());
-                    return next.push(output);
-                });
-            }
-
-            @Override
-            public CompletableFuture<Void> finish() {
-                return next.finish();
-            }
-
-            @Override
-            public long getDemand(int group) {
-                long demand = next.getDemand(group);
-                return demand == 0 ? 0 : Math.max(demand, MIN_DEMAND);
-            }
-        };
-    }
+return new TransformOperator(context, this, groupCount, next);
+}
 
     /** Returns a step that moves each row to {@code function(row)}, and drops the row if that is null. */
     static Transform mapRows(Function<Row, @Nullable Object> function) {

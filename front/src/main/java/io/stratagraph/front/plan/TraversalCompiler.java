@@ -28,8 +28,7 @@ final class TraversalCompiler {
     /** Bounds the work of a compilation and the depth of a pipeline, which unrolled loops multiply. */
     private static final int MAX_STAGE_COUNT = 200;
 
-    private static final Pipeline ID = new Pipeline(List.of(ValueSteps.ID));
-    private static final Pipeline LABEL = new Pipeline(List.of(PropertySteps.createLabel()));
+    
 
     private final boolean tracksPaths;
     private final List<ElementId> literalIds = new ArrayList<>();
@@ -107,7 +106,9 @@ final class TraversalCompiler {
         sharedBarrierCount++;
     }
 
-    void markEdgesRead() {
+    int getBarrierCount() { return barrierCount; }
+
+void markEdgesRead() {
         hasReadEdges = true;
     }
 
@@ -193,10 +194,10 @@ final class TraversalCompiler {
             }
             case "select" -> {
                 isAtIncidentEdge = false;
-                yield PathSteps.createSelect(toNonEmptyKeys(arguments), compileModulators(steps, arguments.length));
+                yield PathSteps.createSelect(toNonEmptyKeys(arguments), new ModulatorCompiler(this, steps).compileModulators( arguments.length));
             }
             case "project" ->
-                ChildSteps.createProject(toNonEmptyKeys(arguments), compileModulators(steps, arguments.length));
+                ChildSteps.createProject(toNonEmptyKeys(arguments), new ModulatorCompiler(this, steps).compileModulators( arguments.length));
             case "local", "flatMap", "map", "sideEffect", "where", "filter", "not" ->
                 compileUnaryParent(step.getOperator(), StepCursor.getOnlyArgument(step), steps);
             case "and", "or", "union", "coalesce" -> compileBranches(step.getOperator(), arguments, steps);
@@ -219,15 +220,10 @@ final class TraversalCompiler {
                 yield ValueSteps.OTHER_VERTEX;
             }
             case "dedup" -> asBarrier(DedupOperator.STAGE);
-            case "order" -> asBarrier(compileSort(steps));
+            case "order" -> asBarrier(new ModulatorCompiler(this, steps).compileSort());
             case "mean" -> asBarrier(Reduction.MEAN);
             case "fold" -> asBarrier(Reduction.FOLD);
-            case "groupCount" -> {
-                Stage keys =
-                        ChildSteps.createFlatMap(compileModulators(steps, 1).getFirst(), 1);
-                yield asBarrier((context, groupCount, next) -> keys.createOperator(
-                        context, groupCount, Reduction.GROUP_COUNT.createOperator(context, groupCount, next)));
-            }
+            case "group", "groupCount" -> asBarrier(new ModulatorCompiler(this, steps).compileGrouping(name.equals("groupCount")));
             case "unfold" -> ValueSteps.UNFOLD;
             case "identity" -> (context, groupCount, next) -> next;
             case "discard" -> ValueSteps.DISCARD;
@@ -235,7 +231,7 @@ final class TraversalCompiler {
                 readsWholePath = true;
                 isAtIncidentEdge &= !name.equals("path");
                 yield name.equals("path")
-                        ? PathSteps.createPath(compileModulators(steps, Integer.MAX_VALUE))
+                        ? PathSteps.createPath(new ModulatorCompiler(this, steps).compileModulators( Integer.MAX_VALUE))
                         : PathSteps.createPathFilter(name.equals("simplePath"));
             }
             default -> throw new DeclinedException("A step is not supported");
@@ -310,43 +306,6 @@ final class TraversalCompiler {
                 ? PropertySteps.createValueMap(
                         StepCursor.toKeys(Arrays.copyOfRange(arguments, 1, arguments.length)), includesTokens)
                 : PropertySteps.createValueMap(StepCursor.toKeys(arguments), false);
-    }
-
-    private Stage compileSort(StepCursor steps) {
-        List<Pipeline> modulators = new ArrayList<>();
-        List<Order> orders = new ArrayList<>();
-        for (Instruction by = steps.nextIf("by"); by != null; by = steps.nextIf("by")) {
-            Object[] arguments = by.getArguments();
-            Order order = arguments.length > 0 && arguments[arguments.length - 1] instanceof Order last ? last : null;
-            declineUnless(order != Order.shuffle, "The order is random");
-            modulators.add(compileModulator(Arrays.copyOf(arguments, arguments.length - (order == null ? 0 : 1))));
-            orders.add(order == null ? Order.asc : order);
-        }
-        return modulators.isEmpty()
-                ? new Sort(List.of(Pipeline.IDENTITY), List.of(Order.asc))
-                : new Sort(modulators, orders);
-    }
-
-    /** Consumes at most {@code maxCount} {@code by} steps. Without any, the modulator is the identity. */
-    private List<Pipeline> compileModulators(StepCursor steps, int maxCount) {
-        List<Pipeline> modulators = new ArrayList<>();
-        while (modulators.size() < maxCount && steps.peekName().equals("by")) {
-            modulators.add(compileModulator(steps.next().getArguments()));
-        }
-        return modulators.isEmpty() ? List.of(Pipeline.IDENTITY) : modulators;
-    }
-
-    private Pipeline compileModulator(Object[] arguments) {
-        declineUnless(arguments.length <= 1, "by() has unexpected arguments");
-        if (arguments.length == 0) {
-            return Pipeline.IDENTITY;
-        }
-        return switch (arguments[0]) {
-            case T.id -> ID;
-            case T.label -> LABEL;
-            case String key -> new Pipeline(List.of(PropertySteps.createValues(List.of(StepCursor.toKey(key)), true)));
-            case null, default -> compileReadingChild(arguments[0], 1);
-        };
     }
 
     private Stage asBarrier(Stage stage) {

@@ -26,7 +26,9 @@ final class ValueSteps {
     static final Transform UNFOLD = (context, rows) -> {
         List<Row> output = new ArrayList<>();
         for (Row row : rows) {
-            for (Object item : getItems(row.value())) {
+            Collection<?> items = getItems(row.value());
+context.checkRows(output.size() + items.size());
+for (Object item : items) {
                 output.add(row.moveTo(castOrDecline(item, Object.class)));
             }
         }

@@ -19,7 +19,7 @@ final class VertexSteps {
     /** {@code V(ids)} without the test for existence. */
     static Transform createLookup(List<ElementId> ids) {
         return (context, rows) -> {
-            context.chargeRows((int) Math.min(Integer.MAX_VALUE, (long) (rows.size() - 1) * ids.size()));
+            context.checkRows((long) rows.size() * ids.size());
             List<Row> output = new ArrayList<>(rows.size() * ids.size());
             for (Row row : rows) {
                 for (ElementId id : ids) {

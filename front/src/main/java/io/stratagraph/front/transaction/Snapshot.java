@@ -33,7 +33,12 @@ import org.jspecify.annotations.Nullable;
  * the router follows leader changes until the deadline.
  */
 final class Snapshot {
-    private final ClusterView view;
+    /** A larger batch takes several round trips, so that no request holds up a storage node's event loop for long. */
+private static final int MAX_KEYS_PER_PARTITION = 512;
+
+private static final int MIN_BATCH_LIMIT = 2048;
+
+private final ClusterView view;
     private final long timestamp;
     private final Schema schema;
     private final int partitionCount;
@@ -161,8 +166,12 @@ final class Snapshot {
         if (keyCount == 0) {
             return CompletableFuture.completedFuture(List.of());
         }
-        counters.roundTripCount++;
-        counters.keyReadCount += keyCount;
+        int maxBatchSize = Math.max(MIN_BATCH_LIMIT, MAX_KEYS_PER_PARTITION * partitionCount);
+if (keyCount > maxBatchSize) {
+return readBatch(keys.subList(0, maxBatchSize), slotOf, operationOf, valuesOf).thenCompose(head -> readBatch(keys.subList(maxBatchSize, keyCount), slotOf, operationOf, valuesOf).thenApply(tail -> { List<V> values = new ArrayList<>(keyCount); values.addAll(head); values.addAll(tail); return values; }));
+}
+counters.roundTripCount++;
+counters.keyReadCount += keyCount;
         if (keyCount == 1) {
             return callLeader(getPartition(slotOf.applyAsInt(keys.getFirst())), operationOf.apply(keys))
                     .thenApply(result -> valuesOf.apply(requireServed(result)));

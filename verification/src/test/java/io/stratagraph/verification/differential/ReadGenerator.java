@@ -142,7 +142,7 @@ final class ReadGenerator {
                         .fold();
             case 11 ->
                 traversal.values(data.pickOne("name", "tag")).dedup().order().fold();
-            case 12 -> traversal.groupCount().by(data.pickOne("name", "flagged"));
+            case 12 -> groupVertices(traversal);
             case 13, 14, 15 -> endOnEdges(traversal.toE(data.pickOne(Direction.values()), data.nextEdgeLabels()));
             case 16 -> traversal.local(endOnVertices(createChild(depth), depth + 1));
             case 17 ->
@@ -158,7 +158,19 @@ final class ReadGenerator {
         };
     }
 
-    private GraphTraversal<?, ?> endOnEdges(GraphTraversal<?, ?> traversal) {
+    private GraphTraversal<?, ?> groupVertices(GraphTraversal<?, ?> traversal) {
+String key = data.pickOne("name", "flagged");
+return switch (data.nextInt(6)) {
+case 0 -> traversal.groupCount().by(key);
+case 1 -> traversal.group().by(T.label).by(__.out(data.nextEdgeLabels()).count());
+case 2 -> traversal.group().by(key).by(reduceNumbers(__.values("score")));
+case 3 -> traversal.dedup().group().by(T.id).by(data.nextSingleKey());
+case 4 -> traversal.dedup().group().by(T.id).by(__.values("tag").fold());
+default -> traversal.dedup().group().by(T.id);
+};
+}
+
+private GraphTraversal<?, ?> endOnEdges(GraphTraversal<?, ?> traversal) {
         filterEdges(traversal);
         return switch (data.nextInt(11)) {
             case 0 -> traversal;
@@ -190,10 +202,11 @@ final class ReadGenerator {
     @SuppressWarnings("unchecked")
     private GraphTraversal<?, ?> endWithPath(GraphTraversal<?, ?> vertices) {
         GraphTraversal<?, Vertex> traversal = (GraphTraversal<?, Vertex>) vertices.as("start");
-        return switch (data.nextInt(5)) {
-            case 0 ->
-                traversal
-                        .repeat(__.both(data.nextEdgeLabels()).simplePath())
+        return switch (data.nextInt(8)) {
+case 5 -> traversal.repeat(__.out("knows", "uses").simplePath()).until(addHas(__.start())).path().by(T.id);
+case 6 -> traversal.emit(addHas(__.start())).times(data.nextInt(3)).repeat(__.in(data.nextEdgeLabel())).id();
+case 7 -> traversal.until(addHas(__.start())).repeat(__.out("uses").simplePath()).emit().id();
+case 0 -> traversal.repeat(__.both(data.nextEdgeLabels()).simplePath())
                         .times(2)
                         .path()
                         .by(T.id);
