@@ -171,9 +171,13 @@ final class GraphStepCompiler {
         List<Instruction> childSteps = child.getStepInstructions();
         return !childSteps.isEmpty()
                 && isExpansion(childSteps.getFirst().getOperator())
-                && childSteps.stream().noneMatch(step -> switch (step.getOperator()) {
-                    case "count", "fold", "group", "groupCount" -> true;
-                    default -> false;
-                });
+                && childSteps.stream().map(Instruction::getOperator).allMatch(GraphStepCompiler::keepsEmptyInputEmpty);
+}
+
+private static boolean keepsEmptyInputEmpty(String name) {
+return switch (name) {
+case "limit", "range", "order", "by", "dedup", "inV", "outV", "otherV", "id", "values", "where" -> true;
+default -> isExpansion(name) || ElementFilter.isFilterStep(name);
+};
     }
 }

@@ -153,8 +153,7 @@ final class ReadGenerator {
                 traversal
                         .project("id", "value", "degree")
                         .by(T.id)
-                        .by(data.nextSingleKey())
-                        .by(createChild(depth).count());
+                        .by(depth == 0 ? __.values(data.nextVertexKey()) : __.values(data.nextSingleKey())).by(createChild(depth).count());
         };
     }
 
