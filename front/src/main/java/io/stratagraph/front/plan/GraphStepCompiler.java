@@ -172,12 +172,12 @@ final class GraphStepCompiler {
         return !childSteps.isEmpty()
                 && isExpansion(childSteps.getFirst().getOperator())
                 && childSteps.stream().map(Instruction::getOperator).allMatch(GraphStepCompiler::keepsEmptyInputEmpty);
-}
+    }
 
-private static boolean keepsEmptyInputEmpty(String name) {
-return switch (name) {
-case "limit", "range", "order", "by", "dedup", "inV", "outV", "otherV", "id", "values", "where" -> true;
-default -> isExpansion(name) || ElementFilter.isFilterStep(name);
-};
+    private static boolean keepsEmptyInputEmpty(String name) {
+        return switch (name) {
+            case "limit", "range", "order", "by", "dedup", "inV", "outV", "otherV", "id", "values", "where" -> true;
+            default -> isExpansion(name) || ElementFilter.isFilterStep(name);
+        };
     }
 }

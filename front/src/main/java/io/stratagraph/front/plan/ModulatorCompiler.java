@@ -32,11 +32,15 @@ final class ModulatorCompiler {
         }
         Object[] arguments = steps.peekName().equals("by") ? steps.next().getArguments() : new Object[0];
         if (arguments.length == 1 && arguments[0] instanceof Bytecode child) {
-List<Instruction> childSteps = child.getStepInstructions();
-if (childSteps.size() != 2 || !startsWithOneKey(child) || !childSteps.getLast().getOperator().equals("fold")) { return new Grouping(keyModulator, compileReduction(child)); }
-StepCursor.requireNoArguments(childSteps.getLast());
-arguments = childSteps.getFirst().getArguments();
-}
+            List<Instruction> childSteps = child.getStepInstructions();
+            if (childSteps.size() != 2
+                    || !startsWithOneKey(child)
+                    || !childSteps.getLast().getOperator().equals("fold")) {
+                return new Grouping(keyModulator, compileReduction(child));
+            }
+            StepCursor.requireNoArguments(childSteps.getLast());
+            arguments = childSteps.getFirst().getArguments();
+        }
         List<Stage> stages = new ArrayList<>(compileModulator(arguments).stages());
         stages.add(Reduction.FOLD);
         return new Grouping(keyModulator, new Pipeline(stages));
@@ -49,11 +53,13 @@ arguments = childSteps.getFirst().getArguments();
                 !childSteps.isEmpty()
                         && REDUCING_STEPS.contains(childSteps.getLast().getOperator())
                         && childSteps.getLast().getArguments().length == 0
-                        && childSteps.stream().noneMatch(step -> step.getOperator().equals("limit")),
+                        && childSteps.stream()
+                                .noneMatch(step -> step.getOperator().equals("limit")),
                 "The value of a group is not a reduction");
         int previousBarrierCount = compiler.getBarrierCount();
         Pipeline reduction = compiler.compileReadingChild(child, 1);
-        declineUnless(compiler.getBarrierCount() == previousBarrierCount + 1, "The value of a group has several barriers");
+        declineUnless(
+                compiler.getBarrierCount() == previousBarrierCount + 1, "The value of a group has several barriers");
         return reduction;
     }
 
@@ -90,14 +96,18 @@ arguments = childSteps.getFirst().getArguments();
             case T.id -> ID;
             case T.label -> LABEL;
             case String key -> new Pipeline(List.of(PropertySteps.createValues(List.of(StepCursor.toKey(key)), true)));
-            case Bytecode child when child.getStepInstructions().size() == 1 && startsWithOneKey(child) -> compileModulator(child.getStepInstructions().getFirst().getArguments());
-case null, default -> compiler.compileReadingChild(arguments[0], 1); };
-}
-
-/** TinkerPop rewrites a modulator's {@code values(key)} to {@code by(key)}, which rejects a multi-property. */
-private static boolean startsWithOneKey(Bytecode child) {
-Instruction first = child.getStepInstructions().getFirst();
-return first.getOperator().equals("values") && first.getArguments().length == 1 && first.getArguments()[0] instanceof String;
+            case Bytecode child
+            when child.getStepInstructions().size() == 1 && startsWithOneKey(child) ->
+                compileModulator(child.getStepInstructions().getFirst().getArguments());
+            case null, default -> compiler.compileReadingChild(arguments[0], 1);
+        };
     }
 
+    /** TinkerPop rewrites a modulator's {@code values(key)} to {@code by(key)}, which rejects a multi-property. */
+    private static boolean startsWithOneKey(Bytecode child) {
+        Instruction first = child.getStepInstructions().getFirst();
+        return first.getOperator().equals("values")
+                && first.getArguments().length == 1
+                && first.getArguments()[0] instanceof String;
+    }
 }

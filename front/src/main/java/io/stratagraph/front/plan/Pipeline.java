@@ -36,7 +36,7 @@ record Pipeline(List<Stage> stages) {
     /** Runs the pipeline once per group of {@code rows}, and returns the results sorted by group. */
     CompletableFuture<List<Row>> evaluateGroups(QueryContext context, List<Row> rows, int groupCount, long limit) {
         context.chargeRows(rows.size());
-Collector collector = new Collector();
+        Collector collector = new Collector();
         Operator first = limit == Operator.UNBOUNDED ? collector : new RangeOperator(0, limit, groupCount, collector);
         for (int index = stages.size() - 1; index >= 0; index--) {
             first = stages.get(index).createOperator(context, groupCount, first);

@@ -30,8 +30,13 @@ final class QueryContext {
         return new Row(this, group, tracksPaths ? PathNode.EMPTY : null);
     }
 
-    void chargeRows(int count) { checkRows(count); rowCount += count; }
+    void chargeRows(int count) {
+        checkRows(count);
+        rowCount += count;
+    }
 
-/** Declines unless the budget has room for {@code count} more rows. For a step that multiplies its input. */
-void checkRows(long count) { DeclinedException.declineUnless(rowCount + count <= MAX_ROW_COUNT, "The query has too many rows"); }
+    /** Declines unless the budget has room for {@code count} more rows. For a step that multiplies its input. */
+    void checkRows(long count) {
+        DeclinedException.declineUnless(rowCount + count <= MAX_ROW_COUNT, "The query has too many rows");
+    }
 }

@@ -3,9 +3,7 @@ package io.stratagraph.front.plan;
 import static io.stratagraph.front.plan.DeclinedException.castOrDecline;
 
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BinaryOperator;
 import org.apache.tinkerpop.gremlin.util.NumberHelper;
@@ -19,7 +17,7 @@ enum Reduction implements Barrier {
     MAX,
     MEAN,
     FOLD,
-    
+
     /** Adds up counts that storage nodes computed. Unlike {@link #SUM}, an empty input gives 0. */
     SUM_OF_COUNTS;
 
@@ -58,7 +56,7 @@ enum Reduction implements Barrier {
                         (left, right) -> NumberHelper.add(NumberHelper.mul(left, 1L), NumberHelper.mul(right, 1L)));
                 yield sum == null ? null : NumberHelper.div(sum, (long) values.size(), true);
             }
-            
+
             case SUM_OF_COUNTS -> values.isEmpty() ? (Object) 0L : SUM.reduceValues(values);
         };
     }

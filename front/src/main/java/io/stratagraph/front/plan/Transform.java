@@ -9,15 +9,14 @@ import org.jspecify.annotations.Nullable;
 
 /** A step without state: the output for a batch depends on that batch alone. */
 interface Transform extends Stage {
-    
 
     /** Returns the output for the non-empty batch {@code rows}. */
     CompletableFuture<List<Row>> apply(QueryContext context, List<Row> rows);
 
     @Override
     default Operator createOperator(QueryContext context, int groupCount, Operator next) {
-return new TransformOperator(context, this, groupCount, next);
-}
+        return new TransformOperator(context, this, groupCount, next);
+    }
 
     /** Returns a step that moves each row to {@code function(row)}, and drops the row if that is null. */
     static Transform mapRows(Function<Row, @Nullable Object> function) {

@@ -11,10 +11,8 @@ import java.util.List;
 import org.apache.tinkerpop.gremlin.process.traversal.Bytecode;
 import org.apache.tinkerpop.gremlin.process.traversal.Bytecode.Instruction;
 import org.apache.tinkerpop.gremlin.process.traversal.Compare;
-import org.apache.tinkerpop.gremlin.process.traversal.Order;
 import org.apache.tinkerpop.gremlin.process.traversal.P;
 import org.apache.tinkerpop.gremlin.process.traversal.Scope;
-import org.apache.tinkerpop.gremlin.structure.T;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -27,8 +25,6 @@ final class TraversalCompiler {
 
     /** Bounds the work of a compilation and the depth of a pipeline, which unrolled loops multiply. */
     private static final int MAX_STAGE_COUNT = 200;
-
-    
 
     private final boolean tracksPaths;
     private final List<ElementId> literalIds = new ArrayList<>();
@@ -106,9 +102,11 @@ final class TraversalCompiler {
         sharedBarrierCount++;
     }
 
-    int getBarrierCount() { return barrierCount; }
+    int getBarrierCount() {
+        return barrierCount;
+    }
 
-void markEdgesRead() {
+    void markEdgesRead() {
         hasReadEdges = true;
     }
 
@@ -194,10 +192,14 @@ void markEdgesRead() {
             }
             case "select" -> {
                 isAtIncidentEdge = false;
-                yield PathSteps.createSelect(toNonEmptyKeys(arguments), new ModulatorCompiler(this, steps).compileModulators( arguments.length));
+                yield PathSteps.createSelect(
+                        toNonEmptyKeys(arguments),
+                        new ModulatorCompiler(this, steps).compileModulators(arguments.length));
             }
             case "project" ->
-                ChildSteps.createProject(toNonEmptyKeys(arguments), new ModulatorCompiler(this, steps).compileModulators( arguments.length));
+                ChildSteps.createProject(
+                        toNonEmptyKeys(arguments),
+                        new ModulatorCompiler(this, steps).compileModulators(arguments.length));
             case "local", "flatMap", "map", "sideEffect", "where", "filter", "not" ->
                 compileUnaryParent(step.getOperator(), StepCursor.getOnlyArgument(step), steps);
             case "and", "or", "union", "coalesce" -> compileBranches(step.getOperator(), arguments, steps);
@@ -223,7 +225,8 @@ void markEdgesRead() {
             case "order" -> asBarrier(new ModulatorCompiler(this, steps).compileSort());
             case "mean" -> asBarrier(Reduction.MEAN);
             case "fold" -> asBarrier(Reduction.FOLD);
-            case "group", "groupCount" -> asBarrier(new ModulatorCompiler(this, steps).compileGrouping(name.equals("groupCount")));
+            case "group", "groupCount" ->
+                asBarrier(new ModulatorCompiler(this, steps).compileGrouping(name.equals("groupCount")));
             case "unfold" -> ValueSteps.UNFOLD;
             case "identity" -> (context, groupCount, next) -> next;
             case "discard" -> ValueSteps.DISCARD;
@@ -231,7 +234,7 @@ void markEdgesRead() {
                 readsWholePath = true;
                 isAtIncidentEdge &= !name.equals("path");
                 yield name.equals("path")
-                        ? PathSteps.createPath(new ModulatorCompiler(this, steps).compileModulators( Integer.MAX_VALUE))
+                        ? PathSteps.createPath(new ModulatorCompiler(this, steps).compileModulators(Integer.MAX_VALUE))
                         : PathSteps.createPathFilter(name.equals("simplePath"));
             }
             default -> throw new DeclinedException("A step is not supported");

@@ -27,8 +27,8 @@ final class ValueSteps {
         List<Row> output = new ArrayList<>();
         for (Row row : rows) {
             Collection<?> items = getItems(row.value());
-context.checkRows(output.size() + items.size());
-for (Object item : items) {
+            context.checkRows(output.size() + items.size());
+            for (Object item : items) {
                 output.add(row.moveTo(castOrDecline(item, Object.class)));
             }
         }

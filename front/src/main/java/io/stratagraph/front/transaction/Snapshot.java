@@ -34,11 +34,11 @@ import org.jspecify.annotations.Nullable;
  */
 final class Snapshot {
     /** A larger batch takes several round trips, so that no request holds up a storage node's event loop for long. */
-private static final int MAX_KEYS_PER_PARTITION = 512;
+    private static final int MAX_KEYS_PER_PARTITION = 512;
 
-private static final int MIN_BATCH_LIMIT = 2048;
+    private static final int MIN_BATCH_LIMIT = 2048;
 
-private final ClusterView view;
+    private final ClusterView view;
     private final long timestamp;
     private final Schema schema;
     private final int partitionCount;
@@ -167,11 +167,18 @@ private final ClusterView view;
             return CompletableFuture.completedFuture(List.of());
         }
         int maxBatchSize = Math.max(MIN_BATCH_LIMIT, MAX_KEYS_PER_PARTITION * partitionCount);
-if (keyCount > maxBatchSize) {
-return readBatch(keys.subList(0, maxBatchSize), slotOf, operationOf, valuesOf).thenCompose(head -> readBatch(keys.subList(maxBatchSize, keyCount), slotOf, operationOf, valuesOf).thenApply(tail -> { List<V> values = new ArrayList<>(keyCount); values.addAll(head); values.addAll(tail); return values; }));
-}
-counters.roundTripCount++;
-counters.keyReadCount += keyCount;
+        if (keyCount > maxBatchSize) {
+            return readBatch(keys.subList(0, maxBatchSize), slotOf, operationOf, valuesOf)
+                    .thenCompose(head -> readBatch(keys.subList(maxBatchSize, keyCount), slotOf, operationOf, valuesOf)
+                            .thenApply(tail -> {
+                                List<V> values = new ArrayList<>(keyCount);
+                                values.addAll(head);
+                                values.addAll(tail);
+                                return values;
+                            }));
+        }
+        counters.roundTripCount++;
+        counters.keyReadCount += keyCount;
         if (keyCount == 1) {
             return callLeader(getPartition(slotOf.applyAsInt(keys.getFirst())), operationOf.apply(keys))
                     .thenApply(result -> valuesOf.apply(requireServed(result)));

@@ -153,23 +153,25 @@ final class ReadGenerator {
                 traversal
                         .project("id", "value", "degree")
                         .by(T.id)
-                        .by(depth == 0 ? __.values(data.nextVertexKey()) : __.values(data.nextSingleKey())).by(createChild(depth).count());
+                        .by(depth == 0 ? __.values(data.nextVertexKey()) : __.values(data.nextSingleKey()))
+                        .by(createChild(depth).count());
         };
     }
 
     private GraphTraversal<?, ?> groupVertices(GraphTraversal<?, ?> traversal) {
-String key = data.pickOne("name", "flagged");
-return switch (data.nextInt(6)) {
-case 0 -> traversal.groupCount().by(key);
-case 1 -> traversal.group().by(T.label).by(__.out(data.nextEdgeLabels()).count());
-case 2 -> traversal.group().by(key).by(reduceNumbers(__.values("score")));
-case 3 -> traversal.dedup().group().by(T.id).by(data.nextSingleKey());
-case 4 -> traversal.dedup().group().by(T.id).by(__.values("tag").fold());
-default -> traversal.dedup().group().by(T.id);
-};
-}
+        String key = data.pickOne("name", "flagged");
+        return switch (data.nextInt(6)) {
+            case 0 -> traversal.groupCount().by(key);
+            case 1 ->
+                traversal.group().by(T.label).by(__.out(data.nextEdgeLabels()).count());
+            case 2 -> traversal.group().by(key).by(reduceNumbers(__.values("score")));
+            case 3 -> traversal.dedup().group().by(T.id).by(data.nextSingleKey());
+            case 4 -> traversal.dedup().group().by(T.id).by(__.values("tag").fold());
+            default -> traversal.dedup().group().by(T.id);
+        };
+    }
 
-private GraphTraversal<?, ?> endOnEdges(GraphTraversal<?, ?> traversal) {
+    private GraphTraversal<?, ?> endOnEdges(GraphTraversal<?, ?> traversal) {
         filterEdges(traversal);
         return switch (data.nextInt(11)) {
             case 0 -> traversal;
@@ -202,10 +204,27 @@ private GraphTraversal<?, ?> endOnEdges(GraphTraversal<?, ?> traversal) {
     private GraphTraversal<?, ?> endWithPath(GraphTraversal<?, ?> vertices) {
         GraphTraversal<?, Vertex> traversal = (GraphTraversal<?, Vertex>) vertices.as("start");
         return switch (data.nextInt(8)) {
-case 5 -> traversal.repeat(__.out("knows", "uses").simplePath()).until(addHas(__.start())).path().by(T.id);
-case 6 -> traversal.emit(addHas(__.start())).times(data.nextInt(3)).repeat(__.in(data.nextEdgeLabel())).id();
-case 7 -> traversal.until(addHas(__.start())).repeat(__.out("uses").simplePath()).emit().id();
-case 0 -> traversal.repeat(__.both(data.nextEdgeLabels()).simplePath())
+            case 5 ->
+                traversal
+                        .repeat(__.out("knows", "uses").simplePath())
+                        .until(addHas(__.start()))
+                        .path()
+                        .by(T.id);
+            case 6 ->
+                traversal
+                        .emit(addHas(__.start()))
+                        .times(data.nextInt(3))
+                        .repeat(__.in(data.nextEdgeLabel()))
+                        .id();
+            case 7 ->
+                traversal
+                        .until(addHas(__.start()))
+                        .repeat(__.out("uses").simplePath())
+                        .emit()
+                        .id();
+            case 0 ->
+                traversal
+                        .repeat(__.both(data.nextEdgeLabels()).simplePath())
                         .times(2)
                         .path()
                         .by(T.id);

@@ -29,10 +29,7 @@ class FastPathWorkTest {
     }
 
     @ParameterizedTest
-    @CsvSource(
-            delimiter = '|',
-            quoteCharacter = '"',
-            textBlock = """
+    @CsvSource(delimiter = '|', quoteCharacter = '"', textBlock = """
                     g.V(0).out().limit(5).id()                                              | 5  | 1 | 1
                     g.V(0).local(out().limit(20)).local(__.in().limit(20)).dedup().id()     | 2  | 2 | 21
                     g.V(0).out().has('value', gte(0)).limit(5).id()                         | 5  | 2 | 257
@@ -62,14 +59,17 @@ class FastPathWorkTest {
     @Test
     void countsAndSortsAcrossPages() {
         assertThat(runner.runScript("g.V(0, 1).bothE().count()").results()).containsExactly(2L * DEGREE);
-        assertThat(runner.runScript("g.V(0).out().has('value', gte(12)).count()").results())
+        assertThat(runner.runScript("g.V(0).out().has('value', gte(12)).count()")
+                        .results())
                 .containsExactly(DEGREE - 10L);
-        assertThat(runner.runScript("g.V(0).outE().order().by('time', desc).limit(2).values('time')").results())
+        assertThat(runner.runScript("g.V(0).outE().order().by('time', desc).limit(2).values('time')")
+                        .results())
                 .containsExactly(DEGREE + 1L, (long) DEGREE);
     }
 
     @Test
     void declinesPastItsRowBudget() {
-        assertThatThrownBy(() -> runner.runScript("g.V(0).out().in().out().id()")).matches(QueryPlan::isDeclined);
+        assertThatThrownBy(() -> runner.runScript("g.V(0).out().in().out().id()"))
+                .matches(QueryPlan::isDeclined);
     }
 }

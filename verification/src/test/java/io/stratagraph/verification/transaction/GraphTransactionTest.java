@@ -20,10 +20,7 @@ class GraphTransactionTest {
 
     /** The second script commits between the first one's reads and its commit. */
     @ParameterizedTest
-    @CsvSource(
-            delimiter = '|',
-            quoteCharacter = '"',
-            textBlock = """
+    @CsvSource(delimiter = '|', quoteCharacter = '"', textBlock = """
                     g.V(1).property('a', 1)                                 | g.V(1).property('a', 2)                      | 1
                     g.V(1).hasNot('a').property('b', 1)                     | g.V(1).property('a', 2)                      | 2
                     g.V(1).hasNot('a').property('b', 1)                     | g.V(1).property('c', 2)                      | 1
