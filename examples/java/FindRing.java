@@ -3,6 +3,7 @@ import static org.apache.tinkerpop.gremlin.process.traversal.dsl.graph.__.both;
 
 import java.util.List;
 import java.util.Map;
+import org.apache.tinkerpop.gremlin.driver.Cluster;
 import org.apache.tinkerpop.gremlin.driver.remote.DriverRemoteConnection;
 import org.apache.tinkerpop.gremlin.process.traversal.dsl.graph.GraphTraversalSource;
 import org.apache.tinkerpop.gremlin.structure.Direction;
@@ -12,8 +13,9 @@ import org.apache.tinkerpop.gremlin.structure.Transaction;
 /** Builds a small fraud graph, flags a card and prints the accounts linked to it. Arguments: HOST PORT. */
 public class FindRing {
     public static void main(String[] arguments) throws Exception {
-        var connection = DriverRemoteConnection.using(arguments[0], Integer.parseInt(arguments[1]), "g");
-        try (GraphTraversalSource g = traversal().withRemote(connection)) {
+        Cluster cluster = Cluster.build(arguments[0]).port(Integer.parseInt(arguments[1])).create();
+        try {
+            GraphTraversalSource g = traversal().withRemote(DriverRemoteConnection.using(cluster, "g"));
             // These writes commit together. Outside a transaction, each request commits by itself.
             Transaction transaction = g.tx();
             GraphTraversalSource inside = transaction.begin();
@@ -30,6 +32,8 @@ public class FindRing {
                     .repeat(both("uses_card", "uses_device").simplePath()).emit().times(4)
                     .hasLabel("account").dedup().values("email").order().toList();
             ring.forEach(System.out::println);
+        } finally {
+            cluster.close();
         }
     }
 

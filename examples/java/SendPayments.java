@@ -1,6 +1,7 @@
 import static org.apache.tinkerpop.gremlin.process.traversal.AnonymousTraversalSource.traversal;
 import static org.apache.tinkerpop.gremlin.process.traversal.dsl.graph.__.V;
 
+import org.apache.tinkerpop.gremlin.driver.Cluster;
 import org.apache.tinkerpop.gremlin.driver.remote.DriverRemoteConnection;
 import org.apache.tinkerpop.gremlin.process.traversal.dsl.graph.GraphTraversalSource;
 
@@ -9,12 +10,15 @@ public class SendPayments {
     static final int MAX_ATTEMPTS = 100;
 
     public static void main(String[] arguments) throws Exception {
-        var connection = DriverRemoteConnection.using(arguments[0], Integer.parseInt(arguments[1]), "g");
-        try (GraphTraversalSource g = traversal().withRemote(connection)) {
+        Cluster cluster = Cluster.build(arguments[0]).port(Integer.parseInt(arguments[1])).create();
+        try {
+            GraphTraversalSource g = traversal().withRemote(DriverRemoteConnection.using(cluster, "g"));
             for (int number = 0; number < Integer.parseInt(arguments[4]); number++) {
                 sendPayment(g, arguments[2], arguments[3], arguments[2] + "-payment-" + number);
                 System.out.println("paid " + number);
             }
+        } finally {
+            cluster.close();
         }
     }
 

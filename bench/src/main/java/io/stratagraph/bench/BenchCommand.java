@@ -8,6 +8,7 @@ import picocli.CommandLine.Command;
         subcommands = {
             BenchLoadCommand.class,
             BenchRunCommand.class,
+            ShapesCommand.class,
             ContentionCommand.HotKey.class,
             ContentionCommand.Counter.class
         })

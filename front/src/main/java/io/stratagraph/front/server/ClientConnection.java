@@ -1,6 +1,5 @@
 package io.stratagraph.front.server;
 
-import io.netty.buffer.ByteBufAllocator;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelPromise;
 import io.stratagraph.front.server.access.Authenticator;
@@ -34,10 +33,6 @@ final class ClientConnection {
 
     ServerLane getLane() {
         return lane;
-    }
-
-    ByteBufAllocator getAllocator() {
-        return channel.alloc();
     }
 
     Map<String, Session> getSessions() {

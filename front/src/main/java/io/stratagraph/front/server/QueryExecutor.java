@@ -144,12 +144,7 @@ final class QueryExecutor {
     void sendResults(QueryRequest request, List<?> results) {
         Responder responder = request.responder();
         try {
-            responder.encodeMessages(
-                    results,
-                    request.options().batchSize(),
-                    true,
-                    request.connection().getAllocator(),
-                    responder::send);
+            responder.encodeMessages(results, request.options().batchSize(), true, responder::send);
         } catch (StratagraphException e) {
             throw request.query().isMutating()
                     ? StratagraphException.unknownOutcome("the write was applied, but: " + e.getDetail())

@@ -104,7 +104,7 @@ public final class RequestDispatcher {
         if (session != null) {
             session.close();
         }
-        responder.send(responder.encodeResults(List.of(), true, connection.getAllocator()));
+        responder.send(responder.encodeResults(List.of(), true));
     }
 
     private static Query parseQuery(WireRequest message) {

@@ -1,7 +1,8 @@
 package io.stratagraph.front.server;
 
 import io.netty.buffer.ByteBuf;
-import io.netty.buffer.ByteBufAllocator;
+import io.netty.buffer.UnpooledByteBufAllocator;
+import io.netty.buffer.UnpooledHeapByteBuf;
 import io.stratagraph.front.server.wire.WireFormat;
 import io.stratagraph.front.server.wire.WireResponse;
 import io.stratagraph.model.StratagraphException;
@@ -14,7 +15,7 @@ import org.apache.tinkerpop.gremlin.util.message.ResponseStatusCode;
 
 /** The reply channel of one request: any number of partial messages, then one final message or one error. */
 abstract class Responder {
-    private static final int INITIAL_MESSAGE_BYTES = 512;
+    private static final int INITIAL_MESSAGE_BYTES = 256;
     private static final int MAX_MESSAGE_BYTES = 256 << 20;
 
     private final WireFormat format;
@@ -54,43 +55,43 @@ abstract class Responder {
     }
 
     /** Encodes {@code results} as messages of at most {@code batchSize}, if the protocol streams. Thread-safe. */
-    final void encodeMessages(
-            List<?> results, int batchSize, boolean last, ByteBufAllocator allocator, Consumer<ByteBuf> output) {
+    final void encodeMessages(List<?> results, int batchSize, boolean last, Consumer<ByteBuf> output) {
         int start = 0;
         for (; isStreaming() && results.size() - start > batchSize; start += batchSize) {
-            output.accept(encodeResults(results.subList(start, start + batchSize), false, allocator));
+            output.accept(encodeResults(results.subList(start, start + batchSize), false));
         }
-        output.accept(encodeResults(start == 0 ? results : results.subList(start, results.size()), last, allocator));
+        output.accept(encodeResults(start == 0 ? results : results.subList(start, results.size()), last));
     }
 
     /** Encodes one message of results. Thread-safe. */
-    final ByteBuf encodeResults(List<?> results, boolean last, ByteBufAllocator allocator) {
+    final ByteBuf encodeResults(List<?> results, boolean last) {
         if (last && results.isEmpty() && isStreaming()) {
-            return encode(WireResponse.ofStatus(requestId, ResponseStatusCode.NO_CONTENT, ""), allocator);
+            return encode(WireResponse.ofStatus(requestId, ResponseStatusCode.NO_CONTENT, ""));
         }
         ResponseStatusCode status = last ? ResponseStatusCode.SUCCESS : ResponseStatusCode.PARTIAL_CONTENT;
-        return encode(WireResponse.ofResults(requestId, status, results, asTraversers), allocator);
+        return encode(WireResponse.ofResults(requestId, status, results, asTraversers));
     }
 
-    final ByteBuf encodeError(ClientError error, ByteBufAllocator allocator) {
-        return encode(error.toResponse(requestId), allocator);
+    final ByteBuf encodeError(ClientError error) {
+        return encode(error.toResponse(requestId));
     }
 
-    final ByteBuf encodeStatus(ResponseStatusCode status, ByteBufAllocator allocator) {
-        return encode(WireResponse.ofStatus(requestId, status, ""), allocator);
+    final ByteBuf encodeStatus(ResponseStatusCode status) {
+        return encode(WireResponse.ofStatus(requestId, status, ""));
     }
 
     final String getMimeType() {
         return format.getMimeType();
     }
 
-    private ByteBuf encode(WireResponse response, ByteBufAllocator allocator) {
-        ByteBuf message = allocator.buffer(INITIAL_MESSAGE_BYTES, MAX_MESSAGE_BYTES);
+    private ByteBuf encode(WireResponse response) {
+        // A heap buffer costs less than a pooled one, and needs no release if the attempt is abandoned.
+        ByteBuf message =
+                new UnpooledHeapByteBuf(UnpooledByteBufAllocator.DEFAULT, INITIAL_MESSAGE_BYTES, MAX_MESSAGE_BYTES);
         try {
             format.encodeResponse(response, message);
             return message;
         } catch (IOException | RuntimeException e) {
-            message.release();
             throw StratagraphException.invalidRequest("cannot encode the results as %s in at most %d bytes: %s"
                     .formatted(format.getMimeType(), MAX_MESSAGE_BYTES, e.getMessage()));
         }

@@ -1,8 +1,6 @@
 package io.stratagraph.front.server;
 
 import io.netty.buffer.ByteBuf;
-import io.netty.buffer.ByteBufAllocator;
-import io.netty.buffer.UnpooledByteBufAllocator;
 import io.stratagraph.front.query.QueryLimits;
 import io.stratagraph.front.tinkerpop.ResultConsumer;
 import io.stratagraph.front.tinkerpop.structure.TransactionBridge;
@@ -23,9 +21,6 @@ final class ResultStream implements ResultConsumer {
     static final int MAX_HELD_BYTES = 64 << 20;
     /** Bounds the results of an HTTP request, which form one message. */
     static final int MAX_UNSTREAMED_RESULTS = 1_000_000;
-
-    /** Heap buffers need no release, so an abandoned attempt leaks nothing. */
-    private static final ByteBufAllocator ALLOCATOR = new UnpooledByteBufAllocator(false);
 
     enum Mode {
         STREAMING,
@@ -85,7 +80,7 @@ final class ResultStream implements ResultConsumer {
     }
 
     private void holdResults(List<?> results, boolean last) {
-        responder.encodeMessages(results, request.options().batchSize(), last, ALLOCATOR, message -> {
+        responder.encodeMessages(results, request.options().batchSize(), last, message -> {
             heldByteCount += message.readableBytes();
             if (mode != Mode.STREAMING && heldByteCount > MAX_HELD_BYTES) {
                 throw QueryLimits.newLimitError(

@@ -46,7 +46,7 @@ final class SaslGate {
         } else {
             heldRequests.add(new HeldRequest(request, responder));
             if (heldRequests.size() == 1) {
-                responder.send(responder.encodeStatus(ResponseStatusCode.AUTHENTICATE, connection.getAllocator()));
+                responder.send(responder.encodeStatus(ResponseStatusCode.AUTHENTICATE));
             }
         }
     }

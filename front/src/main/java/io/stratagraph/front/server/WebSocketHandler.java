@@ -63,7 +63,10 @@ final class WebSocketHandler extends SimpleChannelInboundHandler<WebSocketFrame>
             throw StratagraphException.invalidRequest("invalid WebSocket handshake: " + e.getMessage());
         }
         context.pipeline()
-                .addLast(new WebSocketFrameAggregator(MAX_FRAME_BYTES), new WebSocketHandler(connection, role))
+                .addLast(
+                        new FrameBatcher(),
+                        new WebSocketFrameAggregator(MAX_FRAME_BYTES),
+                        new WebSocketHandler(connection, role))
                 .remove(context.handler());
     }
 
@@ -153,7 +156,7 @@ final class WebSocketHandler extends SimpleChannelInboundHandler<WebSocketFrame>
 
         @Override
         void sendError(ClientError error) {
-            send(encodeError(error, connection.getAllocator()));
+            send(encodeError(error));
         }
 
         private WebSocketFrame createFrame(ByteBuf message) {

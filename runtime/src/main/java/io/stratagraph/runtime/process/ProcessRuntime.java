@@ -3,6 +3,7 @@ package io.stratagraph.runtime.process;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.prometheusmetrics.PrometheusConfig;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
+import io.netty.util.ResourceLeakDetector;
 import io.stratagraph.runtime.EventLoop;
 import io.stratagraph.runtime.NodeAddress;
 import io.stratagraph.runtime.NodeRuntime;
@@ -61,6 +62,13 @@ public final class ProcessRuntime implements AutoCloseable {
     private final CompletableFuture<String> failure = new CompletableFuture<>();
     private @Nullable RocksEnvironment rocksEnvironment;
     private @Nullable AdminServer adminServer;
+
+    static {
+        // Netty samples allocations with a stack trace by default; see journal/front-server-costs.md.
+        if (System.getProperty("io.netty.leakDetection.level") == null) {
+            ResourceLeakDetector.setLevel(ResourceLeakDetector.Level.DISABLED);
+        }
+    }
 
     public ProcessRuntime(RuntimeOptions options) {
         this.options = options;

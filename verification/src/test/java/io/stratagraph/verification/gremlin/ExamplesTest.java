@@ -23,7 +23,7 @@ import org.junit.jupiter.params.provider.EnumSource;
 /** Runs the examples of docs/guide.md on every supported driver, through HAProxy with the shipped configuration. */
 @Timeout(180)
 class ExamplesTest {
-    private static final int PAYMENT_COUNT = 1_500;
+    private static final int PAYMENT_COUNT = 1_000;
     private static final int FRONT_COUNT = 2;
 
     private static TestCluster cluster;

@@ -1,6 +1,8 @@
 package io.stratagraph.front.server.wire;
 
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
 import io.stratagraph.front.query.AllowedClasses;
 import io.stratagraph.front.query.Predicates;
 import io.stratagraph.front.query.QueryLimits;
@@ -45,11 +47,15 @@ final class GraphBinaryDecoder extends GraphBinaryReader {
         }
     }
 
+    /** A copy of the message: a string is decoded from an array without a further copy. */
+    private final byte[] bytes;
+
     private final ByteBuf input;
     private int depth;
 
-    GraphBinaryDecoder(ByteBuf input) {
-        this.input = input;
+    GraphBinaryDecoder(ByteBuf message) {
+        this.bytes = ByteBufUtil.getBytes(message);
+        this.input = Unpooled.wrappedBuffer(bytes);
     }
 
     WireRequest decodeRequest() {
@@ -133,21 +139,24 @@ final class GraphBinaryDecoder extends GraphBinaryReader {
     }
 
     private byte[] readBytes() throws IOException {
-        byte[] bytes = new byte[readLength()];
-        input.readBytes(bytes);
-        return bytes;
+        byte[] value = new byte[readLength()];
+        input.readBytes(value);
+        return value;
     }
 
     private String readString() throws IOException {
-        return input.readCharSequence(readLength(), StandardCharsets.UTF_8).toString();
+        int length = readLength();
+        int start = input.readerIndex();
+        input.readerIndex(start + length);
+        return new String(bytes, start, length, StandardCharsets.UTF_8);
     }
 
     private BigInteger readBigInteger() throws IOException {
-        byte[] bytes = readBytes();
-        if (bytes.length > MAX_NUMBER_BYTES) {
+        byte[] magnitude = readBytes();
+        if (magnitude.length > MAX_NUMBER_BYTES) {
             throw QueryLimits.newLimitError("digits in a number", QueryLimits.MAX_NUMBER_DIGITS);
         }
-        return new BigInteger(bytes);
+        return new BigInteger(magnitude);
     }
 
     private BigDecimal readBigDecimal() throws IOException {

@@ -3,7 +3,6 @@ package io.stratagraph.front.tinkerpop.process;
 import static io.stratagraph.front.tinkerpop.process.StepPatterns.NO_LIMIT;
 
 import io.stratagraph.front.tinkerpop.structure.AdjacencyRequest;
-import io.stratagraph.front.tinkerpop.structure.AdjacencyRequests;
 import io.stratagraph.model.ElementId;
 import io.stratagraph.model.query.AdjacencyQuery;
 import io.stratagraph.model.query.AdjacencyQuery.Output;
@@ -59,7 +58,7 @@ final class AdjacencyPlanner {
         this.next = step.getNextStep();
     }
 
-    List<AdjacencyRequest> planRequests() {
+    AdjacencyRequest planRequest() {
         if (step.returnsEdge()) {
             planEdgeConditions();
             planOrder();
@@ -72,13 +71,12 @@ final class AdjacencyPlanner {
             // One pair has few edges, and unfiltered look-ups of a pair share their cache entry.
             filters.clear();
         }
-        VertexQuery guard = findGuard();
-        return AdjacencyRequests.create(step.getDirection(), step.getEdgeLabels(), output).stream()
-                .map(AdjacencyRequest::query)
-                .map(base -> new AdjacencyQuery(
-                        base.direction(), base.labels(), neighbor, filters, order, limit, output, null))
-                .map(query -> new AdjacencyRequest(query, guard))
-                .toList();
+        List<AdjacencyQuery> queries =
+                AdjacencyRequest.of(step.getDirection(), step.getEdgeLabels(), output).queries().stream()
+                        .map(base -> new AdjacencyQuery(
+                                base.direction(), base.labels(), neighbor, filters, order, limit, output, null))
+                        .toList();
+        return new AdjacencyRequest(queries, findGuard());
     }
 
     private void planEdgeConditions() {

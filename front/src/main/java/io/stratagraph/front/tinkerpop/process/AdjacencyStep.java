@@ -4,7 +4,6 @@ import io.stratagraph.front.tinkerpop.structure.AdjacencyRequest;
 import io.stratagraph.front.tinkerpop.structure.TransactionGraph;
 import io.stratagraph.model.query.AdjacencyQuery;
 import java.util.Iterator;
-import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
 import org.apache.tinkerpop.gremlin.process.traversal.Traverser;
@@ -21,19 +20,20 @@ import org.jspecify.annotations.Nullable;
  */
 final class AdjacencyStep<E extends Element> extends VertexStep<E> {
     private final TransactionGraph graph;
-    private final List<AdjacencyRequest> requests;
+    private final AdjacencyRequest request;
     private final boolean counts;
 
-    AdjacencyStep(VertexStep<E> original, TransactionGraph graph, List<AdjacencyRequest> requests) {
+    AdjacencyStep(VertexStep<E> original, TransactionGraph graph, AdjacencyRequest request) {
         super(original.getTraversal(), original.getReturnClass(), original.getDirection(), original.getEdgeLabels());
         this.graph = graph;
-        this.requests = requests;
-        this.counts = !requests.isEmpty() && requests.getFirst().query().output() == AdjacencyQuery.Output.COUNT;
+        this.request = request;
+        this.counts =
+                !request.queries().isEmpty() && request.queries().getFirst().output() == AdjacencyQuery.Output.COUNT;
     }
 
     @Override
     protected Iterator<E> flatMap(Traverser.Admin<Vertex> traverser) {
-        return graph.readAdjacent(traverser.get(), requests);
+        return graph.readAdjacent(traverser.get(), request);
     }
 
     @Override
@@ -44,16 +44,16 @@ final class AdjacencyStep<E extends Element> extends VertexStep<E> {
             return super.processNextStart();
         }
         Traverser.Admin<Vertex> counted = starts.next().split();
-        counted.setBulk(Math.multiplyExact(counted.bulk(), graph.countAdjacent(counted.get(), requests)));
+        counted.setBulk(Math.multiplyExact(counted.bulk(), graph.countAdjacent(counted.get(), request)));
         return (Traverser.Admin<E>) counted;
     }
 
     @Override
     public String toString() {
-        if (requests.isEmpty()) {
+        if (request.queries().isEmpty()) {
             return super.toString();
         }
-        AdjacencyQuery query = requests.getFirst().query();
+        AdjacencyQuery query = request.queries().getFirst();
         return StringFactory.stepString(
                 this,
                 getDirection(),
@@ -63,11 +63,11 @@ final class AdjacencyStep<E extends Element> extends VertexStep<E> {
 
     @Override
     public boolean equals(@Nullable Object other) {
-        return other instanceof AdjacencyStep<?> step && super.equals(step) && requests.equals(step.requests);
+        return other instanceof AdjacencyStep<?> step && super.equals(step) && request.equals(step.request);
     }
 
     @Override
     public int hashCode() {
-        return Objects.hash(super.hashCode(), requests);
+        return Objects.hash(super.hashCode(), request);
     }
 }

@@ -73,8 +73,8 @@ public final class StorageStrategy extends AbstractTraversalStrategy<TraversalSt
             if (step instanceof GraphStep<?, ? extends Element> search) {
                 replacement = new SearchStep(search, graph);
             } else if (step instanceof VertexStep<?> adjacent) {
-                List<AdjacencyRequest> requests = new AdjacencyPlanner(adjacent, hasBulk).planRequests();
-                replacement = new AdjacencyStep(adjacent, graph, requests);
+                AdjacencyRequest request = new AdjacencyPlanner(adjacent, hasBulk).planRequest();
+                replacement = new AdjacencyStep(adjacent, graph, request);
             } else {
                 continue;
             }

@@ -1,5 +1,6 @@
 package io.stratagraph.front.tinkerpop.structure;
 
+import io.stratagraph.front.transaction.GraphReader;
 import io.stratagraph.front.transaction.Page;
 import io.stratagraph.model.ElementId;
 import io.stratagraph.model.graph.Direction;
@@ -16,7 +17,8 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.function.Function;
+import java.util.concurrent.CompletableFuture;
+import org.apache.tinkerpop.gremlin.structure.Element;
 import org.apache.tinkerpop.gremlin.util.iterator.IteratorUtils;
 import org.jspecify.annotations.Nullable;
 
@@ -57,31 +59,34 @@ final class AdjacencyCache {
         this.elements = elements;
     }
 
-    long countEdges(StoredVertex vertex, AdjacencyRequest request) {
-        return (Long) getAnswer(vertex, request);
+    /** Answers {@code query}, which is one of those of {@code request}. */
+    long countEdges(StoredVertex vertex, AdjacencyQuery query, AdjacencyRequest request) {
+        return (Long) getAnswer(vertex, query, request);
     }
 
-    @SuppressWarnings("unchecked")
-    Iterator<StoredVertex> getNeighbors(StoredVertex vertex, AdjacencyRequest request) {
-        Iterator<StoredVertex> neighbors = ((CachedPage<ElementId>) getAnswer(vertex, request))
-                .iterate((id, cohort, index) -> elements.getVertex(id).joinCohort(cohort, index));
-        return bridge.isReadOnly() ? neighbors : IteratorUtils.filter(neighbors, neighbor -> !neighbor.isRemoved());
-    }
-
-    @SuppressWarnings("unchecked")
-    Iterator<StoredEdge> getEdges(StoredVertex vertex, AdjacencyRequest request) {
-        Direction otherEnd = request.query().direction().getOpposite();
-        Iterator<StoredEdge> edges = ((CachedPage<EdgeRecord>) getAnswer(vertex, request))
-                .iterate((record, cohort, index) -> {
-                    StoredEdge edge = elements.getEdge(record);
-                    edge.markReadRegistered();
-                    edge.setEndpoints(
-                            otherEnd,
-                            elements.getVertex(record.key().getVertex(otherEnd)).joinCohort(cohort, index),
-                            vertex);
-                    return edge;
-                });
+    /** Answers {@code query}, which is one of those of {@code request}. */
+    Iterator<? extends Element> getAdjacent(StoredVertex vertex, AdjacencyQuery query, AdjacencyRequest request) {
+        CachedPage<?> firstPage = (CachedPage<?>) getAnswer(vertex, query, request);
+        if (query.output() == AdjacencyQuery.Output.NEIGHBORS) {
+            Iterator<StoredVertex> neighbors = firstPage.iterate(
+                    (id, cohort, index) -> elements.getVertex((ElementId) id).joinCohort(cohort, index));
+            return bridge.isReadOnly() ? neighbors : IteratorUtils.filter(neighbors, neighbor -> !neighbor.isRemoved());
+        }
+        Iterator<StoredEdge> edges = firstPage.iterate((record, cohort, index) -> {
+            StoredEdge edge = elements.getEdge((EdgeRecord) record);
+            edge.markReadRegistered();
+            StoredVertex neighbor =
+                    elements.getVertex(getNeighbor(record, query)).joinCohort(cohort, index);
+            edge.setEndpoints(query.direction(), vertex, neighbor);
+            return edge;
+        });
         return bridge.isReadOnly() ? edges : IteratorUtils.filter(edges, edge -> !edge.isRemoved());
+    }
+
+    private static ElementId getNeighbor(Object item, AdjacencyQuery query) {
+        return item instanceof EdgeRecord edge
+                ? edge.key().getVertex(query.direction().getOpposite())
+                : (ElementId) item;
     }
 
     void evictEndpoints(EdgeKey edge) {
@@ -110,18 +115,26 @@ final class AdjacencyCache {
 
     /** Reads the edges between each of {@code pairs} in one batch, as {@code mergeE} will ask for them. */
     void loadPairs(List<EdgeLookup> pairs) {
-        List<Page<EdgeRecord>> pages = bridge.read(reader -> Futures.collectAll(pairs.stream()
-                .map(pair -> reader.readEdges(List.of(pair.outVertex()), pair.toQuery())
-                        .thenApply(List::getFirst))
+        List<List<?>> results = bridge.read(reader -> Futures.collectAll(pairs.stream()
+                .map(pair -> readAnswers(reader, List.of(pair.outVertex()), pair.toQuery()))
                 .toList()));
-        List<CachedPage<EdgeRecord>> cached =
-                cachePages(pages, edge -> edge.key().inVertex());
+        Cohort cohort = new Cohort();
         for (int index = 0; index < pairs.size(); index++) {
-            putAnswer(pairs.get(index).toQuery(), pairs.get(index).outVertex(), cached.get(index));
+            putAnswer(
+                    pairs.get(index).toQuery(),
+                    pairs.get(index).outVertex(),
+                    results.get(index).getFirst(),
+                    cohort);
         }
     }
 
-    private void putAnswer(AdjacencyQuery query, ElementId vertex, Object answer) {
+    /** Caches {@code result}, a count or a page whose vertices then join {@code cohort}. */
+    private void putAnswer(AdjacencyQuery query, ElementId vertex, Object result, Cohort cohort) {
+        Object answer = result;
+        if (result instanceof Page<?> page) {
+            cachedItemCount += page.items().size();
+            answer = new CachedPage<>(graph, page, (members, item) -> members.add(getNeighbor(item, query)), cohort);
+        }
         Answers answers = answersByQuery.computeIfAbsent(query, _ -> new Answers());
         answers.byVertex.put(vertex, answer);
         cachedItemCount++;
@@ -139,15 +152,14 @@ final class AdjacencyCache {
         }
     }
 
-    private Object getAnswer(StoredVertex vertex, AdjacencyRequest request) {
-        AdjacencyQuery query = request.query();
+    private Object getAnswer(StoredVertex vertex, AdjacencyQuery query, AdjacencyRequest request) {
         ElementId id = vertex.getId();
         if (!bridge.isReadOnly()) {
             registerRead(id, query);
         }
         Answers answers = answersByQuery.get(query);
         Object answer = answers == null ? null : answers.byVertex.get(id);
-        return answer != null ? answer : loadWithCohort(vertex, request);
+        return answer != null ? answer : loadWithCohort(vertex, query, request);
     }
 
     private void registerRead(ElementId vertex, AdjacencyQuery query) {
@@ -159,24 +171,29 @@ final class AdjacencyCache {
         }
     }
 
-    private Object loadWithCohort(StoredVertex missed, AdjacencyRequest request) {
+    /** Reads all directions of {@code request} together: separate cohorts would double in number with each hop. */
+    private Object loadWithCohort(StoredVertex missed, AdjacencyQuery missedQuery, AdjacencyRequest request) {
         if (cachedItemCount > MAX_CACHED_ITEMS) {
             clear();
         }
-        AdjacencyQuery query = request.query();
-        Answers answers = answersByQuery.computeIfAbsent(query, _ -> new Answers());
+        Answers answers = answersByQuery.computeIfAbsent(missedQuery, _ -> new Answers());
         // The starts of a loop have not passed the guard at the end of its body.
         VertexQuery guard = mayPassGuard(missed.getId(), request.guard()) ? request.guard() : null;
         List<ElementId> ids = missed.selectBatch(
                 answers.volatileAnswers ? 1 : answers.batchSize.get(),
                 id -> !answers.byVertex.containsKey(id) && mayPassGuard(id, guard));
         answers.batchSize.recordBatch(ids.size());
-        List<?> loaded = readAnswers(ids, query);
-        for (int index = 0; index < ids.size(); index++) {
-            putAnswer(query, ids.get(index), loaded.get(index));
-        }
         graph.getBudget().charge(ids.size());
-        return Objects.requireNonNull(loaded.getFirst());
+        List<AdjacencyQuery> queries = request.queries();
+        List<List<?>> results = bridge.read(reader -> Futures.collectAll(
+                queries.stream().map(query -> readAnswers(reader, ids, query)).toList()));
+        Cohort cohort = new Cohort();
+        for (int index = 0; index < ids.size(); index++) {
+            for (int half = 0; half < queries.size(); half++) {
+                putAnswer(queries.get(half), ids.get(index), results.get(half).get(index), cohort);
+            }
+        }
+        return Objects.requireNonNull(answers.byVertex.get(missed.getId()));
     }
 
     private boolean mayPassGuard(ElementId id, @Nullable VertexQuery guard) {
@@ -184,23 +201,14 @@ final class AdjacencyCache {
         return guard == null || vertex == null || vertex.mayMatch(guard);
     }
 
-    private List<?> readAnswers(List<ElementId> ids, AdjacencyQuery query) {
-        Direction otherEnd = query.direction().getOpposite();
+    private static CompletableFuture<List<?>> readAnswers(
+            GraphReader reader, List<ElementId> ids, AdjacencyQuery query) {
         return switch (query.output()) {
             case COUNT ->
-                Arrays.stream(bridge.<long[]>read(reader -> reader.countEdges(ids, query)))
-                        .boxed()
-                        .toList();
-            case NEIGHBORS -> cachePages(bridge.read(reader -> reader.readNeighbors(ids, query)), id -> id);
-            case EDGES ->
-                cachePages(
-                        bridge.read(reader -> reader.readEdges(ids, query)),
-                        edge -> edge.key().getVertex(otherEnd));
+                reader.countEdges(ids, query)
+                        .thenApply(counts -> Arrays.stream(counts).boxed().toList());
+            case NEIGHBORS -> reader.readNeighbors(ids, query).thenApply(pages -> pages);
+            case EDGES -> reader.readEdges(ids, query).thenApply(pages -> pages);
         };
-    }
-
-    private <T> List<CachedPage<T>> cachePages(List<Page<T>> pages, Function<T, ElementId> getNeighbor) {
-        pages.forEach(page -> cachedItemCount += page.items().size());
-        return CachedPage.createAll(graph, pages, (cohort, item) -> cohort.add(getNeighbor.apply(item)));
     }
 }

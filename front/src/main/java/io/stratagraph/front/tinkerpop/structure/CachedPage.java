@@ -1,9 +1,7 @@
 package io.stratagraph.front.tinkerpop.structure;
 
 import io.stratagraph.front.transaction.Page;
-import java.util.ArrayList;
 import java.util.Iterator;
-import java.util.List;
 import java.util.NoSuchElementException;
 import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
@@ -26,7 +24,8 @@ final class CachedPage<T> {
     private final int membersPerItem;
     private @Nullable CachedPage<T> successor;
 
-    private CachedPage(TransactionGraph graph, Page<T> page, BiConsumer<Cohort, T> addMembers, Cohort cohort) {
+    /** Wraps {@code page}, whose vertices {@code addMembers} appends to {@code cohort}. */
+    CachedPage(TransactionGraph graph, Page<T> page, BiConsumer<Cohort, T> addMembers, Cohort cohort) {
         this.graph = graph;
         this.page = page;
         this.addMembers = addMembers;
@@ -40,15 +39,6 @@ final class CachedPage<T> {
 
     static <T> CachedPage<T> create(TransactionGraph graph, Page<T> page, BiConsumer<Cohort, T> addMembers) {
         return new CachedPage<>(graph, page, addMembers, new Cohort());
-    }
-
-    /** Wraps the pages of one batch, whose vertices form one cohort. */
-    static <T> List<CachedPage<T>> createAll(
-            TransactionGraph graph, List<Page<T>> pages, BiConsumer<Cohort, T> addMembers) {
-        Cohort cohort = new Cohort();
-        List<CachedPage<T>> cached = new ArrayList<>(pages.size());
-        pages.forEach(page -> cached.add(new CachedPage<>(graph, page, addMembers, cohort)));
-        return cached;
     }
 
     <R> Iterator<R> iterate(ItemMapper<T, R> mapper) {

@@ -251,12 +251,12 @@ public final class StoredVertex implements Vertex {
 
     @Override
     public Iterator<Edge> edges(Direction direction, @Nullable String... labels) {
-        return graph.readAdjacent(this, AdjacencyRequests.create(direction, labels, AdjacencyQuery.Output.EDGES));
+        return graph.readAdjacent(this, AdjacencyRequest.of(direction, labels, AdjacencyQuery.Output.EDGES));
     }
 
     @Override
     public Iterator<Vertex> vertices(Direction direction, @Nullable String... labels) {
-        return graph.readAdjacent(this, AdjacencyRequests.create(direction, labels, AdjacencyQuery.Output.NEIGHBORS));
+        return graph.readAdjacent(this, AdjacencyRequest.of(direction, labels, AdjacencyQuery.Output.NEIGHBORS));
     }
 
     @Override

@@ -92,27 +92,22 @@ public final class TransactionGraph implements Graph {
         }
     }
 
-    /** Returns the neighbors or edges of {@code vertex}, as the output of the requests says. */
+    /** Returns the neighbors or edges of {@code vertex}, as the output of the queries says. */
     @SuppressWarnings("unchecked")
-    public <E extends Element> Iterator<E> readAdjacent(Vertex vertex, List<AdjacencyRequest> requests) {
+    public <E extends Element> Iterator<E> readAdjacent(Vertex vertex, AdjacencyRequest request) {
         StoredVertex source = attachVertex(vertex);
-        if (requests.size() == 1) {
-            return (Iterator<E>) readAdjacent(source, requests.getFirst());
+        if (request.queries().size() == 1) {
+            return (Iterator<E>) adjacency.getAdjacent(source, request.queries().getFirst(), request);
         }
-        return IteratorUtils.flatMap(requests.iterator(), request -> (Iterator<E>) readAdjacent(source, request));
+        return IteratorUtils.flatMap(
+                request.queries().iterator(), query -> (Iterator<E>) adjacency.getAdjacent(source, query, request));
     }
 
-    private Iterator<? extends Element> readAdjacent(StoredVertex source, AdjacencyRequest request) {
-        return request.query().output() == AdjacencyQuery.Output.EDGES
-                ? adjacency.getEdges(source, request)
-                : adjacency.getNeighbors(source, request);
-    }
-
-    public long countAdjacent(Vertex vertex, List<AdjacencyRequest> requests) {
+    public long countAdjacent(Vertex vertex, AdjacencyRequest request) {
         StoredVertex source = attachVertex(vertex);
         long count = 0;
-        for (AdjacencyRequest request : requests) {
-            count += adjacency.countEdges(source, request);
+        for (AdjacencyQuery query : request.queries()) {
+            count += adjacency.countEdges(source, query, request);
         }
         return count;
     }

@@ -1,0 +1,117 @@
+package io.stratagraph.bench.shapes;
+
+import io.stratagraph.front.query.Query;
+import io.stratagraph.runtime.NodeAddress;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
+import org.apache.tinkerpop.gremlin.driver.Channelizer;
+import org.apache.tinkerpop.gremlin.driver.Client;
+import org.apache.tinkerpop.gremlin.driver.Cluster;
+import org.apache.tinkerpop.gremlin.driver.ResultSet;
+import org.apache.tinkerpop.gremlin.process.traversal.Bytecode;
+
+/** Measures the median latency of each shape for one sequential stock driver. Needs an empty graph, and leaves one. */
+public final class ShapeBenchmark implements AutoCloseable {
+    private static final int MAX_RESPONSE_BYTES = 64 << 20;
+    private static final int MIN_SAMPLE_COUNT = 5;
+
+    /** The measurements of one shape. Bytecode goes over a WebSocket; ids are integers unless the name says otherwise. */
+    public record Row(
+            String shape,
+            long roundTrips,
+            double bytecodeMillis,
+            double scriptMillis,
+            double httpScriptMillis,
+            double stringIdMillis) {}
+
+    private final Cluster webSocketDriver;
+    private final Cluster httpDriver;
+    private final Client webSocket;
+    private final Client http;
+    private final long sampleNanos;
+
+    /** Connects to {@code endpoint}; each figure is sampled for {@code sampleMillis}, after as long a warm-up. */
+    public ShapeBenchmark(NodeAddress endpoint, long sampleMillis) {
+        this.webSocketDriver = buildDriver(endpoint).create();
+        this.httpDriver = buildDriver(endpoint)
+                .channelizer(Channelizer.HttpChannelizer.class)
+                .create();
+        this.webSocket = webSocketDriver.connect().alias("g");
+        this.http = httpDriver.connect();
+        this.sampleNanos = TimeUnit.MILLISECONDS.toNanos(sampleMillis);
+    }
+
+    private static Cluster.Builder buildDriver(NodeAddress endpoint) {
+        return Cluster.build(endpoint.host()).port(endpoint.port()).maxContentLength(MAX_RESPONSE_BYTES);
+    }
+
+    public boolean isGraphEmpty() {
+        return !webSocket.submit("g.V().hasNext()").one().getBoolean();
+    }
+
+    public List<Row> measureShapes(List<QueryShape> shapes) {
+        ShapeGraph withStrings = new ShapeGraph(true);
+        withStrings.load(webSocket);
+        List<Double> stringIdMillis = shapes.stream()
+                .map(shape -> measureBytecode(shape, withStrings))
+                .toList();
+        dropGraph();
+
+        ShapeGraph graph = new ShapeGraph(false);
+        graph.load(webSocket);
+        List<Row> rows = new ArrayList<>();
+        for (QueryShape shape : shapes) {
+            Map<String, Object> bindings = shape.selectBindings(graph);
+            rows.add(new Row(
+                    shape.name(),
+                    shape.countRoundTrips(webSocket, graph),
+                    measureBytecode(shape, graph),
+                    measureMedianMillis(() -> webSocket.submit(shape.script(), bindings)),
+                    measureMedianMillis(() -> http.submit(shape.script(), bindings)),
+                    stringIdMillis.get(rows.size())));
+        }
+        dropGraph();
+        return rows;
+    }
+
+    /** Drops in parts, because one shape adds edges in every run. */
+    private void dropGraph() {
+        while (!isGraphEmpty()) {
+            webSocket.submit("g.V().limit(100).drop()").all().join();
+        }
+    }
+
+    private double measureBytecode(QueryShape shape, ShapeGraph graph) {
+        Bytecode bytecode = Objects.requireNonNull(
+                Query.fromScript(shape.script(), graph.getBindings()).getPlainTraversal());
+        return measureMedianMillis(() -> webSocket.submit(bytecode));
+    }
+
+    private double measureMedianMillis(Supplier<ResultSet> request) {
+        sampleLatencies(request);
+        List<Long> latencies = sampleLatencies(request);
+        latencies.sort(null);
+        return latencies.get(latencies.size() / 2) / 1e6;
+    }
+
+    private List<Long> sampleLatencies(Supplier<ResultSet> request) {
+        List<Long> latencies = new ArrayList<>();
+        long endNanos = System.nanoTime() + sampleNanos;
+        while (latencies.size() < MIN_SAMPLE_COUNT || System.nanoTime() < endNanos) {
+            long startNanos = System.nanoTime();
+            request.get().all().join();
+            latencies.add(System.nanoTime() - startNanos);
+        }
+        return latencies;
+    }
+
+    @Override
+    public void close() {
+        webSocketDriver.close();
+        httpDriver.close();
+    }
+}
