@@ -30,6 +30,7 @@ final class IndexBuilder {
     private final EventLoop loop;
     private final ClusterView view;
     private final ShardStore store;
+    private final Runnable pullTrigger;
     private final Runnable completionListener;
     private final Map<Integer, IndexPostings> indexes = new TreeMap<>();
     private final Map<Integer, PartitionBuild> partitions = new TreeMap<>();
@@ -45,7 +46,9 @@ final class IndexBuilder {
             ShardStore store,
             Collection<PartitionFollower> followers,
             List<Integer> indexIds,
+            Runnable pullTrigger,
             Runnable completionListener) {
+        this.pullTrigger = pullTrigger;
         this.loop = runtime.getLoop();
         this.view = view;
         this.store = store;
@@ -149,6 +152,8 @@ final class IndexBuilder {
             return;
         }
         if (!partitions.values().stream().allMatch(PartitionBuild::isComplete)) {
+            // An idle replica would otherwise wait for its next poll, up to a second.
+            pullTrigger.run();
             loop.schedule(RETRY_DELAY_NANOS, this::finish);
             return;
         }

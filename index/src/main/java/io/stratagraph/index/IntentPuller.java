@@ -97,10 +97,15 @@ final class IntentPuller {
         this.nextRoundNanos = loop.getNanos();
     }
 
-    /** Pulls every partition now, and periodically from then on. */
-    void poll() {
+    /** Pulls every partition once. */
+    void pullAll() {
         sources.forEach(source -> source.pollDue = true);
         scheduleRound();
+    }
+
+    /** Pulls every partition now, and periodically from then on. */
+    void poll() {
+        pullAll();
         pollIntervalNanos =
                 recordsSincePoll ? MIN_POLL_INTERVAL_NANOS : Math.min(2 * pollIntervalNanos, MAX_POLL_INTERVAL_NANOS);
         recordsSincePoll = false;

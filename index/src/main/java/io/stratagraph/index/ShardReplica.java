@@ -104,7 +104,8 @@ final class ShardReplica implements IntentPuller.Listener {
         unbuiltIds.removeAll(store.getBuiltIndexIds());
         if (builder == null && !unbuiltIds.isEmpty()) {
             LOG.info("Building indexIds={} of shard={}", unbuiltIds, shardId);
-            builder = new IndexBuilder(runtime, view, store, followers.values(), unbuiltIds, this::finishBuild);
+            builder = new IndexBuilder(
+                    runtime, view, store, followers.values(), unbuiltIds, puller::pullAll, this::finishBuild);
             builder.start();
         }
         readinessListener.run();

@@ -86,6 +86,11 @@ public final class Attempt {
         return replay(predecessor == null ? snapshot : predecessor.replayAtSnapshot(snapshot), Step::atSnapshot);
     }
 
+    /** Returns the first attempt of this one's transaction. */
+    Attempt getFirstOfTransaction() {
+        return predecessor == null ? this : predecessor.getFirstOfTransaction();
+    }
+
     /** Returns the last attempt up to this one in its transaction that wrote, or null. */
     @Nullable
     Attempt findLastWriter() {

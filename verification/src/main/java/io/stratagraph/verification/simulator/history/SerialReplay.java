@@ -37,7 +37,9 @@ final class SerialReplay {
     private record Candidate(GraphModel state, List<Attempt> unplaced) {}
 
     private final List<Event> events = new ArrayList<>();
-    private final Set<Attempt> unknownVersions = new HashSet<>();
+    /** The attempts of each committed transaction with an unknown version, by its first attempt. */
+    private final Map<Attempt, List<Attempt>> unknownVersions = new HashMap<>();
+
     private final Set<Attempt> lastAttempts;
 
     SerialReplay(
@@ -50,7 +52,9 @@ final class SerialReplay {
             if (version != null) {
                 events.add(new Event(version.commitTimestamp(), false, version.transactionId(), attempt));
             } else if (isCommitted.test(attempt)) {
-                unknownVersions.add(attempt);
+                unknownVersions
+                        .computeIfAbsent(attempt.getFirstOfTransaction(), first -> new ArrayList<>())
+                        .add(attempt);
             }
         }
         lastAttempts = new HashSet<>(lastByRequest.values());
@@ -95,7 +99,7 @@ final class SerialReplay {
             throw new Violation("a ready unique index has a duplicate");
         }
         checkRefusal(attempt, attempt.replayAtSnapshot(candidate.state()));
-        if (!unknownVersions.contains(attempt)) {
+        if (!unknownVersions.containsKey(attempt)) {
             return candidate;
         }
         return new Candidate(
@@ -127,7 +131,7 @@ final class SerialReplay {
     }
 
     /** Adds every state that results from placing commits of unknown version here. */
-    private static Collection<Candidate> addPlacements(Collection<Candidate> candidates) {
+    private Collection<Candidate> addPlacements(Collection<Candidate> candidates) {
         if (candidates.stream().allMatch(candidate -> candidate.unplaced().isEmpty())) {
             return candidates;
         }
@@ -145,10 +149,14 @@ final class SerialReplay {
         return all;
     }
 
-    private static Optional<Candidate> tryPlace(Candidate candidate, Attempt attempt) {
+    private Optional<Candidate> tryPlace(Candidate candidate, Attempt attempt) {
         try {
+            GraphModel state = candidate.state();
+            for (Attempt member : Objects.requireNonNull(unknownVersions.get(attempt))) {
+                state = commit(member, state);
+            }
             return Optional.of(new Candidate(
-                    commit(attempt, candidate.state()),
+                    state,
                     candidate.unplaced().stream()
                             .filter(other -> !other.equals(attempt))
                             .toList()));
