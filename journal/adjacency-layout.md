@@ -51,6 +51,21 @@ One key per edge on disk, packed in the cache.
 - **The 4-byte hash in front of the vertex id** gives Bloom filters a fixed prefix and keeps key order equal to change log
   bucket order. It costs the locality of sequential ids.
 
+## Degree 10 against degree 1 million
+
+One front server and three storage nodes, scripts over HTTP, one request at a time, median of 101 on an overloaded host
+(load average 65), in milliseconds. The hub was loaded without an edge order, which was then added online.
+
+| | Degree 10 | Degree 1 million | The hub before the order was added (one request) |
+| --- | --- | --- | --- |
+| `limit(5)` | 5.4 | 5.4 | 9.2 |
+| Newest 3 | 5.6 | 5.3 | 1,262 |
+| Oldest 3 | 4.9 | 5.0 | 1,159 |
+| Time window of 10 edges | 5.1 | 4.8 | 1,101 |
+| `mergeE` | 5.6 | 6.2 | 7.6 |
+| Add an edge, then drop it | 21.4 | 20.7 | 39.6 |
+| `count()` (median of 3) | 2.8 | 749 | 601 |
+
 ## A failure
 
 The model test passed on its fixed seeds. A longer run failed at seeds 24 and 1012, on ordered reads of several pages.

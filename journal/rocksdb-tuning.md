@@ -41,3 +41,6 @@ edges. Load average 33 to 45. The write costs about 2 us less than with a full-s
 LZ4 saved no CPU: merging costs more than compressing. Universal compaction is 2 us cheaper than the choice, but its full
 merges need the data's size again in free space, on all nodes of a host at about the same time. The index store has no
 prefix filters, so its scans would visit every level-0 file; it keeps 4.
+
+With 12 files in level 0, a store of 5 million edges stayed there whole, in LZ4, at 60.7 bytes per edge. Zstandard level 1
+in every level brought that to 49.8, for 2.4 instead of 2.2 us of flush and compaction (consecutive runs, load average 35).

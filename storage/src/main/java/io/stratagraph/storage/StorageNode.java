@@ -13,7 +13,6 @@ import io.stratagraph.storage.partition.PartitionKeys;
 import io.stratagraph.storage.partition.PartitionOptions;
 import io.stratagraph.storage.placement.PlacementAgent;
 import java.time.Duration;
-import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
 /**
@@ -98,6 +97,6 @@ public final class StorageNode implements AutoCloseable {
 
     private NodeStatus refreshStatus() {
         isReady = metadata.isReady() && partitions.isReady();
-        return new NodeStatus(isReady, placement.describeReplicas(), 0, List.of());
+        return new NodeStatus(isReady, placement.describeReplicas(), 0, partitions.describeBackgroundWork());
     }
 }

@@ -33,7 +33,7 @@ public final class RocksEnvironment implements AutoCloseable {
     private final Cache blockCache;
     private final WriteBufferManager writeBufferManager;
     private final BloomFilter bloomFilter;
-    private final CompressionOptions bottomCompression;
+    private final CompressionOptions compression;
 
     public RocksEnvironment(long memoryBytes) {
         RocksDB.loadLibrary();
@@ -41,7 +41,7 @@ public final class RocksEnvironment implements AutoCloseable {
         this.blockCache = new LRUCache(memoryBytes);
         this.writeBufferManager = new WriteBufferManager(memoryBytes / 2, blockCache);
         this.bloomFilter = new BloomFilter(BLOOM_BITS_PER_KEY);
-        this.bottomCompression = new CompressionOptions().setEnabled(true).setLevel(1);
+        this.compression = new CompressionOptions().setEnabled(true).setLevel(1);
     }
 
     /** With a {@code prefixLength}, Bloom filters hold only prefixes: whole keys would cost 3.6 bytes per edge. */
@@ -60,9 +60,8 @@ public final class RocksEnvironment implements AutoCloseable {
                 .setMaxWriteBufferNumber(MAX_WRITE_BUFFER_COUNT)
                 .setMemtablePrefixBloomSizeRatio(MEMTABLE_BLOOM_RATIO)
                 .setMemtableWholeKeyFiltering(prefixLength == 0)
-                .setCompressionType(CompressionType.LZ4_COMPRESSION)
-                .setBottommostCompressionType(CompressionType.ZSTD_COMPRESSION)
-                .setBottommostCompressionOptions(bottomCompression)
+                .setCompressionType(CompressionType.ZSTD_COMPRESSION)
+                .setCompressionOptions(compression)
                 .setMaxBytesForLevelBase(Math.max(4 * writeBufferBytes, 64 * MEBIBYTE))
                 .setMaxBytesForLevelMultiplier(LEVEL_SIZE_MULTIPLIER)
                 .setLevel0FileNumCompactionTrigger(prefixLength > 0 ? LEVEL0_FILTERED_FILE_COUNT : LEVEL0_FILE_COUNT)
@@ -80,7 +79,7 @@ public final class RocksEnvironment implements AutoCloseable {
 
     @Override
     public void close() {
-        bottomCompression.close();
+        compression.close();
         bloomFilter.close();
         writeBufferManager.close();
         blockCache.close();

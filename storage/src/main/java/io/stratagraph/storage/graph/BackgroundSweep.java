@@ -23,11 +23,14 @@ abstract class BackgroundSweep {
     private final VersionedStore store;
     private final KeyRange range;
     private @Nullable Cancellable timer;
+    /** Where the next step starts. */
+    private byte[] position;
 
     BackgroundSweep(EventLoop loop, VersionedStore store, KeyRange range) {
         this.loop = loop;
         this.store = store;
         this.range = range;
+        this.position = range.fromKey();
     }
 
     /** Returns true until {@link #finish} has recorded that the work is done. */
@@ -44,11 +47,12 @@ abstract class BackgroundSweep {
      */
     final void restart() {
         stop();
+        position = range.fromKey();
         if (isNeeded()) {
             long maxTimestamp = store.getMaxTimestamp();
             timer = loop.schedule(START_DELAY_NANOS, () -> {
                 store.raiseFloor(maxTimestamp);
-                runStep(range.fromKey());
+                runStep();
             });
         }
     }
@@ -59,12 +63,19 @@ abstract class BackgroundSweep {
         }
     }
 
-    private void runStep(byte[] fromKey) {
-        byte[] nextKey = store.getDirtyBytes() > MAX_DIRTY_BYTES ? fromKey : visitFrom(fromKey);
+    /** Returns the visited share of the range, from 0 to 1. Keys are spread evenly, since they start with a hash. */
+    final double getProgress(KeyLayout layout) {
+        long firstHeader = layout.getHeader(range.fromKey());
+        return (double) (layout.getHeader(position) - firstHeader) / (layout.getHeader(range.toKey()) - firstHeader);
+    }
+
+    private void runStep() {
+        byte[] nextKey = store.getDirtyBytes() > MAX_DIRTY_BYTES ? position : visitFrom(position);
         if (nextKey == null) {
             finish();
         } else {
-            timer = loop.schedule(STEP_DELAY_NANOS, () -> runStep(nextKey));
+            position = nextKey;
+            timer = loop.schedule(STEP_DELAY_NANOS, this::runStep);
         }
     }
 

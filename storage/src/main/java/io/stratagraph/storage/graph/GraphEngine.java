@@ -51,6 +51,19 @@ public final class GraphEngine {
         return store;
     }
 
+    /** Returns a sentence for the operator while edges are being moved to a new order, and otherwise none. */
+    public List<String> describeMigration() {
+        return openStores.stream()
+                .filter(GraphStore::isMigratingEdgeOrder)
+                .mapToDouble(GraphStore::getEdgeOrderProgress)
+                .min()
+                .stream()
+                .mapToObj(
+                        progress -> "Moving edges to a new order, %d%% done. Until it ends, ordered reads may be slow."
+                                .formatted((int) (100 * progress)))
+                .toList();
+    }
+
     void release(GraphStore store) {
         if (openStores.remove(store)) {
             closedLookupCount += store.getVersionedStore().getLookupCount();

@@ -91,7 +91,7 @@ public final class GraphStore implements AutoCloseable {
     }
 
     /** Returns true while some edges are not yet stored in the schema's edge order. Reads are right meanwhile. */
-    public boolean isMigratingEdgeOrder() {
+    boolean isMigratingEdgeOrder() {
         return edgeLayouts.isMigrating();
     }
 
@@ -237,6 +237,10 @@ public final class GraphStore implements AutoCloseable {
         claimSweep.stop();
         warmer.setEnabled(false);
         engine.release(this);
+    }
+
+    double getEdgeOrderProgress() {
+        return migration.getProgress(layout);
     }
 
     VersionedStore getVersionedStore() {

@@ -81,6 +81,11 @@ public final class PartitionHost implements AutoCloseable {
         view.addListener(this::applyMap);
     }
 
+    /** Returns sentences for the operator about background work that affects requests. */
+    public List<String> describeBackgroundWork() {
+        return context.engine().describeMigration();
+    }
+
     /** Returns whether every replica that the cluster map assigns to this node is open and active. */
     public boolean isReady() {
         ClusterMap map = context.view().getMap();

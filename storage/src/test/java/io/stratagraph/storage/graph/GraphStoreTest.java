@@ -148,7 +148,10 @@ class GraphStoreTest {
                 .hasMessageStartingWith("RETRYABLE: The edge order changed");
 
         fixture.reopen();
-        assertThat(fixture.graph.isMigratingEdgeOrder()).isTrue();
+        assertThat(fixture.engine.describeMigration())
+                .singleElement()
+                .asString()
+                .contains("0% done");
         fixture.simulation.runUntil(() -> !fixture.graph.isMigratingEdgeOrder());
 
         assertThat(fixture.readPage(NEWEST_PAYMENT, CARD, null, 1))

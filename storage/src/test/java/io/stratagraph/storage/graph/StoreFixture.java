@@ -23,7 +23,7 @@ final class StoreFixture {
 
     final Simulation simulation;
     final CountingStore disk;
-    private final GraphEngine engine;
+    final GraphEngine engine;
     private Schema schema = Schema.EMPTY;
     GraphStore graph;
 
