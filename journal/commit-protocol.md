@@ -59,9 +59,41 @@ its predecessor's lease, so a series of failovers makes timestamps run ahead of 
 the window" that would expire running transactions. The leader samples its `maxTimestamp` on a timer and proposes a
 sample once it is a window old by the local monotonic clock. A wrong clock costs retries, not correctness.
 
+**The watermark applies to an attempt timestamp, not to the start timestamp.** Below the watermark a coordinator hears
+"no record", which it must report as an unknown outcome. With the start timestamp, every `g.tx()` that stayed open longer
+than the outcome window would end that way. The attempt timestamp is any timestamp issued before the first prepare, so
+outcomes can be kept for 15 s while snapshots last 60 s.
+
+**The decision is a one-way message.** A participant that misses it runs recovery anyway, so a response would only cost
+CPU. It is held for up to 3 ms to share a log entry with the next prepare, unless a reader waits for it.
+
+**Followers keep no lock table and decode no read conditions.** A new leader builds the table from the prepare records.
+Prepare records reach the state store only if they are unresolved at a write-back, and all outcomes between two
+write-backs are one key.
+
+## Cost
+
+A throwaway driver sent 20,000 payments a second (an edge and a blind property write, log-uniform over 200,000 vertices)
+through the coordinator to three storage nodes with six partitions, over sockets and with fsync. The host was busy (load
+average 16 to 21 on 32 cores).
+
+| Threads, summed over the three nodes | CPU per transaction, us |
+| --- | --- |
+| Storage event loops | 86 to 89 |
+| Write-back | 19 |
+| Log syncs | 20 |
+| Coordinator, with its timestamp | 17 to 18 |
+
+Latency was 5 to 6 ms at the median and 20 to 36 ms at p99. Most transactions had two participants, so the loop spends
+about 16 us per participant and replica. The profile gives a third of that to applying the mutations to the graph and
+about a quarter, 4 us, to the protocol: admission, decoding and the outcome table. Most of the rest is sockets and Raft.
+The outcome table's cache misses are 5% of the loop. Followers could skip that table until they lead, but it is also the
+check that a transaction gets only one record, so it stayed.
+
 ## Rules that were rejected
 
 Each of these broke a promise in the models that preceded the implementation, or in a shipped system.
+`AtomicCommitTest`, `IsolationTest` and `IntentPullTest` replay them against simulated storage nodes.
 
 | Rejected rule | Failure |
 | --- | --- |
