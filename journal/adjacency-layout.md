@@ -72,3 +72,7 @@ The model test passed on its fixed seeds. A longer run failed at seeds 24 and 10
 Gremlin's order of numbers is not transitive: -0.0 is below 0, and both equal a decimal zero. A sorted set under that
 comparator misplaces entries, and a page boundary could then lose or repeat one. The engine now orders by a transitive
 refinement, and the test compares neighbors instead of comparing with one sorted list.
+
+To check the tests themselves, ten deliberate bugs were tried against the model test. It caught six. The other four need
+rare coincidences, such as parallel edges with one order value that are removed out of version order, and each now has a
+directed test in `GraphStoreTest` that fails with the bug.
