@@ -3,6 +3,8 @@ package io.stratagraph.storage;
 import io.stratagraph.protocol.cluster.ClusterView;
 import io.stratagraph.protocol.cluster.NodeConfig;
 import io.stratagraph.protocol.cluster.NodeStatus;
+import io.stratagraph.protocol.transaction.TransactionKey;
+import io.stratagraph.protocol.transaction.TransactionStatus;
 import io.stratagraph.raft.RaftHost;
 import io.stratagraph.raft.RaftOptions;
 import io.stratagraph.runtime.KeyValueStore;
@@ -14,6 +16,7 @@ import io.stratagraph.storage.partition.PartitionOptions;
 import io.stratagraph.storage.placement.PlacementAgent;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A node of the storage tier: the replicas of data partitions that the cluster map assigns to it and, on some nodes, a
@@ -80,6 +83,11 @@ public final class StorageNode implements AutoCloseable {
 
     public ClusterView getView() {
         return view;
+    }
+
+    /** Returns what this node's replica has applied about a transaction, or null. Unlike a fence, changes nothing. */
+    public @Nullable TransactionStatus findAppliedStatus(int partition, TransactionKey key) {
+        return partitions.findAppliedStatus(partition, key);
     }
 
     public RaftHost getRaftHost() {

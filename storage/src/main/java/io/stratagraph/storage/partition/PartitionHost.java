@@ -4,6 +4,8 @@ import io.micrometer.core.instrument.Gauge;
 import io.stratagraph.protocol.cluster.ClusterMap;
 import io.stratagraph.protocol.cluster.ClusterView;
 import io.stratagraph.protocol.cluster.PartitionPlacement;
+import io.stratagraph.protocol.transaction.TransactionKey;
+import io.stratagraph.protocol.transaction.TransactionStatus;
 import io.stratagraph.raft.KeyValueSnapshots;
 import io.stratagraph.raft.RaftHost;
 import io.stratagraph.runtime.Cancellable;
@@ -94,6 +96,13 @@ public final class PartitionHost implements AutoCloseable {
                     PartitionReplica replica = replicas.get(placement.id());
                     return replica != null && replica.getGroup().isActive();
                 });
+    }
+
+    /** Returns what the local replica of {@code partition} has applied about a transaction, or null. */
+    public @Nullable TransactionStatus findAppliedStatus(int partition, TransactionKey key) {
+        PartitionReplica replica = replicas.get(partition);
+        PartitionState state = replica == null ? null : replica.getState();
+        return state == null ? null : state.findStatus(key);
     }
 
     /** Returns how many requests the replica of {@code partition} has received. */

@@ -3,6 +3,7 @@ package io.stratagraph.verification.simulator;
 import io.stratagraph.model.ErrorCode;
 import io.stratagraph.protocol.cluster.NodeRole;
 import io.stratagraph.simulation.Simulation;
+import io.stratagraph.verification.simulator.cluster.ClusterNode;
 import io.stratagraph.verification.simulator.cluster.FrontProcess;
 import io.stratagraph.verification.simulator.cluster.SimulatedCluster;
 import io.stratagraph.verification.simulator.cluster.SimulatedLayout;
@@ -20,6 +21,7 @@ import io.stratagraph.verification.simulator.workload.SchemaOperator;
 import io.stratagraph.verification.simulator.workload.WorkloadMix;
 import java.time.Duration;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
@@ -47,6 +49,7 @@ public final class SeedRun {
     private static final int BURST_COUNT = 48;
     private static final int MAX_BURST_SIZE = 10;
     private static final long BURST_NANOS = TimeUnit.MILLISECONDS.toNanos(8);
+    private static final long INSPECTION_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
     private static final int MIN_PROGRESS_REQUEST_COUNT = 10;
     private static final Duration RECOVERY_TIMEOUT = Duration.ofSeconds(15);
 
@@ -89,6 +92,7 @@ public final class SeedRun {
         cluster.waitUntilReady(RECOVERY_TIMEOUT);
         schemaOperator.installSchema();
         waitForSchema();
+        inspectReplicas();
         execute(workload.createAccounts());
         FaultInjector faults = runWithFaults();
         log.accept("phase: recovery");
@@ -140,6 +144,14 @@ public final class SeedRun {
                         .filter(node -> !node.isReady())
                         .toList());
         return faults;
+    }
+
+    private void inspectReplicas() {
+        commits.inspectReplicas(cluster.getNodes().stream()
+                .map(ClusterNode::findStorage)
+                .filter(Objects::nonNull)
+                .toList());
+        simulation.schedule(INSPECTION_INTERVAL_NANOS, this::inspectReplicas);
     }
 
     private void sendRandomRequest() {

@@ -19,6 +19,7 @@ public final class ClusterNode {
     private final SimulatedLayout layout;
     private BooleanSupplier readiness = () -> false;
     private @Nullable FrontProcess front;
+    private @Nullable StorageNode storage;
     private boolean isRetired;
 
     ClusterNode(SimulatedNode machine, NodeConfig config, SimulatedLayout layout) {
@@ -34,6 +35,7 @@ public final class ClusterNode {
         }
         readiness = () -> false;
         front = null;
+        storage = null;
         NodeRuntime runtime = machine.start();
         runtime.getLoop()
                 .execute(() -> readiness = switch (config.node().role()) {
@@ -50,6 +52,11 @@ public final class ClusterNode {
     /** Returns the running process of a front server, or null. */
     public @Nullable FrontProcess findFront() {
         return machine.isRunning() ? front : null;
+    }
+
+    /** Returns the running process of a storage node, or null. */
+    public @Nullable StorageNode findStorage() {
+        return machine.isRunning() ? storage : null;
     }
 
     /** Cuts the power for good. */
@@ -78,6 +85,7 @@ public final class ClusterNode {
     private BooleanSupplier startStorage(NodeRuntime runtime) {
         StorageNode node = new StorageNode(
                 runtime, config, layout.raftOptions(), layout.partitionOptions(), layout.rebuildDelay());
+        storage = node;
         node.start();
         return node::isReady;
     }

@@ -49,7 +49,9 @@ final class MembershipFaults {
 
     /** A running node counts as lost too, because it is declared lost if another fault takes it down meanwhile. */
     private @Nullable Runnable replace(ClusterNode victim, Runnable failure) {
-        if (!budget.canLose(victim) || addNode(victim) == null) {
+        boolean isMember = cluster.getReadyFronts().stream()
+                .anyMatch(front -> front.view().getMap().findNode(victim.toString()) != null);
+        if (!isMember || !budget.canLose(victim) || addNode(victim) == null) {
             return null;
         }
         budget.reserve(victim);

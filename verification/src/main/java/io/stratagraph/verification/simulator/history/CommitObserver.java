@@ -8,13 +8,16 @@ import io.stratagraph.protocol.transaction.TransactionMethods;
 import io.stratagraph.protocol.transaction.TransactionStatus;
 import io.stratagraph.simulation.SimulatedMessage;
 import io.stratagraph.simulation.SimulatedNetwork;
+import io.stratagraph.storage.StorageNode;
 import java.util.Collections;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Learns the commit version of each attempt from the messages of the commit protocol.
+ * Learns the commit version of each attempt from the messages of the commit protocol, or else from a replica.
  *
  * <p>The versions only propose a serial order: {@link SerialReplay} accepts it if it explains what the clients saw. In
  * addition, all participants of a transaction must report the same decision.
@@ -29,6 +32,7 @@ public final class CommitObserver implements SimulatedNetwork.Interceptor {
 
     private final Map<Long, Transaction> transactions = new HashMap<>();
     private final Map<Integer, Long> transactionIds = new HashMap<>();
+    private final Map<Long, PrepareRecord> undecided = new LinkedHashMap<>();
 
     @Override
     public boolean intercept(SimulatedMessage message) {
@@ -56,7 +60,18 @@ public final class CommitObserver implements SimulatedNetwork.Interceptor {
         return false;
     }
 
-    /** Returns null if no message has carried the version, as after a leader died before it answered. */
+    /** Looks up the transactions whose decision no message has carried, as when both ends died before the answer. */
+    public void inspectReplicas(List<StorageNode> nodes) {
+        undecided.keySet().removeIf(id -> getTransaction(id).isAborted || getTransaction(id).commitTimestamp != 0);
+        for (PrepareRecord record : undecided.values()) {
+            for (int partition : record.participants()) {
+                nodes.forEach(node ->
+                        observeStatus(record.key().id(), partition, node.findAppliedStatus(partition, record.key())));
+            }
+        }
+    }
+
+    /** Returns null if the attempt did not commit, or if its outcome was collected before it was seen. */
     @Nullable
     Version findVersion(Attempt attempt) {
         Long transactionId = transactionIds.get(attempt.getNumber());
@@ -68,6 +83,7 @@ public final class CommitObserver implements SimulatedNetwork.Interceptor {
     }
 
     private void observePrepare(PrepareRecord record) {
+        undecided.put(record.key().id(), record);
         getTransaction(record.key().id()).participantCount = record.participants().length;
         for (Mutation mutation : record.decodeMutations()) {
             if (mutation instanceof Mutation.CreateVertex(VertexRecord vertex)
