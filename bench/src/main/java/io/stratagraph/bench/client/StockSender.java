@@ -1,11 +1,16 @@
 package io.stratagraph.bench.client;
 
+import io.stratagraph.model.ErrorCode;
 import io.stratagraph.runtime.NodeAddress;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
 import org.apache.tinkerpop.gremlin.driver.Client;
 import org.apache.tinkerpop.gremlin.driver.Cluster;
 import org.apache.tinkerpop.gremlin.driver.Result;
@@ -21,11 +26,14 @@ public final class StockSender implements Sender {
     private static final int MAX_REQUESTS_PER_CONNECTION = 4096;
     private static final int CONNECTION_TIMEOUT_MILLIS = 3_000;
     private static final int BLOCKING_TIMEOUT_SECONDS = 60;
+    private static final Duration FAILOVER_TIMEOUT = Duration.ofSeconds(20);
+    private static final Duration FAILOVER_DELAY = Duration.ofMillis(200);
     private static final int THREADS_PER_ENDPOINT = 2;
 
     private final GraphTraversalSource g = EmptyGraph.instance().traversal();
     private final List<Cluster> clusters = new ArrayList<>();
     private final List<Client> clients = new ArrayList<>();
+    private final Set<Integer> failedEndpoints = ConcurrentHashMap.newKeySet();
 
     public StockSender(Servers servers, int connectionsPerEndpoint) {
         for (NodeAddress endpoint : servers.endpoints()) {
@@ -91,17 +99,38 @@ public final class StockSender implements Sender {
         }
     }
 
-    /** Executes a traversal that is safe to repeat, and tries the other endpoints if it fails. */
+    /**
+     * Executes a traversal that is safe to repeat, and tries the other endpoints for a while if it fails. An endpoint
+     * that failed is avoided until all have, since each attempt at a dead one costs a connection timeout.
+     */
     public List<Object> executeWithFailover(int endpointIndex, Traversal<?, ?> traversal) {
+        long deadlineNanos = System.nanoTime() + FAILOVER_TIMEOUT.toNanos();
         for (int attempt = 0; ; attempt++) {
+            int index = chooseEndpoint(endpointIndex + attempt);
             try {
-                return execute(endpointIndex + attempt, traversal);
+                return execute(index, traversal);
             } catch (RequestFailure failure) {
-                if (attempt > clients.size()) {
+                if (failure.getCode() == ErrorCode.INVALID_REQUEST
+                        || (attempt > 0 && System.nanoTime() > deadlineNanos)) {
                     throw failure;
                 }
+                if (failure.getCode() == ErrorCode.UNKNOWN_OUTCOME) {
+                    failedEndpoints.add(index);
+                }
+                LockSupport.parkNanos(FAILOVER_DELAY.toNanos());
             }
         }
+    }
+
+    private int chooseEndpoint(int preferredIndex) {
+        for (int offset = 0; offset < clients.size(); offset++) {
+            int index = (preferredIndex + offset) % clients.size();
+            if (!failedEndpoints.contains(index)) {
+                return index;
+            }
+        }
+        failedEndpoints.clear();
+        return preferredIndex % clients.size();
     }
 
     private static List<Object> expandResults(List<Result> results) {

@@ -67,6 +67,9 @@ public record RunReport(
         if (measurements.getWrongAnswerCount() > 0 && !ignoresWrongAnswers) {
             violations.add("answers were wrong");
         }
+        if (!result.areFinalChecksComplete()) {
+            violations.add("final checks went unanswered");
+        }
         double operationsPerSecond = (double) (count - failureCount) / result.durationSeconds();
         ResourceUsage usage = result.usage();
         return new RunReport(

@@ -6,5 +6,6 @@ public record RunResult(
         int durationSeconds,
         long edgeCount,
         int finalCheckCount,
+        boolean areFinalChecksComplete,
         Measurements measurements,
         ResourceUsage usage) {}

@@ -20,7 +20,7 @@ import java.util.function.Consumer;
 
 /** Runs the fraud-check traffic against a loaded graph, any number of times, and checks every answer. */
 public final class Benchmark implements AutoCloseable {
-    private static final int OPERATIONS_PER_SECOND_PER_THREAD = 25_000;
+    private static final int OPERATIONS_PER_SECOND_PER_THREAD = 15_000;
 
     private final RunSettings settings;
     private final ResourceMonitor monitor;
@@ -68,12 +68,14 @@ public final class Benchmark implements AutoCloseable {
         ResourceUsage usage = sendTraffic(writes, measurements);
         AnswerChecker checker = new AnswerChecker(generatedIndexes, history.collectOutcomes(writes));
         progress.accept("Checking %,d answers after the writes".formatted(settings.finalCheckCount()));
-        new FinalChecks(stockSender, checker).run(settings.finalCheckCount(), settings.generatorIndex(), measurements);
+        int answeredCount = new FinalChecks(stockSender, checker)
+                .run(settings.finalCheckCount(), settings.generatorIndex(), measurements);
         return new RunResult(
                 rate,
                 settings.durationSeconds(),
                 dataset.getSpec().edgeCount() + checker.getWrittenEdgeCount(),
-                settings.finalCheckCount(),
+                answeredCount,
+                answeredCount == settings.finalCheckCount(),
                 measurements,
                 usage);
     }

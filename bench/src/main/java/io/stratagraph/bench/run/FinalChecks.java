@@ -2,6 +2,7 @@ package io.stratagraph.bench.run;
 
 import io.stratagraph.bench.check.AnswerChecker;
 import io.stratagraph.bench.check.WrongAnswerException;
+import io.stratagraph.bench.client.RequestFailure;
 import io.stratagraph.bench.client.StockSender;
 import io.stratagraph.bench.report.Measurements;
 import io.stratagraph.bench.traffic.Operation;
@@ -11,18 +12,21 @@ import io.stratagraph.bench.traffic.RequestSampler;
 import io.stratagraph.bench.traffic.Schedule;
 import io.stratagraph.bench.traffic.WriteLog;
 import java.util.List;
-import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.stream.IntStream;
+import org.apache.tinkerpop.gremlin.process.traversal.Traversal;
 import org.apache.tinkerpop.gremlin.structure.util.empty.EmptyGraph;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Checks reads after all writes have ended, through the stock driver, when every acknowledged write is required and
  * every rejected one forbidden. Nine in ten reads follow the traffic's mix; the others look up a write of the last run.
  */
 final class FinalChecks {
+    private static final Logger LOGGER = LoggerFactory.getLogger(FinalChecks.class);
     private static final int CONCURRENCY = 16;
     private static final int READS_PER_WRITE_LOOKUP = 10;
 
@@ -31,6 +35,7 @@ final class FinalChecks {
     private final WriteLog writes;
     private final RequestSampler sampler;
     private final Queries queries;
+    private volatile boolean isAborted;
 
     FinalChecks(StockSender sender, AnswerChecker checker) {
         this.sender = sender;
@@ -40,14 +45,20 @@ final class FinalChecks {
         this.queries = new Queries(writes);
     }
 
-    /** Runs {@code checkCount} checks, different ones for each generator, and records the wrong answers. */
-    void run(int checkCount, int generatorIndex, Measurements measurements) {
+    /**
+     * Runs {@code checkCount} checks, different ones for each generator, and records the wrong answers.
+     *
+     * @return the number of checks that were answered; the rest are skipped once the cluster stops answering
+     */
+    int run(int checkCount, int generatorIndex, Measurements measurements) {
         try (ExecutorService executor = Executors.newFixedThreadPool(CONCURRENCY)) {
-            List<CompletableFuture<Optional<String>>> checks = IntStream.range(0, checkCount)
+            List<CompletableFuture<Boolean>> checks = IntStream.range(0, checkCount)
                     .mapToObj(index -> CompletableFuture.supplyAsync(
-                            () -> findError(index, createRequest(index, checkCount, generatorIndex)), executor))
+                            () -> !isAborted
+                                    && runCheck(index, createRequest(index, checkCount, generatorIndex), measurements),
+                            executor))
                     .toList();
-            checks.forEach(check -> check.join().ifPresent(measurements::recordWrongAnswer));
+            return (int) checks.stream().filter(CompletableFuture::join).count();
         }
     }
 
@@ -79,17 +90,21 @@ final class FinalChecks {
         };
     }
 
-    private Optional<String> findError(int endpointIndex, Request request) {
+    /** Returns whether the request was answered. */
+    private boolean runCheck(int endpointIndex, Request request, Measurements measurements) {
+        Traversal<?, ?> traversal =
+                queries.buildQuery(request).buildTraversal(EmptyGraph.instance().traversal());
         try {
-            checker.checkAfterRun(
-                    request,
-                    sender.executeWithFailover(
-                            endpointIndex,
-                            queries.buildQuery(request)
-                                    .buildTraversal(EmptyGraph.instance().traversal())));
-            return Optional.empty();
+            checker.checkAfterRun(request, sender.executeWithFailover(endpointIndex, traversal));
         } catch (WrongAnswerException exception) {
-            return Optional.of("After the writes: " + request + ": " + exception.getMessage());
+            synchronized (measurements) {
+                measurements.recordWrongAnswer("After the writes: " + request + ": " + exception.getMessage());
+            }
+        } catch (RequestFailure failure) {
+            LOGGER.warn("A final check got no answer: {}: {}", request, failure.getMessage());
+            isAborted = true;
+            return false;
         }
+        return true;
     }
 }
