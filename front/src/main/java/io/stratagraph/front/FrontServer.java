@@ -9,10 +9,13 @@ import io.stratagraph.front.transaction.TransactionManager;
 import io.stratagraph.protocol.cluster.ClusterView;
 import io.stratagraph.protocol.cluster.NodeConfig;
 import io.stratagraph.protocol.cluster.NodeStatus;
+import io.stratagraph.runtime.Futures;
 import io.stratagraph.runtime.process.NettyRuntime;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
 
 /**
@@ -20,6 +23,8 @@ import java.util.stream.Collectors;
  * on the thread that read it. Construct, start and close it off the lanes' loops.
  */
 public final class FrontServer implements AutoCloseable {
+    private static final long DRAIN_SECONDS = 3;
+
     private record Lane(NettyRuntime runtime, ClusterView view, ServerLane serverLane) {}
 
     private final List<Lane> lanes;
@@ -66,9 +71,16 @@ public final class FrontServer implements AutoCloseable {
         return server.getPort();
     }
 
+    /** Lets running requests finish, for a few seconds at most, and closes the connections. */
     @Override
     public void close() {
         listening = false;
+        CompletableFuture.allOf(lanes.stream()
+                        .map(lane -> Futures.callOnLoop(
+                                lane.runtime().getLoop(), lane.serverLane().dispatcher()::drain))
+                        .toArray(CompletableFuture[]::new))
+                .completeOnTimeout(null, DRAIN_SECONDS, TimeUnit.SECONDS)
+                .join();
         server.close();
         lanes.forEach(lane -> lane.runtime().getLoop().execute(lane.view()::close));
     }

@@ -18,6 +18,7 @@ import org.apache.tinkerpop.gremlin.process.traversal.Bytecode;
 public final class ShapeBenchmark implements AutoCloseable {
     private static final int MAX_RESPONSE_BYTES = 64 << 20;
     private static final int MIN_SAMPLE_COUNT = 5;
+    private static final int WARM_UP_PASS_COUNT = 2;
 
     /** The measurements of one shape. Bytecode goes over a WebSocket; ids are integers unless the name says otherwise. */
     public record Row(
@@ -56,6 +57,12 @@ public final class ShapeBenchmark implements AutoCloseable {
     public List<Row> measureShapes(List<QueryShape> shapes) {
         ShapeGraph withStrings = new ShapeGraph(true);
         withStrings.load(webSocket);
+        // Otherwise the column that is measured first would pay for the JIT compiler.
+        for (int pass = 0; pass < WARM_UP_PASS_COUNT; pass++) {
+            shapes.forEach(shape -> measureBytecode(shape, withStrings));
+        }
+        dropGraph();
+        withStrings.load(webSocket);
         List<Double> stringIdMillis = shapes.stream()
                 .map(shape -> measureBytecode(shape, withStrings))
                 .toList();
@@ -78,11 +85,8 @@ public final class ShapeBenchmark implements AutoCloseable {
         return rows;
     }
 
-    /** Drops in parts, because one shape adds edges in every run. */
     private void dropGraph() {
-        while (!isGraphEmpty()) {
-            webSocket.submit("g.V().limit(100).drop()").all().join();
-        }
+        webSocket.submit("g.V().drop()").all().join();
     }
 
     private double measureBytecode(QueryShape shape, ShapeGraph graph) {

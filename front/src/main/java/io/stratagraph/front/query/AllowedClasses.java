@@ -54,7 +54,7 @@ import org.apache.tinkerpop.gremlin.structure.util.reference.ReferenceFactory;
 
 /** The only classes that a client can name: traversal strategies and value types. No class is loaded by name. */
 public final class AllowedClasses {
-    private static final List<Class<?>> STRATEGIES = List.of(
+    public static final List<Class<?>> STRATEGIES = List.of(
             VertexProgramStrategy.class,
             ComputerFinalizationStrategy.class,
             GraphFilterStrategy.class,

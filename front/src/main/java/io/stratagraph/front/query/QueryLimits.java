@@ -12,8 +12,8 @@ public final class QueryLimits {
     public static final int MAX_STEP_COUNT = 20_000;
     /** Items of all range literals of one script. */
     public static final int MAX_RANGE_ITEMS = 100_000;
-    /** Items of the bindings of one script, counted at each use. */
-    public static final int MAX_BOUND_ITEMS = 4_000_000;
+    /** Values in one request; those of a binding count at each use. */
+    public static final int MAX_VALUE_COUNT = 1_000_000;
     /** Digits of one number, and the magnitude of a decimal's exponent. */
     public static final int MAX_NUMBER_DIGITS = 10_000;
 
@@ -22,6 +22,12 @@ public final class QueryLimits {
     /** Returns the refusal of a request that needs more than {@code limit} of {@code subject}. */
     public static StratagraphException newLimitError(String subject, long limit) {
         return StratagraphException.invalidRequest("the request exceeds the limit of " + limit + " " + subject);
+    }
+
+    public static void checkValueCount(int valueCount) {
+        if (valueCount > MAX_VALUE_COUNT) {
+            throw newLimitError("values", MAX_VALUE_COUNT);
+        }
     }
 
     public static void checkDepth(int depth) {

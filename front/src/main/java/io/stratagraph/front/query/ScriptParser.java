@@ -3,7 +3,6 @@ package io.stratagraph.front.query;
 import io.stratagraph.front.query.Statement.Terminal;
 import java.time.format.DateTimeParseException;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -40,7 +39,7 @@ final class ScriptParser {
     private final StatementEvaluator evaluator;
     private int depth;
     private long rangeItemCount;
-    private long boundItemCount;
+    private int valueCount;
 
     ScriptParser(String script, Map<String, ?> bindings, StatementEvaluator evaluator) {
         this.scanner = new ScriptScanner(script);
@@ -170,6 +169,7 @@ final class ScriptParser {
 
     private @Nullable Object parseValue() {
         QueryLimits.checkDepth(++depth);
+        QueryLimits.checkValueCount(++valueCount);
         Object value;
         if (scanner.isAtString() || scanner.isAtNumber()) {
             value = parseScalar();
@@ -295,12 +295,13 @@ final class ScriptParser {
 
     /** Each use of a collection copies it. */
     private void chargeBinding(@Nullable Object value) {
-        if (++boundItemCount > QueryLimits.MAX_BOUND_ITEMS) {
-            throw QueryLimits.newLimitError("items in the uses of bindings", QueryLimits.MAX_BOUND_ITEMS);
-        }
+        QueryLimits.checkValueCount(++valueCount);
         switch (value) {
             case Collection<?> items -> items.forEach(this::chargeBinding);
-            case Map<?, ?> map -> map.forEach((key, member) -> chargeBinding(Arrays.asList(key, member)));
+            case Map<?, ?> map -> {
+                map.keySet().forEach(this::chargeBinding);
+                map.values().forEach(this::chargeBinding);
+            }
             case Bytecode _, P<?> _, Bytecode.Binding<?> _ ->
                 throw scanner.newSyntaxError("a binding must be a value, not a traversal or a predicate");
             case null, default -> {}

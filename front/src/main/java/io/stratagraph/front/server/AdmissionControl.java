@@ -14,6 +14,13 @@ final class AdmissionControl {
     static final int BURST_LIMIT = 16_384;
     static final long BURST_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
 
+    /** Smaller requests are bounded by their count alone. */
+    static final int LARGE_REQUEST_BYTES = 64 << 10;
+
+    /** A decoded request takes many times the memory of its message. */
+    private final long maxLargeBytes = Runtime.getRuntime().maxMemory() / 32;
+
+    private long largeBytes;
     private int activeCount;
     private boolean backlogged;
     private long backlogStartNanos;
@@ -21,7 +28,11 @@ final class AdmissionControl {
     private long lastRefusalNanos;
 
     /** Returns whether a request may start; if so, {@link #release} must follow. */
-    boolean tryAdmit(long nowNanos) {
+    boolean tryAdmit(long nowNanos, int byteCount) {
+        int chargedBytes = getChargedBytes(byteCount);
+        if (chargedBytes > 0 && largeBytes > 0 && largeBytes + chargedBytes > maxLargeBytes) {
+            return false;
+        }
         if (shedding && nowNanos - lastRefusalNanos > BURST_NANOS) {
             shedding = false;
         }
@@ -39,11 +50,17 @@ final class AdmissionControl {
             }
         }
         activeCount++;
+        largeBytes += chargedBytes;
         return true;
     }
 
-    void release() {
+    void release(int byteCount) {
         activeCount--;
+        largeBytes -= getChargedBytes(byteCount);
+    }
+
+    private static int getChargedBytes(int byteCount) {
+        return byteCount > LARGE_REQUEST_BYTES ? byteCount : 0;
     }
 
     int getActiveCount() {

@@ -200,7 +200,11 @@ final class HttpHandler extends ChannelInboundHandlerAdapter {
             }
             Map<?, ?> arguments = GraphSonFormat.decodeHttpArguments(request.content());
             RandomGenerator random = connection.getLane().loop().getRandom();
-            return new WireRequest(new UUID(random.nextLong(), random.nextLong()), Tokens.OPS_EVAL, arguments);
+            return new WireRequest(
+                    new UUID(random.nextLong(), random.nextLong()),
+                    Tokens.OPS_EVAL,
+                    arguments,
+                    request.content().readableBytes());
         }
 
         private void fail(ClientError error) {

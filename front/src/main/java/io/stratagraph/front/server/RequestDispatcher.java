@@ -23,9 +23,13 @@ import org.jspecify.annotations.Nullable;
 public final class RequestDispatcher {
     private static final int MAX_SESSIONS_PER_CONNECTION = 64;
     private static final int MAX_SESSION_ID_LENGTH = 256;
-    private static final ClientError OVERLOADED =
-            ClientError.of(StratagraphException.retryable("the front server is overloaded: over "
-                    + AdmissionControl.SUSTAINED_LIMIT + " requests per lane are in progress"));
+    /** Lets the last responses reach their sockets. */
+    private static final long FLUSH_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
+
+    private static final ClientError OVERLOADED = ClientError.of(
+            StratagraphException.retryable("the front server is overloaded: too many requests are in progress"));
+    private static final ClientError STOPPING =
+            ClientError.of(StratagraphException.retryable("the front server is stopping"));
 
     private final EventLoop loop;
     private final TransactionManager transactions;
@@ -33,6 +37,7 @@ public final class RequestDispatcher {
     private final RequestMetrics metrics;
     private final QueryExecutor executor;
     private final AdmissionControl admission = new AdmissionControl();
+    private @Nullable CompletableFuture<Void> drained;
 
     public RequestDispatcher(NodeRuntime runtime, TransactionManager transactions, ServerOptions options) {
         this.loop = runtime.getLoop();
@@ -45,19 +50,24 @@ public final class RequestDispatcher {
     /** Answers {@code message} through {@code responder}, exactly once. */
     void dispatch(ClientConnection connection, Role role, WireRequest message, Responder responder) {
         long startNanos = loop.getNanos();
-        if (!admission.tryAdmit(startNanos)) {
+        int byteCount = message.byteCount();
+        if (drained != null) {
+            sendError(responder, STOPPING);
+            return;
+        }
+        if (!admission.tryAdmit(startNanos, byteCount)) {
             metrics.recordOverload();
             sendError(responder, OVERLOADED);
             return;
         }
         QueryRequest request = tryPrepareRequest(connection, role, message, responder, startNanos);
         if (request == null) {
-            admission.release();
+            release(byteCount);
             return;
         }
         Object sessionId = message.arguments().get(Tokens.ARGS_SESSION);
         Futures.callSafely(() -> startRequest(request, sessionId)).whenComplete((_, failure) -> {
-            admission.release();
+            release(byteCount);
             ClientError error = failure == null ? null : ClientError.of(failure);
             if (error != null) {
                 sendError(responder, error);
@@ -68,6 +78,24 @@ public final class RequestDispatcher {
                     loop.getNanos(),
                     error == null ? "OK" : error.code().name());
         });
+    }
+
+    /** Refuses new requests. The future completes, in a later iteration, after the last admitted one has ended. */
+    public CompletableFuture<Void> drain() {
+        drained = new CompletableFuture<>();
+        checkDrained();
+        return drained;
+    }
+
+    private void release(int byteCount) {
+        admission.release(byteCount);
+        checkDrained();
+    }
+
+    private void checkDrained() {
+        if (drained != null && admission.getActiveCount() == 0) {
+            Futures.forward(loop.delay(FLUSH_DELAY_NANOS), drained);
+        }
     }
 
     /** Returns null if it has answered the message itself. */
@@ -89,10 +117,11 @@ public final class RequestDispatcher {
             return new QueryRequest(query, options, deadlineNanos, connection, responder);
         } catch (StratagraphException e) {
             sendError(responder, ClientError.of(e));
-        } catch (RuntimeException e) {
+        } catch (RuntimeException | OutOfMemoryError | StackOverflowError e) {
             sendError(
                     responder,
-                    ClientError.of(new StratagraphException(ErrorCode.INVALID_REQUEST, "malformed query: " + e, e)));
+                    ClientError.of(
+                            new StratagraphException(ErrorCode.INVALID_REQUEST, "cannot read the query: " + e, e)));
         }
         return null;
     }

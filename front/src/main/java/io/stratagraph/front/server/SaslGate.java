@@ -18,6 +18,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class SaslGate {
     private static final int MAX_HELD_REQUESTS = 256;
+    private static final int MAX_HELD_BYTES = 1 << 20;
 
     private record HeldRequest(WireRequest request, Responder responder) {}
 
@@ -40,15 +41,21 @@ final class SaslGate {
             } else {
                 verifyResponse(request);
             }
-        } else if (heldRequests.size() >= MAX_HELD_REQUESTS) {
+        } else if (heldRequests.size() >= MAX_HELD_REQUESTS || countHeldBytes() > MAX_HELD_BYTES) {
             responder.sendError(ClientError.of(StratagraphException.retryable(
-                    MAX_HELD_REQUESTS + " requests are already waiting for this connection to authenticate")));
+                    "too many requests are already waiting for this connection to authenticate")));
         } else {
             heldRequests.add(new HeldRequest(request, responder));
             if (heldRequests.size() == 1) {
                 responder.send(responder.encodeStatus(ResponseStatusCode.AUTHENTICATE));
             }
         }
+    }
+
+    private int countHeldBytes() {
+        return heldRequests.stream()
+                .mapToInt(held -> held.request().byteCount())
+                .sum();
     }
 
     private void verifyResponse(WireRequest request) {

@@ -13,17 +13,26 @@ class AdmissionControlTest {
 
     private long admitUpTo(int offeredCount, long nowNanos) {
         return IntStream.range(0, offeredCount)
-                .filter(_ -> admission.tryAdmit(nowNanos))
+                .filter(_ -> admission.tryAdmit(nowNanos, 100))
                 .count();
     }
 
     private void release(int count) {
-        IntStream.range(0, count).forEach(_ -> admission.release());
+        IntStream.range(0, count).forEach(_ -> admission.release(100));
     }
 
     @Test
     void admitsABurstUpToItsLimit() {
         assertThat(admitUpTo(2 * BURST_LIMIT, 0)).isEqualTo(BURST_LIMIT);
+    }
+
+    @Test
+    void admitsOneHugeRequestAtATimeBesideSmallOnes() {
+        assertThat(admission.tryAdmit(0, Integer.MAX_VALUE)).isTrue();
+        assertThat(admission.tryAdmit(0, Integer.MAX_VALUE)).isFalse();
+        assertThat(admitUpTo(10, 0)).isEqualTo(10);
+        admission.release(Integer.MAX_VALUE);
+        assertThat(admission.tryAdmit(0, Integer.MAX_VALUE)).isTrue();
     }
 
     @Test

@@ -90,7 +90,17 @@ class QueryLimitsTest {
                         () -> client.submit(script, Map.of("x", Collections.nCopies(100_000, 1)))
                                 .all()
                                 .join())
-                .contains("items");
+                .contains("1000000 values");
+    }
+
+    @Test
+    void refusesARequestOfMillionsOfTinyValues() throws Exception {
+        HttpProbe http = HttpProbe.of(cluster.getEndpoint(0));
+        assertThat(http.postScript("g.inject([" + "[],".repeat(5_000_000) + "[]])")
+                        .body())
+                .contains("1000000 values");
+        String body = "{\"gremlin\": \"g.inject(1)\", \"bindings\": {\"x\": [" + "{},".repeat(5_000_000) + "{}]}}";
+        assertThat(http.post("/gremlin", body).body()).contains("1000000 values");
     }
 
     @Test

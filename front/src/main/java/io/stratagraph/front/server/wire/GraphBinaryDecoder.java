@@ -52,6 +52,7 @@ final class GraphBinaryDecoder extends GraphBinaryReader {
 
     private final ByteBuf input;
     private int depth;
+    private int valueCount;
 
     GraphBinaryDecoder(ByteBuf message) {
         this.bytes = ByteBufUtil.getBytes(message);
@@ -69,7 +70,7 @@ final class GraphBinaryDecoder extends GraphBinaryReader {
             String operation = readString();
             // The processor is implied by the operation and the session argument.
             input.skipBytes(readLength());
-            return new WireRequest(requestId, operation, readMap());
+            return new WireRequest(requestId, operation, readMap(), bytes.length);
         } catch (IOException | RuntimeException e) {
             throw new MalformedRequestException(requestId, e);
         }
@@ -95,6 +96,8 @@ final class GraphBinaryDecoder extends GraphBinaryReader {
         if ((input.readByte() & 1) != 0 || type == DataType.UNSPECIFIED_NULL) {
             return null;
         }
+        QueryLimits.checkValueCount(++valueCount);
+        // The message and its arguments are two levels above the query.
         QueryLimits.checkDepth(depth++ - 2);
         Object value = readBareValue(type);
         depth--;

@@ -24,6 +24,8 @@ import org.apache.tinkerpop.gremlin.tinkergraph.structure.TinkerIoRegistryV3;
 import org.apache.tinkerpop.gremlin.util.message.RequestMessage;
 import org.apache.tinkerpop.gremlin.util.message.ResponseMessage;
 import org.apache.tinkerpop.gremlin.util.ser.AbstractGraphSONMessageSerializerV2.GremlinServerModule;
+import org.apache.tinkerpop.shaded.jackson.core.JsonParser;
+import org.apache.tinkerpop.shaded.jackson.core.JsonToken;
 import org.apache.tinkerpop.shaded.jackson.databind.ObjectMapper;
 import org.jspecify.annotations.Nullable;
 
@@ -70,9 +72,9 @@ public final class GraphSonFormat implements WireFormat {
 
     @Override
     public WireRequest decodeRequest(ByteBuf input) {
-        try (InputStream stream = new ByteBufInputStream(input.duplicate())) {
+        try (InputStream stream = openChecked(input)) {
             RequestMessage message = mapper.readValue(stream, RequestMessage.class);
-            return new WireRequest(message.getRequestId(), message.getOp(), message.getArgs());
+            return new WireRequest(message.getRequestId(), message.getOp(), message.getArgs(), input.readableBytes());
         } catch (IOException | RuntimeException e) {
             throw new MalformedRequestException(findRequestId(input), e);
         }
@@ -80,11 +82,26 @@ public final class GraphSonFormat implements WireFormat {
 
     /** Decodes the body of an HTTP request: a JSON object whose values are plain JSON or typed GraphSON. */
     public static Map<?, ?> decodeHttpArguments(ByteBuf input) {
-        try (InputStream stream = new ByteBufInputStream(input.duplicate())) {
+        try (InputStream stream = openChecked(input)) {
             return HttpArguments.decode(UNTYPED.mapper.readTree(stream), TYPED.mapper);
         } catch (IOException | RuntimeException e) {
             throw new MalformedRequestException(null, e);
         }
+    }
+
+    /** Opens {@code input} after counting its values, if it is long enough to have too many. */
+    private static InputStream openChecked(ByteBuf input) throws IOException {
+        if (input.readableBytes() > 2 * QueryLimits.MAX_VALUE_COUNT) {
+            try (JsonParser parser =
+                    UNTYPED.mapper.createParser((InputStream) new ByteBufInputStream(input.duplicate()))) {
+                int valueCount = 0;
+                for (JsonToken token = parser.nextToken(); token != null; token = parser.nextToken()) {
+                    valueCount += token.isScalarValue() || token.isStructStart() ? 1 : 0;
+                    QueryLimits.checkValueCount(valueCount);
+                }
+            }
+        }
+        return new ByteBufInputStream(input.duplicate());
     }
 
     private static @Nullable UUID findRequestId(ByteBuf input) {

@@ -31,11 +31,19 @@ final class RestrictedGraphSonModule extends SimpleModule {
         register(InetAddress.class, (parser, _) -> InetAddress.ofLiteral(parser.getText()));
         register(P.class, RestrictedGraphSonModule::readPredicate);
         register((Class) TextP.class, RestrictedGraphSonModule::readPredicate);
-        register(TraversalStrategyProxy.class, (parser, context) -> {
-            Map<String, @Nullable Object> members = readMembers(parser, context);
-            Map<?, ?> options = members.get("conf") instanceof Map<?, ?> map ? map : Map.of();
-            return AllowedClasses.createStrategy(String.valueOf(members.get("fqcn")), options);
-        });
+        register(TraversalStrategyProxy.class, (parser, context) -> readStrategy(parser, context, null));
+        for (Class strategy : AllowedClasses.STRATEGIES) {
+            register(strategy, (parser, context) -> readStrategy(parser, context, strategy.getName()));
+        }
+    }
+
+    /** Drivers of 3.8 send a class name and a map of options; those of 3.7 send only the options. */
+    private static TraversalStrategyProxy<?> readStrategy(
+            JsonParser parser, DeserializationContext context, @Nullable String taggedName) throws IOException {
+        Map<String, @Nullable Object> members = readMembers(parser, context);
+        Object className = members.remove("fqcn");
+        Map<?, ?> options = members.get("conf") instanceof Map<?, ?> map ? map : members;
+        return AllowedClasses.createStrategy(String.valueOf(taggedName != null ? taggedName : className), options);
     }
 
     private static P<?> readPredicate(JsonParser parser, DeserializationContext context) throws IOException {

@@ -4,4 +4,4 @@ import java.util.Map;
 import java.util.UUID;
 
 /** A decoded request message, whose arguments are not checked yet. */
-public record WireRequest(UUID id, String operation, Map<?, ?> arguments) {}
+public record WireRequest(UUID id, String operation, Map<?, ?> arguments, int byteCount) {}

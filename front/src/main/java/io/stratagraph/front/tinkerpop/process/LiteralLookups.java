@@ -60,8 +60,7 @@ final class LiteralLookups {
         if (vertexIds.size() > 1) {
             graph.getSearch().expectVertices(vertexIds);
         }
-        // Only a write transaction keeps the claims that it has read.
-        if (vertexSearches.size() > 1 && !graph.getBridge().isReadOnly()) {
+        if (vertexSearches.size() > 1) {
             graph.getSearch().loadClaims(vertexSearches);
         }
         if (edgeLookups.size() > 1) {

@@ -2,7 +2,9 @@ package io.stratagraph.front.tinkerpop.process;
 
 import io.stratagraph.front.tinkerpop.structure.AdjacencyRequest;
 import io.stratagraph.front.tinkerpop.structure.TransactionGraph;
+import java.util.EnumSet;
 import java.util.List;
+import java.util.Set;
 import org.apache.tinkerpop.gremlin.process.traversal.Step;
 import org.apache.tinkerpop.gremlin.process.traversal.Traversal;
 import org.apache.tinkerpop.gremlin.process.traversal.TraversalStrategies;
@@ -41,8 +43,10 @@ public final class StorageStrategy extends AbstractTraversalStrategy<TraversalSt
         }
         TransactionGraph graph = (TransactionGraph) root.getGraph().orElseThrow();
         TraversalHelper.applyTraversalRecursively(StorageStrategy::prepareSteps, root);
-        boolean hasBulk = root.getSteps().stream()
-                .noneMatch(step -> step.getRequirements().contains(TraverserRequirement.ONE_BULK));
+        Set<TraverserRequirement> requirements = EnumSet.noneOf(TraverserRequirement.class);
+        root.getSteps().forEach(step -> requirements.addAll(step.getRequirements()));
+        boolean hasBulk = requirements.contains(TraverserRequirement.BULK)
+                && !requirements.contains(TraverserRequirement.ONE_BULK);
         TraversalHelper.applyTraversalRecursively(traversal -> replaceReadSteps(traversal, graph, hasBulk), root);
         new ReadAheadPlanner(root, graph).plan();
         TraversalHelper.applyTraversalRecursively(

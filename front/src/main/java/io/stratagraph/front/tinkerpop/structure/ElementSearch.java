@@ -6,10 +6,10 @@ import io.stratagraph.front.transaction.VertexSearch;
 import io.stratagraph.model.ElementId;
 import io.stratagraph.model.graph.Direction;
 import io.stratagraph.model.graph.EdgeRecord;
+import io.stratagraph.model.graph.PropertyValue;
 import io.stratagraph.model.graph.VertexRecord;
 import io.stratagraph.model.query.PropertyOrder;
 import io.stratagraph.model.query.VertexQuery;
-import io.stratagraph.runtime.Futures;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.Iterator;
@@ -36,6 +36,7 @@ public final class ElementSearch {
     /** The searches that ended within their first page since the last write. A mid-traversal V() repeats its search. */
     private Map<SearchKey, PlannedPage> completeResults = new HashMap<>();
 
+    private final UniqueValueCache uniqueValues = new UniqueValueCache();
     private final TransactionGraph graph;
     private final TransactionBridge bridge;
     private final ElementCache elements;
@@ -86,11 +87,15 @@ public final class ElementSearch {
     }
 
     /**
-     * Returns the vertices that match {@code query}, in {@code order} if an index yields it.
+     * Returns at least the vertices that match {@code query}, in {@code order} if an index yields it.
      *
      * @param expectedCount how many the caller will probably take
      */
     public Hits findVertices(VertexQuery query, @Nullable PropertyOrder order, int expectedCount) {
+        Page<VertexRecord> candidates = uniqueValues.findCandidates(query);
+        if (candidates != null) {
+            return new Hits(iterateVertices(candidates), false);
+        }
         SearchKey key = new SearchKey(query, order, expectedCount);
         PlannedPage first = completeResults.get(key);
         if (first == null) {
@@ -102,22 +107,17 @@ public final class ElementSearch {
         return new Hits(iterateVertices(first.page()), first.ordered());
     }
 
-    void forgetHits() {
+    /** Evicts the results that may change because a vertex is dropped or gets {@code writtenProperties}. */
+    void handleVertexWrite(Map<String, List<PropertyValue>> writtenProperties) {
+        writtenProperties.forEach(uniqueValues::evictValues);
         if (!completeResults.isEmpty()) {
             completeResults = new HashMap<>();
         }
     }
 
-    /** Runs those of {@code queries} that a unique claim answers in one batch; the transaction caches the claims. */
+    /** Reads, in one batch, what those of {@code queries} that test a unique value will find. */
     public void loadClaims(List<VertexQuery> queries) {
-        for (int start = 0; start < queries.size(); start += BatchSize.MAX_SIZE) {
-            List<VertexQuery> batch = queries.subList(start, Math.min(queries.size(), start + BatchSize.MAX_SIZE));
-            bridge.read(reader -> Futures.collectAll(batch.stream()
-                    .map(reader::planSearch)
-                    .filter(VertexSearch::usesClaims)
-                    .map(search -> reader.findVertices(search, 1))
-                    .toList()));
-        }
+        uniqueValues.loadOwners(bridge, queries);
     }
 
     private PlannedPage readFirstPage(VertexQuery query, @Nullable PropertyOrder order, int expectedCount) {

@@ -48,7 +48,7 @@ public final class TransactionBridge {
         }
     }
 
-    public boolean isReadOnly() {
+    boolean isReadOnly() {
         return transaction.isReadOnly();
     }
 

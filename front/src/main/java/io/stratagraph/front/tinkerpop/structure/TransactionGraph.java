@@ -134,7 +134,7 @@ public final class TransactionGraph implements Graph {
         KeyValues.collectProperties(keyValues)
                 .forEach((key, value) -> properties.put(key, List.of(PropertyValue.of(value))));
         VertexRecord record = new VertexRecord(id, label, properties);
-        changeVertex(transaction -> transaction.addVertex(record, suppliedId.isEmpty()));
+        changeVertex(properties, transaction -> transaction.addVertex(record, suppliedId.isEmpty()));
         return elements.addVertex(record);
     }
 
@@ -159,11 +159,11 @@ public final class TransactionGraph implements Graph {
 
     void dropVertex(ElementId id) {
         adjacency.handleVertexDrop(id);
-        changeVertex(transaction -> transaction.dropVertex(id));
+        changeVertex(Map.of(), transaction -> transaction.dropVertex(id));
     }
 
-    void changeVertex(Consumer<GraphTransaction> write) {
-        search.forgetHits();
+    void changeVertex(Map<String, List<PropertyValue>> writtenProperties, Consumer<GraphTransaction> write) {
+        search.handleVertexWrite(writtenProperties);
         bridge.enqueue(write);
     }
 

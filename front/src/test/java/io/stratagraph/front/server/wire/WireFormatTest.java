@@ -178,6 +178,16 @@ class WireFormatTest {
     }
 
     @Test
+    void readsStrategiesInTheFormOfOlderDrivers() {
+        String message = """
+                {"requestId": "%s", "op": "bytecode", "args": {"gremlin": {"@type": "g:Bytecode", "@value": {
+                  "source": [["withStrategies", {"@type": "g:OptionsStrategy", "@value": {"idempotencyKey": "k"}}]],
+                  "step": [["V"]]}}}}""".formatted(REQUEST_ID);
+        Bytecode bytecode = (Bytecode) Format.GRAPH_SON.decodeGremlin(message.getBytes(StandardCharsets.UTF_8));
+        assertThat(Query.fromBytecode(bytecode).getOptions()).isEqualTo(Map.of("idempotencyKey", "k"));
+    }
+
+    @Test
     void doesNotResolveHostNames() {
         byte[] body = "{\"gremlin\": {\"@type\": \"gx:InetAddress\", \"@value\": \"localhost\"}}"
                 .getBytes(StandardCharsets.UTF_8);

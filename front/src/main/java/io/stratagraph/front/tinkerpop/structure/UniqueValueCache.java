@@ -1,0 +1,87 @@
+package io.stratagraph.front.tinkerpop.structure;
+
+import io.stratagraph.front.transaction.GraphReader;
+import io.stratagraph.front.transaction.Page;
+import io.stratagraph.front.transaction.VertexSearch;
+import io.stratagraph.model.ElementId;
+import io.stratagraph.model.graph.PropertyValue;
+import io.stratagraph.model.graph.VertexRecord;
+import io.stratagraph.model.query.Operator;
+import io.stratagraph.model.query.PropertyFilter;
+import io.stratagraph.model.query.VertexQuery;
+import io.stratagraph.runtime.Futures;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The owners of unique values, read in batches before a series of upserts asks for them one by one.
+ *
+ * <p>Invariant: an entry holds every vertex with its label that has its value now, and maybe one that has lost it. So
+ * writing a value evicts its entry, and nothing else has to.
+ */
+final class UniqueValueCache {
+    /** A property key and a value, in a form for which Gremlin's equality is Java's. */
+    private record Key(String property, Object value) {
+        static @Nullable Key tryCreate(String property, Object value) {
+            Object canonical =
+                    value instanceof Number ? ElementId.tryConvert(value) : value instanceof String ? value : null;
+            return canonical == null ? null : new Key(property, canonical);
+        }
+
+        static @Nullable Key tryCreate(PropertyFilter filter) {
+            return filter.predicates().size() == 1
+                            && filter.predicates().getFirst().operator() == Operator.EQ
+                    ? tryCreate(filter.key(), filter.predicates().getFirst().operand())
+                    : null;
+        }
+    }
+
+    private record Entry(Key key, List<String> labels, Page<VertexRecord> owners) {}
+
+    private final Map<Key, Entry> entries = new HashMap<>();
+
+    /** Reads the owners of the unique values that {@code queries} test for. */
+    void loadOwners(TransactionBridge bridge, List<VertexQuery> queries) {
+        for (int start = 0; start < queries.size(); start += BatchSize.MAX_SIZE) {
+            List<VertexQuery> batch = queries.subList(start, Math.min(queries.size(), start + BatchSize.MAX_SIZE));
+            bridge.read(reader -> readEntries(reader, batch)).forEach(entry -> entries.put(entry.key(), entry));
+        }
+    }
+
+    private static CompletableFuture<List<Entry>> readEntries(GraphReader reader, List<VertexQuery> queries) {
+        List<CompletableFuture<Entry>> reads = new ArrayList<>();
+        for (VertexQuery query : queries) {
+            for (PropertyFilter filter : query.filters()) {
+                Key key = Key.tryCreate(filter);
+                VertexSearch search = reader.planSearch(new VertexQuery(query.labels(), List.of(filter), true, null));
+                if (key != null && search.usesClaims()) {
+                    reads.add(
+                            reader.findVertices(search, 1).thenApply(owners -> new Entry(key, query.labels(), owners)));
+                }
+            }
+        }
+        return Futures.collectAll(reads);
+    }
+
+    /** Returns a superset of the vertices that match {@code query}, or null if none is cached. */
+    @Nullable
+    Page<VertexRecord> findCandidates(VertexQuery query) {
+        for (PropertyFilter filter : entries.isEmpty() ? List.<PropertyFilter>of() : query.filters()) {
+            Entry entry = entries.get(Key.tryCreate(filter));
+            if (entry != null && entry.labels().equals(query.labels())) {
+                return entry.owners();
+            }
+        }
+        return null;
+    }
+
+    void evictValues(String property, List<PropertyValue> values) {
+        if (!entries.isEmpty()) {
+            values.forEach(value -> entries.remove(Key.tryCreate(property, value.value())));
+        }
+    }
+}
