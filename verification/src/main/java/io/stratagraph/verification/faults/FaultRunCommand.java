@@ -1,0 +1,168 @@
+package io.stratagraph.verification.faults;
+
+import io.stratagraph.protocol.cluster.NodeRole;
+import io.stratagraph.verification.faults.RandomFaults.Fault;
+import io.stratagraph.verification.faults.client.Clients;
+import io.stratagraph.verification.faults.client.FrontConnections;
+import io.stratagraph.verification.faults.client.Requests;
+import io.stratagraph.verification.faults.cluster.ClusterOptions;
+import io.stratagraph.verification.faults.cluster.ClusterUnderTest;
+import io.stratagraph.verification.faults.history.Promise;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.concurrent.Callable;
+import java.util.concurrent.TimeoutException;
+import picocli.CommandLine;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Spec;
+
+/** Runs rounds of faults against real processes, and checks what stock clients saw against every promise. */
+@Command(
+        name = "fault-run",
+        mixinStandardHelpOptions = true,
+        sortOptions = false,
+        description =
+                "Fail the nodes of a local cluster under load and check the promises. Exits with 1 on a violation.")
+@SuppressWarnings("NullAway.Init")
+public final class FaultRunCommand implements Callable<Integer> {
+    private static final Duration ROUND_DURATION = Duration.ofSeconds(40);
+
+    /** The benchmark outlasts the last round, so that its final checks run without faults. */
+    private static final Duration BENCHMARK_MARGIN = Duration.ofSeconds(45);
+
+    @Mixin
+    private ClusterOptions clusterOptions;
+
+    @Option(
+            names = "--seed",
+            description = "Chooses faults and requests; timing still varies (default: ${DEFAULT-VALUE}).")
+    private long seed = 1;
+
+    @Option(names = "--duration", paramLabel = "SECONDS", description = "Default: ${DEFAULT-VALUE}.")
+    private int durationSeconds = 120;
+
+    @Option(
+            names = "--faults",
+            split = ",",
+            paramLabel = "FAULT",
+            description = "Default: all of ${COMPLETION-CANDIDATES}.")
+    private List<Fault> faults = List.of(Fault.values());
+
+    @Option(
+            names = "--clients",
+            paramLabel = "N",
+            description = "At least one per front server is used (default: ${DEFAULT-VALUE}).")
+    private int clientCount = 48;
+
+    @Option(names = "--rate", paramLabel = "R", description = "Recorded steps per second (default: ${DEFAULT-VALUE}).")
+    private int stepRate = 600;
+
+    @Option(names = "--bench-edges", paramLabel = "N", description = "Run `bench load` with this many edges first.")
+    private long benchmarkEdgeCount;
+
+    @Option(names = "--bench-rate", paramLabel = "R", description = "Run `bench run` at this rate in the background.")
+    private int benchmarkRate;
+
+    @Option(names = "--verify-at-end", description = "Run `index verify` only in the last round, for large graphs.")
+    private boolean verifiesOnlyAtEnd;
+
+    @Spec
+    private CommandSpec command;
+
+    public static void main(String[] arguments) {
+        System.exit(createCommandLine().execute(arguments));
+    }
+
+    static CommandLine createCommandLine() {
+        // The driver logs a stack trace for every failed connection; the history has those errors.
+        System.setProperty("org.slf4j.simpleLogger.log.org.apache.tinkerpop", "off");
+        return new CommandLine(new FaultRunCommand()).setCaseInsensitiveEnumValuesAllowed(true);
+    }
+
+    @Override
+    public Integer call() throws Exception {
+        EventLog log = new EventLog(command.commandLine().getOut());
+        try (ClusterUnderTest cluster = ClusterUnderTest.start(clusterOptions);
+                FrontConnections connections =
+                        new FrontConnections(cluster.getLauncher().getNodes(NodeRole.FRONT))) {
+            Path outputDirectory =
+                    Files.createTempDirectory(cluster.getLauncher().getDirectory(), "fault-run-");
+            log.printEvent("seed=%d output_directory=%s".formatted(seed, outputDirectory));
+            prepareGraph(cluster, outputDirectory);
+            Duration benchmarkDuration = BENCHMARK_MARGIN.plusSeconds(durationSeconds);
+            try (BackgroundBenchmark benchmark = benchmarkRate == 0
+                    ? null
+                    : new BackgroundBenchmark(cluster, benchmarkRate, benchmarkDuration, outputDirectory)) {
+                runRounds(cluster, connections, log, outputDirectory);
+                if (benchmark != null) {
+                    benchmark.checkAnswers(log);
+                }
+            } catch (TimeoutException | IllegalStateException | IOException e) {
+                log.reportViolation(Promise.PROGRESS, e.toString());
+                log.printEvent(cluster.runCommand("cluster", "status").output());
+            }
+        }
+        log.printReport();
+        return log.getViolationCount() == 0 ? 0 : 1;
+    }
+
+    private void prepareGraph(ClusterUnderTest cluster, Path outputDirectory) throws IOException, InterruptedException {
+        if (benchmarkEdgeCount > 0) {
+            cluster.runCommand("bench", "load", "--edges=" + benchmarkEdgeCount).requireSuccess();
+        }
+        Path schemaFile = Files.writeString(outputDirectory.resolve("schema.yaml"), Requests.SCHEMA);
+        cluster.runCommand("schema", "apply", "--keep-existing", schemaFile.toString())
+                .requireSuccess();
+    }
+
+    private void runRounds(ClusterUnderTest cluster, FrontConnections connections, EventLog log, Path outputDirectory)
+            throws Exception {
+        Random random = new Random(seed);
+        Scenario scenario = new RandomFaults(cluster, log, new Random(random.nextLong()), faults);
+        String runId = Long.toString(System.currentTimeMillis(), Character.MAX_RADIX);
+        Map<String, Long> stateHashes = new LinkedHashMap<>();
+        long endNanos = System.nanoTime() + Duration.ofSeconds(durationSeconds).toNanos();
+        boolean isLast = false;
+        for (int number = 1; !isLast; number++) {
+            Duration remaining = Duration.ofNanos(endNanos - System.nanoTime());
+            isLast = remaining.compareTo(ROUND_DURATION.multipliedBy(2)) < 0;
+            String keyPrefix = runId + "." + number;
+            log.printEvent("round " + number);
+            Clients clients = new Clients(connections, keyPrefix);
+            clients.createVertices();
+            clients.start(
+                    Clients.Mix.ALL, Math.max(clientCount, connections.getFrontCount()), stepRate, random.nextLong());
+            Round round = new Round(cluster, clients, log);
+            Path historyFile = outputDirectory.resolve("history-" + number + ".jsonl.gz");
+            int violationCount = log.getViolationCount();
+            try {
+                stateHashes.put(
+                        keyPrefix,
+                        round.run(scenario, isLast ? remaining : ROUND_DURATION, isLast || !verifiesOnlyAtEnd));
+            } finally {
+                clients.stop();
+                round.checkHistory(historyFile);
+            }
+            if (!isLast && log.getViolationCount() == violationCount) {
+                Files.delete(historyFile);
+            }
+        }
+        for (Map.Entry<String, Long> round : stateHashes.entrySet()) {
+            if (new Clients(connections, round.getKey()).readFinalState(0) != round.getValue()) {
+                log.reportViolation(
+                        Promise.DURABILITY,
+                        "The vertices with prefix=%s changed after their round".formatted(round.getKey()));
+            }
+        }
+        log.addCount("rounds", stateHashes.size());
+    }
+}

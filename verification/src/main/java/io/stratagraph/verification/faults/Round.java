@@ -1,0 +1,126 @@
+package io.stratagraph.verification.faults;
+
+import com.fasterxml.jackson.databind.ObjectMapper;
+import com.fasterxml.jackson.databind.SequenceWriter;
+import io.stratagraph.protocol.cluster.NodeRole;
+import io.stratagraph.verification.faults.client.Clients;
+import io.stratagraph.verification.faults.cluster.ClusterUnderTest;
+import io.stratagraph.verification.faults.cluster.Commands;
+import io.stratagraph.verification.faults.history.HistoryChecker;
+import io.stratagraph.verification.faults.history.Operation;
+import io.stratagraph.verification.faults.history.Promise;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.zip.GZIPOutputStream;
+
+/**
+ * One period of faults with its own vertices and its own history, so that memory does not grow with the length of a run.
+ * After the faults every front server must serve again. Then one of them is killed as the writes stop, the index must
+ * be exact in time without it, and a final read of everything completes the history.
+ */
+final class Round {
+    private static final Duration PROGRESS_TIMEOUT = Duration.ofSeconds(30);
+    private static final Duration POLL_INTERVAL = Duration.ofMillis(100);
+    private static final double INDEX_CONVERGENCE_SECONDS = 10;
+
+    private final ClusterUnderTest cluster;
+    private final Clients clients;
+    private final EventLog log;
+
+    Round(ClusterUnderTest cluster, Clients clients, EventLog log) {
+        this.cluster = cluster;
+        this.clients = clients;
+        this.log = log;
+    }
+
+    /** Expects running clients; stops them, and returns the hash of the round's final state. */
+    long run(Scenario scenario, Duration duration, boolean verifiesIndex) throws Exception {
+        List<String> lastFront = List.of(cluster.getNames(NodeRole.FRONT).getLast());
+        try {
+            scenario.injectFaults(clients, duration);
+            cluster.waitUntilReady(cluster.getAllNames());
+            checkProgress();
+            if (verifiesIndex) {
+                cluster.killNodes(lastFront);
+            }
+        } finally {
+            clients.requestStop();
+        }
+        if (verifiesIndex) {
+            checkIndexConvergence();
+            cluster.launchNodes(lastFront);
+            cluster.waitUntilReady(lastFront);
+        }
+        clients.stop();
+        return clients.readFinalState(0);
+    }
+
+    /** Writes the history as gzipped JSON lines, and checks it. */
+    void checkHistory(Path historyFile) throws IOException {
+        List<Operation> history = clients.copyHistory(0);
+        try (SequenceWriter writer = new ObjectMapper()
+                .writer()
+                .withRootValueSeparator("\n")
+                .writeValues(new GZIPOutputStream(Files.newOutputStream(historyFile)))) {
+            writer.writeAll(history);
+        }
+        HistoryChecker.findViolations(history).forEach(log::reportViolation);
+        for (Operation operation : history) {
+            log.addCount("%s %s".formatted(operation.kind().isWrite() ? "writes" : "reads", operation.outcome()), 1);
+        }
+        log.printEvent("checked %d operations, %d of them successful; %d violations so far"
+                .formatted(
+                        history.size(), history.stream().filter(Operation::isOk).count(), log.getViolationCount()));
+    }
+
+    /** Every front server must complete a write and a search that were sent after the faults. */
+    private void checkProgress() throws InterruptedException {
+        long startNanos = System.nanoTime();
+        Set<String> withoutWrite = new HashSet<>(cluster.getNames(NodeRole.FRONT));
+        Set<String> withoutSearch = new HashSet<>(withoutWrite);
+        int seenCount = 0;
+        while (!withoutWrite.isEmpty() || !withoutSearch.isEmpty()) {
+            if (System.nanoTime() - startNanos > PROGRESS_TIMEOUT.toNanos()) {
+                log.reportViolation(
+                        Promise.PROGRESS,
+                        "After timeout=%s, fronts=%s have completed no write and fronts=%s no search"
+                                .formatted(PROGRESS_TIMEOUT, withoutWrite, withoutSearch));
+                return;
+            }
+            Thread.sleep(POLL_INTERVAL);
+            for (Operation operation : clients.copyHistory(seenCount)) {
+                seenCount++;
+                if (operation.isOk() && operation.startNanos() > startNanos) {
+                    if (operation.kind().isWrite()) {
+                        withoutWrite.remove(operation.front());
+                    } else if (operation.kind().isSearch() && operation.kind() != Operation.Kind.READ_OWNERS) {
+                        withoutSearch.remove(operation.front());
+                    }
+                }
+            }
+        }
+    }
+
+    /** {@code index verify} compares as of its start, so the first clean run must start within the limit. */
+    private void checkIndexConvergence() throws IOException, InterruptedException {
+        long stopNanos = System.nanoTime();
+        Commands.Result result;
+        do {
+            double startSeconds = EventLog.getSecondsSince(stopNanos);
+            result = cluster.runCommand("index", "verify");
+            if (result.exitStatus() == 0) {
+                log.addFigure("seconds from last write to start of clean `index verify`", startSeconds);
+                log.addFigure(
+                        "seconds from last write to end of clean `index verify`", EventLog.getSecondsSince(stopNanos));
+                return;
+            }
+            log.printEvent("`index verify` is not clean yet: " + result.output());
+        } while (EventLog.getSecondsSince(stopNanos) < INDEX_CONVERGENCE_SECONDS);
+        log.reportViolation(Promise.INDEX_CONVERGENCE, result.output());
+    }
+}

@@ -1,0 +1,196 @@
+package io.stratagraph.verification.faults.client;
+
+import io.stratagraph.verification.faults.history.Operation;
+import io.stratagraph.verification.faults.history.Operation.Row;
+import io.stratagraph.verification.faults.history.Operation.View;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Random;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeoutException;
+
+/**
+ * The concurrent clients of one round. Each sends to its own front server, so that a paused server stalls only its
+ * clients, and follows some writes with a search through another server.
+ */
+public final class Clients {
+    public enum Mix {
+        ALL,
+        /** Only blind writes of 100 vertices, and searches for them. */
+        REGISTERS
+    }
+
+    private static final Duration RETRY_TIMEOUT = Duration.ofSeconds(60);
+    private static final Duration RETRY_DELAY = Duration.ofMillis(20);
+
+    private final FrontConnections connections;
+    private final Requests requests;
+    private final Recorder recorder;
+    private final List<Future<?>> running = new ArrayList<>();
+    private volatile boolean isStopping;
+
+    public Clients(FrontConnections connections, String keyPrefix) {
+        this.connections = connections;
+        this.requests = new Requests(keyPrefix);
+        this.recorder = new Recorder(connections);
+    }
+
+    /** Creates the round's vertices and gives every register its first value. */
+    public void createVertices() throws InterruptedException, TimeoutException {
+        long deadlineNanos = System.nanoTime() + RETRY_TIMEOUT.toNanos();
+        while (true) {
+            try {
+                connections.submit(0, requests.createVertices());
+                break;
+            } catch (ExecutionException | TimeoutException | RuntimeException e) {
+                waitForRetry(deadlineNanos, e.toString());
+            }
+        }
+        for (int register = 0; register < Requests.REGISTER_COUNT; register++) {
+            Operation write = recorder.execute(0, requests.createRegisterWrite(register));
+            while (!write.isOk()) {
+                waitForRetry(deadlineNanos, write.error());
+                write = recorder.execute(0, requests.createRegisterWrite(register));
+            }
+        }
+    }
+
+    /** Starts clients that together take about {@code stepRate} steps a second; a step is one or two requests. */
+    public void start(Mix mix, int clientCount, int stepRate, long seed) {
+        ExecutorService executor =
+                Executors.newThreadPerTaskExecutor(Thread.ofPlatform().daemon().factory());
+        Random seeds = new Random(seed);
+        long intervalNanos = Duration.ofSeconds(clientCount).toNanos() / stepRate;
+        for (int client = 0; client < clientCount; client++) {
+            int frontIndex = client % connections.getFrontCount();
+            Random random = new Random(seeds.nextLong());
+            running.add(executor.submit(() -> {
+                while (!isStopping) {
+                    long nextNanos = System.nanoTime() + random.nextLong(2 * intervalNanos + 1);
+                    runStep(mix, frontIndex, random);
+                    Thread.sleep(Duration.ofNanos(nextNanos - System.nanoTime()));
+                }
+                return null;
+            }));
+        }
+        executor.shutdown();
+    }
+
+    /** Tells the clients to take no further step. */
+    public void requestStop() {
+        isStopping = true;
+    }
+
+    public void stop() throws InterruptedException, ExecutionException {
+        requestStop();
+        for (Future<?> client : running) {
+            client.get();
+        }
+    }
+
+    /** Reads everything that the round wrote, as part of its history, and returns a hash of the answers. */
+    public long readFinalState(int frontIndex) throws InterruptedException, TimeoutException {
+        long deadlineNanos = System.nanoTime() + RETRY_TIMEOUT.toNanos();
+        long hash = 0;
+        for (Request request : requests.createFullRead()) {
+            Operation read = recorder.execute(frontIndex, request);
+            while (!read.isOk()) {
+                waitForRetry(deadlineNanos, read.error());
+                read = recorder.execute(frontIndex, request);
+            }
+            hash = 31 * hash
+                    + read.rows().stream()
+                            .mapToLong(row -> row.toString().hashCode())
+                            .sum();
+        }
+        return hash;
+    }
+
+    /** Returns the operations in the order in which they were recorded, without the first {@code fromIndex}. */
+    public List<Operation> copyHistory(int fromIndex) {
+        return recorder.copyHistory(fromIndex);
+    }
+
+    private void runStep(Mix mix, int frontIndex, Random random) throws InterruptedException {
+        int choice = mix == Mix.REGISTERS ? 0 : random.nextInt(10);
+        if (choice < 4) {
+            runRegisterStep(frontIndex, random);
+        } else if (choice < 8) {
+            runGroupStep(frontIndex, random);
+        } else {
+            runOwnerStep(frontIndex, random);
+        }
+    }
+
+    private void runRegisterStep(int frontIndex, Random random) throws InterruptedException {
+        int register = pickSkewed(random, Requests.REGISTER_COUNT);
+        switch (random.nextInt(5)) {
+            case 0 -> recorder.execute(frontIndex, requests.createRegisterRead(register));
+            case 1 -> recorder.execute(frontIndex, requests.createRegisterSearch(register));
+            default -> {
+                Request write = requests.createRegisterWrite(register);
+                if (recorder.execute(frontIndex, write).isOk() && random.nextInt(3) == 0) {
+                    recorder.execute(pickOtherFront(frontIndex), requests.createValueSearch(write));
+                }
+            }
+        }
+    }
+
+    private void runGroupStep(int frontIndex, Random random) throws InterruptedException {
+        int group = pickSkewed(random, Requests.GROUP_COUNT);
+        int color = random.nextInt(Requests.COLOR_COUNT);
+        switch (random.nextInt(6)) {
+            case 0 -> recorder.execute(frontIndex, requests.createGroupRead(group, color));
+            case 1, 2 -> recorder.execute(frontIndex, requests.createGroupSearch(group, color));
+            default -> {
+                List<String> items = new ArrayList<>(requests.getItems(group));
+                Collections.shuffle(items, random);
+                int writeCount = 1 + random.nextInt(2);
+                // An item that is read but not written exposes write skew.
+                int itemCount = writeCount + random.nextInt(2);
+                boolean isIdempotent = random.nextInt(4) == 0;
+                Request append =
+                        requests.createAppend(group, items.subList(0, itemCount), writeCount, color, isIdempotent);
+                recorder.executeRepeatedly(frontIndex, append, isIdempotent ? 2 : 1);
+            }
+        }
+    }
+
+    private void runOwnerStep(int frontIndex, Random random) throws InterruptedException {
+        int hub = pickSkewed(random, Requests.HUB_COUNT);
+        if (random.nextBoolean()) {
+            recorder.execute(frontIndex, requests.createClaim(hub, random.nextInt(Requests.EMAILS_PER_HUB)));
+            return;
+        }
+        List<Row> owners = recorder.execute(frontIndex, requests.createOwnerRead(hub, random.nextBoolean()))
+                .getRows(View.SEARCH);
+        if (!owners.isEmpty() && random.nextInt(3) > 0) {
+            recorder.execute(
+                    frontIndex,
+                    requests.createRelease(
+                            hub, owners.get(random.nextInt(owners.size())).key()));
+        }
+    }
+
+    private int pickOtherFront(int frontIndex) {
+        return (frontIndex + 1) % connections.getFrontCount();
+    }
+
+    /** Favors low indexes, so that some keys are contended. */
+    private static int pickSkewed(Random random, int count) {
+        return (int) (Math.pow(random.nextDouble(), 2) * count);
+    }
+
+    private static void waitForRetry(long deadlineNanos, String error) throws InterruptedException, TimeoutException {
+        if (System.nanoTime() > deadlineNanos) {
+            throw new TimeoutException(
+                    "A request still fails after timeout=%s without faults: %s".formatted(RETRY_TIMEOUT, error));
+        }
+        Thread.sleep(RETRY_DELAY);
+    }
+}

@@ -1,0 +1,80 @@
+package io.stratagraph.verification.faults.client;
+
+import io.stratagraph.cli.cluster.LocalNode;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import org.apache.tinkerpop.gremlin.driver.Client;
+import org.apache.tinkerpop.gremlin.driver.Cluster;
+import org.apache.tinkerpop.gremlin.driver.RequestOptions;
+import org.apache.tinkerpop.gremlin.driver.Result;
+import org.apache.tinkerpop.gremlin.driver.ResultSet;
+import org.apache.tinkerpop.gremlin.process.traversal.Traversal;
+import org.apache.tinkerpop.gremlin.process.traversal.Traverser;
+import org.apache.tinkerpop.gremlin.util.ser.Serializers;
+
+/** One stock driver per front server, so that the caller chooses the server of each request. */
+public final class FrontConnections implements AutoCloseable {
+    private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(10);
+    private static final int CONNECTION_TIMEOUT_MILLIS = 1000;
+    private static final int RECONNECT_INTERVAL_MILLIS = 200;
+    private static final int MAX_REQUESTS_PER_CONNECTION = 1024;
+
+    private final List<LocalNode> fronts;
+    private final List<Cluster> drivers = new ArrayList<>();
+    private final List<Client> clients = new ArrayList<>();
+
+    public FrontConnections(List<LocalNode> fronts) {
+        this.fronts = fronts;
+        for (LocalNode front : fronts) {
+            Cluster driver = Cluster.build(LocalNode.HOST)
+                    .port(front.port())
+                    .serializer(Serializers.GRAPHBINARY_V1)
+                    .nioPoolSize(1)
+                    .workerPoolSize(2)
+                    .minConnectionPoolSize(1)
+                    .maxConnectionPoolSize(2)
+                    .maxInProcessPerConnection(MAX_REQUESTS_PER_CONNECTION)
+                    .maxSimultaneousUsagePerConnection(MAX_REQUESTS_PER_CONNECTION)
+                    .maxWaitForConnection(CONNECTION_TIMEOUT_MILLIS)
+                    .maxWaitForClose(CONNECTION_TIMEOUT_MILLIS)
+                    .reconnectInterval(RECONNECT_INTERVAL_MILLIS)
+                    .create();
+            drivers.add(driver);
+            clients.add(driver.connect().alias("g"));
+        }
+    }
+
+    public int getFrontCount() {
+        return fronts.size();
+    }
+
+    public String getFrontName(int frontIndex) {
+        return fronts.get(frontIndex).name();
+    }
+
+    /** Sends the traversal as bytecode and returns its results, with bulked traversers expanded. */
+    public List<Object> submit(int frontIndex, Traversal<?, ?> traversal)
+            throws InterruptedException, ExecutionException, TimeoutException {
+        List<Result> results = clients.get(frontIndex)
+                .submitAsync(traversal.asAdmin().getBytecode(), RequestOptions.EMPTY)
+                .thenCompose(ResultSet::all)
+                .get(REQUEST_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS);
+        List<Object> values = new ArrayList<>();
+        for (Result result : results) {
+            Traverser<?> traverser = (Traverser<?>) result.getObject();
+            for (long i = 0; i < traverser.bulk(); i++) {
+                values.add(traverser.get());
+            }
+        }
+        return values;
+    }
+
+    @Override
+    public void close() {
+        drivers.parallelStream().forEach(Cluster::close);
+    }
+}

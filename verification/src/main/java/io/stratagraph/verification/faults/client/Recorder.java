@@ -1,0 +1,121 @@
+package io.stratagraph.verification.faults.client;
+
+import io.stratagraph.verification.faults.history.Operation;
+import io.stratagraph.verification.faults.history.Operation.Outcome;
+import io.stratagraph.verification.faults.history.Operation.Row;
+import io.stratagraph.verification.faults.history.Operation.View;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.TimeoutException;
+import org.apache.tinkerpop.gremlin.driver.exception.ResponseException;
+import org.apache.tinkerpop.gremlin.structure.T;
+
+/** Sends requests and keeps the history of one round. Thread-safe. */
+final class Recorder {
+    private final FrontConnections connections;
+    private final List<Operation> history = new ArrayList<>();
+
+    Recorder(FrontConnections connections) {
+        this.connections = connections;
+    }
+
+    /** Sends a request once and records it. */
+    Operation execute(int frontIndex, Request request) throws InterruptedException {
+        return record(send(frontIndex, request));
+    }
+
+    /**
+     * Sends a request with an idempotency key to {@code sendCount} front servers in turn, whatever they answer, and
+     * records one operation: the first acknowledgement, or else the weakest statement about its outcome.
+     */
+    Operation executeRepeatedly(int frontIndex, Request request, int sendCount) throws InterruptedException {
+        Operation first = send(frontIndex, request);
+        Operation decisive = first;
+        for (int i = 1; i < sendCount; i++) {
+            Operation next = send((frontIndex + i) % connections.getFrontCount(), request);
+            if (next.outcome() == Outcome.UNEXPECTED || next.outcome() == Outcome.CONSTRAINT_VIOLATION) {
+                decisive = next;
+                break;
+            }
+            if (!decisive.isOk() && decisive.outcome() != Outcome.UNEXPECTED && next.mayBeApplied()) {
+                decisive = next;
+            }
+        }
+        return record(new Operation(
+                request.id(),
+                request.kind(),
+                decisive.front(),
+                request.keys(),
+                request.value(),
+                first.startNanos(),
+                decisive.endNanos(),
+                decisive.outcome(),
+                decisive.error(),
+                decisive.rows()));
+    }
+
+    synchronized List<Operation> copyHistory(int fromIndex) {
+        return List.copyOf(history.subList(fromIndex, history.size()));
+    }
+
+    private synchronized Operation record(Operation operation) {
+        history.add(operation);
+        return operation;
+    }
+
+    private Operation send(int frontIndex, Request request) throws InterruptedException {
+        long startNanos = System.nanoTime();
+        List<Object> results = List.of();
+        Outcome outcome = Outcome.OK;
+        String error = "";
+        try {
+            results = connections.submit(frontIndex, request.traversal());
+        } catch (ExecutionException | TimeoutException | RuntimeException e) {
+            Throwable cause = e;
+            while (!(cause instanceof ResponseException) && cause.getCause() != null) {
+                cause = cause.getCause();
+            }
+            error = cause instanceof ResponseException ? String.valueOf(cause.getMessage()) : cause.toString();
+            outcome = cause instanceof ResponseException ? classifyError(error) : Outcome.UNKNOWN;
+        }
+        long endNanos = System.nanoTime();
+        return new Operation(
+                request.id(),
+                request.kind(),
+                connections.getFrontName(frontIndex),
+                request.keys(),
+                request.value(),
+                startNanos,
+                endNanos,
+                outcome,
+                error,
+                results.stream().map(Recorder::toRow).toList());
+    }
+
+    private static Outcome classifyError(String message) {
+        return switch (message.substring(0, message.indexOf(':') + 1)) {
+            case "RETRYABLE:" -> Outcome.RETRYABLE;
+            case "UNKNOWN_OUTCOME:" -> Outcome.UNKNOWN;
+            case "CONSTRAINT_VIOLATION:" -> Outcome.CONSTRAINT_VIOLATION;
+            default -> Outcome.UNEXPECTED;
+        };
+    }
+
+    /** A result is a projected row or an element map with one property. */
+    private static Row toRow(Object result) {
+        Map<?, ?> map = (Map<?, ?>) result;
+        if (map.containsKey("view")) {
+            return new Row(
+                    View.valueOf(String.valueOf(map.get("view"))),
+                    String.valueOf(map.get("key")).intern(),
+                    String.valueOf(map.get("value")).intern());
+        }
+        boolean isItem = map.containsKey("log");
+        return new Row(
+                isItem ? View.SEARCH : View.VALUE,
+                String.valueOf(map.get(T.id)).intern(),
+                String.valueOf(map.get(isItem ? "log" : "value")).intern());
+    }
+}

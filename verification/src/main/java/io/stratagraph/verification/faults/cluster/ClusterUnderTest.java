@@ -1,0 +1,230 @@
+package io.stratagraph.verification.faults.cluster;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import io.stratagraph.cli.cluster.LocalCluster;
+import io.stratagraph.cli.cluster.LocalNode;
+import io.stratagraph.protocol.cluster.NodeRole;
+import java.io.IOException;
+import java.net.HttpURLConnection;
+import java.net.URI;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.TimeoutException;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** A local cluster, and what an operator or a failure can do to it: commands, signals and changes to its files. */
+public final class ClusterUnderTest implements AutoCloseable {
+    private static final Duration READY_TIMEOUT = Duration.ofMinutes(5);
+    private static final Duration POLL_INTERVAL = Duration.ofMillis(50);
+    private static final int HTTP_TIMEOUT_MILLIS = 2000;
+    private static final int SPARE_NODE_COUNT = 8;
+    private static final String BIND_OPTION = "--bind=" + ProxyNetwork.NODE_HOST;
+
+    private final LocalCluster launcher;
+    private final @Nullable ProxyNetwork network;
+    private final boolean stopsOnClose;
+
+    private ClusterUnderTest(LocalCluster launcher, @Nullable ProxyNetwork network, boolean stopsOnClose) {
+        this.launcher = launcher;
+        this.network = network;
+        this.stopsOnClose = stopsOnClose;
+    }
+
+    public static ClusterUnderTest start(ClusterOptions options) throws IOException, InterruptedException {
+        boolean isNew = !LocalCluster.exists(options.directory);
+        ProxyNetwork network = null;
+        if (isNew && !options.isDirect) {
+            int nodeCount = options.frontCount + options.storageCount + options.indexCount;
+            network = new ProxyNetwork(options.basePort, 2 * (nodeCount + SPARE_NODE_COUNT));
+        } else if (!isNew
+                && Files.readString(options.directory.resolve("cluster.json")).contains(BIND_OPTION)) {
+            List<LocalNode> nodes = LocalCluster.open(options.directory).getNodes();
+            int firstPort = nodes.getFirst().port();
+            network = new ProxyNetwork(firstPort, nodes.getLast().adminPort() - firstPort + 2 * SPARE_NODE_COUNT);
+        }
+        List<String> arguments = new ArrayList<>(List.of(
+                "cluster",
+                "start",
+                "--directory=" + options.directory,
+                "--front=" + options.frontCount,
+                "--storage=" + options.storageCount,
+                "--index=" + options.indexCount,
+                "--replicas=" + options.replicaCount,
+                "--base-port=" + options.basePort,
+                "--memory-mib=" + options.memoryMebibytes));
+        options.nodeOptions.forEach(option -> arguments.add("--node-option=" + option));
+        if (network != null) {
+            arguments.add("--node-option=" + BIND_OPTION);
+        }
+        Commands.runStratagraph(arguments.toArray(String[]::new)).requireSuccess();
+        return new ClusterUnderTest(LocalCluster.open(options.directory), network, isNew || network != null);
+    }
+
+    public LocalCluster getLauncher() {
+        return launcher;
+    }
+
+    public Optional<ProxyNetwork> findNetwork() {
+        return Optional.ofNullable(network);
+    }
+
+    public List<String> getNames(NodeRole role) {
+        return launcher.getNodes(role).stream().map(LocalNode::name).toList();
+    }
+
+    public List<String> getAllNames() {
+        return launcher.getNodes().stream().map(LocalNode::name).toList();
+    }
+
+    public int getReplicaCount() throws IOException {
+        JsonNode file = new ObjectMapper()
+                .readTree(launcher.getDirectory().resolve("cluster.json").toFile());
+        return file.required("shape").required("replica_count").asInt();
+    }
+
+    /** Runs a command against a running front server. */
+    public Commands.Result runCommand(String... arguments) throws IOException, InterruptedException {
+        return Commands.runStratagraph(
+                Stream.concat(Stream.of(arguments), Stream.of("--endpoint=" + launcher.findRunningFront("")))
+                        .toArray(String[]::new));
+    }
+
+    /** Returns the answer of {@code cluster status}, which is retried while an election is in progress. */
+    public JsonNode getStatus() throws IOException, InterruptedException {
+        long deadlineNanos = System.nanoTime() + READY_TIMEOUT.toNanos();
+        Commands.Result result;
+        do {
+            result = runCommand("cluster", "status", "--json");
+        } while (result.exitStatus() != 0 && System.nanoTime() < deadlineNanos);
+        String output = result.requireSuccess().output();
+        return new ObjectMapper().readTree(output.substring(output.indexOf('{')));
+    }
+
+    /** Sends a signal such as STOP or CONT to those of the nodes that have a process. */
+    public void sendSignal(String signal, List<String> names) throws IOException, InterruptedException {
+        List<String> pids = launcher.getNodes().stream()
+                .filter(node ->
+                        names.contains(node.name()) && node.findProcess().isPresent())
+                .map(node -> Long.toString(node.pid()))
+                .toList();
+        if (!pids.isEmpty()) {
+            Commands.runTool("sh", "-c", "kill -s " + signal + " " + String.join(" ", pids));
+        }
+    }
+
+    /** Sends SIGKILL to all of the nodes at once, and returns when they have ended. */
+    public void killNodes(List<String> names) throws IOException, InterruptedException {
+        sendSignal("KILL", names);
+        for (String name : names) {
+            launcher.killNode(name);
+        }
+    }
+
+    public void launchNodes(List<String> names) throws IOException {
+        for (String name : names) {
+            launcher.launchNode(name);
+        }
+    }
+
+    public Path getDataDirectory(String name) {
+        return Path.of(launcher.getNode(name).dataDirectory());
+    }
+
+    public void emptyDisk(String name) throws IOException, InterruptedException {
+        Commands.runTool("find", getDataDirectory(name).toString(), "-mindepth", "1", "-delete");
+    }
+
+    /** Copies the disk of a running node while it is paused, which gives the state after a crash at that time. */
+    public void saveDisk(String name) throws IOException, InterruptedException {
+        Commands.runTool("rm", "-rf", getSavedDisk(name));
+        sendSignal("STOP", List.of(name));
+        try {
+            waitUntilStopped(launcher.getNode(name).pid());
+            Commands.runTool(
+                    "cp", "-a", "--sparse=always", getDataDirectory(name).toString(), getSavedDisk(name));
+        } finally {
+            sendSignal("CONT", List.of(name));
+        }
+    }
+
+    /** Replaces the disk of a dead node with the copy from {@link #saveDisk}. */
+    public void restoreDisk(String name) throws IOException, InterruptedException {
+        Commands.runTool("rm", "-rf", getDataDirectory(name).toString());
+        Files.move(Path.of(getSavedDisk(name)), getDataDirectory(name));
+    }
+
+    /** Waits until every node answers 200 on /health. A node that has exited by itself is an error. */
+    public void waitUntilReady(List<String> names) throws InterruptedException, TimeoutException {
+        long deadlineNanos = System.nanoTime() + READY_TIMEOUT.toNanos();
+        for (LocalNode node : launcher.getNodes()) {
+            while (names.contains(node.name())
+                    && fetchAdminPage(node, "/health").isEmpty()) {
+                if (node.findProcess().isEmpty()) {
+                    throw new IllegalStateException("node=%s has exited; see its log".formatted(node.name()));
+                }
+                if (System.nanoTime() > deadlineNanos) {
+                    throw new TimeoutException(
+                            "node=%s is not ready after timeout=%s".formatted(node.name(), READY_TIMEOUT));
+                }
+                Thread.sleep(POLL_INTERVAL);
+            }
+        }
+    }
+
+    /** Returns the page if the node answers with status 200. */
+    public static Optional<String> fetchAdminPage(LocalNode node, String path) {
+        try {
+            HttpURLConnection connection = (HttpURLConnection)
+                    URI.create("http://" + node.toAdminAddress() + path).toURL().openConnection();
+            connection.setConnectTimeout(HTTP_TIMEOUT_MILLIS);
+            connection.setReadTimeout(HTTP_TIMEOUT_MILLIS);
+            try {
+                return Optional.of(new String(connection.getInputStream().readAllBytes(), StandardCharsets.UTF_8));
+            } finally {
+                connection.disconnect();
+            }
+        } catch (IOException e) {
+            return Optional.empty();
+        }
+    }
+
+    @Override
+    public void close() throws IOException, InterruptedException {
+        if (stopsOnClose) {
+            launcher.close();
+        } else {
+            sendSignal("CONT", getAllNames());
+        }
+        findNetwork().ifPresent(ProxyNetwork::close);
+    }
+
+    private String getSavedDisk(String name) {
+        return getDataDirectory(name) + ".saved";
+    }
+
+    /** A thread finishes its system call before it stops, and may still change files until then. */
+    private static void waitUntilStopped(long pid) throws IOException, InterruptedException {
+        try (Stream<Path> threads = Files.list(Path.of("/proc/" + pid + "/task"))) {
+            for (Path thread : threads.toList()) {
+                while (isThreadRunning(thread)) {
+                    Thread.sleep(1);
+                }
+            }
+        }
+    }
+
+    private static boolean isThreadRunning(Path thread) {
+        try {
+            return Files.readString(thread.resolve("stat")).matches("(?s).*\\) [RSD] .*");
+        } catch (IOException e) {
+            return false;
+        }
+    }
+}

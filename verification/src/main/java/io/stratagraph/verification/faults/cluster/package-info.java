@@ -1,0 +1,1 @@
+package io.stratagraph.verification.faults.cluster;
