@@ -60,6 +60,7 @@ The last was missed in 600 seeds while the outcome window was drawn from 1 to 3 
 | 9 in 2,500 | After a rebuild, replicas refuse older snapshots for good, yet the front server retried the same snapshot for 1.5 s and failed | It retries at a new snapshot |
 | 1 in 1,500 | **Deadlock.** A metadata voter that had been added later lost its disk while the others restarted. It opened its replica only on seeing a map, a map needs a leader, and the unanimous election needed its vote | A node without a map opens a replica when it is asked for a timestamp |
 | 1 in about 12,000 | A finished rebuild waited up to 1 s for the next idle poll, while searches failed | It pulls at once |
+| 1 in about 5,000 | **Deadlock.** With five replicas, one node was draining when another died. The moves in progress could not finish with a dead target, and they filled the limit of two moves per node, so its repair never started | Such moves do not count toward the limit |
 
 All but the first involve a schema change, a rebuild or a replica move.
 

@@ -13,6 +13,9 @@ final class SimulatedStore implements KeyValueStore {
     /** A flush writes a table and a manifest, so it takes several syncs. */
     private static final int SYNCS_PER_FLUSH = 8;
 
+    /** A store on a disk this slow reports that its compactions are behind. */
+    private static final long OVERLOAD_SYNC_NANOS = 100_000_000;
+
     private final SimulatedNode node;
     private final SimulatedLoop loop;
     private final VersionHistory<ImmutableTree> history;
@@ -49,7 +52,7 @@ final class SimulatedStore implements KeyValueStore {
 
     @Override
     public boolean isOverloaded() {
-        return false;
+        return node.drawSyncNanos() > OVERLOAD_SYNC_NANOS;
     }
 
     @Override

@@ -42,7 +42,8 @@ final class ReplicaPlanner {
         map.getNodes(role).forEach(node -> zones.put(node.name(), node.zone()));
         for (ReplicaSet set : sets) {
             set.targets.forEach(name -> replicaCounts.merge(name, 1, Integer::sum));
-            if (set.isMoving() && set.isChangeable) {
+            // A move cannot finish while another of its targets is dead, so it must not hold up that target's repair.
+            if (set.isMoving() && set.isChangeable && set.targets.stream().noneMatch(this::mustVacate)) {
                 incomingCounts.merge(set.targets.getLast(), 1, Integer::sum);
             }
         }

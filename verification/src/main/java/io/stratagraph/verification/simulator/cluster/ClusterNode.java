@@ -10,6 +10,7 @@ import io.stratagraph.runtime.NodeRuntime;
 import io.stratagraph.simulation.SimulatedNode;
 import io.stratagraph.storage.StorageNode;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** A simulated machine and the production node that runs on it. */
@@ -59,10 +60,10 @@ public final class ClusterNode {
         return machine.isRunning() ? storage : null;
     }
 
-    /** Cuts the power for good. */
-    public void retire() {
+    /** Applies {@code stop} and never starts the node again. */
+    public void retire(Consumer<SimulatedNode> stop) {
         isRetired = true;
-        machine.crash();
+        stop.accept(machine);
     }
 
     public boolean isRetired() {

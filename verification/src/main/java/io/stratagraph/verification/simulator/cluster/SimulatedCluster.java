@@ -57,8 +57,9 @@ public final class SimulatedCluster {
         return node;
     }
 
+    /** Ends the process of a decommissioned node for good. */
     public void removeNode(ClusterNode node) {
-        node.retire();
+        node.retire(SimulatedNode::kill);
         nodes.remove(node);
     }
 

@@ -2,6 +2,7 @@ package io.stratagraph.verification.simulator.fault;
 
 import io.stratagraph.model.StratagraphException;
 import io.stratagraph.protocol.cluster.Decommission;
+import io.stratagraph.simulation.SimulatedNode;
 import io.stratagraph.verification.simulator.cluster.ClusterNode;
 import io.stratagraph.verification.simulator.cluster.OperatorClient;
 import io.stratagraph.verification.simulator.cluster.SimulatedCluster;
@@ -30,7 +31,7 @@ final class MembershipFaults {
         return Map.of(
                 "new node", this::addNode,
                 "decommission", victim -> replace(victim, () -> {}),
-                "permanent loss", victim -> replace(victim, victim::retire));
+                "permanent loss", victim -> replace(victim, () -> victim.retire(SimulatedNode::crash)));
     }
 
     /** Returns the nodes whose decommission has not finished. */

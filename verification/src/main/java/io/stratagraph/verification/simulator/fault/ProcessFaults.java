@@ -1,6 +1,7 @@
 package io.stratagraph.verification.simulator.fault;
 
 import io.stratagraph.simulation.SimulatedNode;
+import io.stratagraph.storage.StorageNode;
 import io.stratagraph.verification.simulator.cluster.ClusterNode;
 import io.stratagraph.verification.simulator.cluster.SimulatedCluster;
 import java.time.Duration;
@@ -10,16 +11,24 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
 
 /** Kills, power losses, pauses and clock errors. */
 record ProcessFaults(SimulatedCluster cluster, RandomGenerator random) {
     Map<String, Fault> getFaults() {
         return Map.of(
-                "kill", victim -> stop(List.of(victim), SimulatedNode::kill),
-                "power loss", victim -> stop(List.of(victim), SimulatedNode::crash),
-                "power loss of several nodes", victim -> stop(drawGroup(victim), SimulatedNode::crash),
-                "pause", this::pause,
-                "clock error", this::skewClock);
+                "kill",
+                victim -> stop(List.of(victim), SimulatedNode::kill),
+                "power loss",
+                victim -> stop(List.of(victim), SimulatedNode::crash),
+                "power loss of several nodes",
+                victim -> stop(drawGroup(victim), SimulatedNode::crash),
+                "graceful restart",
+                ProcessFaults::stopGracefully,
+                "pause",
+                this::pause,
+                "clock error",
+                this::skewClock);
     }
 
     /** Returns a majority of the victim's tier, all of that tier, or the whole cluster. */
@@ -36,6 +45,20 @@ record ProcessFaults(SimulatedCluster cluster, RandomGenerator random) {
     private static Runnable stop(List<ClusterNode> nodes, Consumer<SimulatedNode> action) {
         nodes.forEach(node -> action.accept(node.getMachine()));
         return () -> nodes.forEach(ClusterNode::start);
+    }
+
+    private static @Nullable Runnable stopGracefully(ClusterNode victim) {
+        StorageNode node = victim.findStorage();
+        if (node == null || victim.getMachine().isPaused()) {
+            return null;
+        }
+        node.handOffLeadership().thenRun(victim.getMachine()::kill);
+        return () -> {
+            if (node.equals(victim.findStorage())) {
+                victim.getMachine().kill();
+            }
+            victim.start();
+        };
     }
 
     private Runnable pause(ClusterNode victim) {

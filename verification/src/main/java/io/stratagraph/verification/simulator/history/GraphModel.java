@@ -92,7 +92,8 @@ final class GraphModel {
         EdgeKey key = edge.key();
         if (!vertices.containsKey(key.outVertex()) || !vertices.containsKey(key.inVertex())) {
             rejection = ErrorCode.INVALID_REQUEST;
-        } else if (edges.keySet().stream().anyMatch(other -> other.localId().equals(key.localId()))) {
+        } else if (key.supplied()
+                && edges.keySet().stream().anyMatch(other -> other.localId().equals(key.localId()))) {
             rejection = ErrorCode.CONSTRAINT_VIOLATION;
         } else {
             edges.put(key, edge);

@@ -4,8 +4,8 @@ import io.stratagraph.model.graph.PropertyValue;
 import io.stratagraph.model.graph.VertexRecord;
 import io.stratagraph.model.query.PropertyOrder;
 import io.stratagraph.model.query.VertexQuery;
-import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -30,11 +30,13 @@ final class Results {
     static <T> void checkSelection(List<T> matches, List<T> actual, int limit, @Nullable Comparator<T> order) {
         List<T> expected =
                 order == null ? matches : matches.stream().sorted(order).toList();
-        List<T> unseen = new ArrayList<>(matches);
+        Map<T, Integer> unseenCounts = new HashMap<>();
+        matches.forEach(match -> unseenCounts.merge(match, 1, Integer::sum));
         boolean isValid = actual.size() == Math.min(limit, matches.size());
         for (int index = 0; isValid && index < actual.size(); index++) {
             T item = actual.get(index);
-            isValid = unseen.remove(item) && (order == null || order.compare(item, expected.get(index)) == 0);
+            isValid = unseenCounts.merge(item, -1, Integer::sum) >= 0
+                    && (order == null || order.compare(item, expected.get(index)) == 0);
         }
         if (!isValid) {
             throw new Violation("expected %d of %s".formatted(Math.min(limit, matches.size()), expected));

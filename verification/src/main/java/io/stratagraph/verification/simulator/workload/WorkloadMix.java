@@ -7,6 +7,9 @@ import java.util.function.Supplier;
 
 /** The operations of one run: a random subset of all kinds, so that each seed stresses something else. */
 public final class WorkloadMix {
+    /** Bulk writes make a run several times slower, so only one seed in this many has them. */
+    private static final int BULK_SEED_INTERVAL = 8;
+
     private final Accounts accounts;
     private final List<Supplier<Operation>> generators = new ArrayList<>();
 
@@ -23,6 +26,9 @@ public final class WorkloadMix {
                 int weight = accounts.drawFrom(List.of(0, 0, 1, 1, 3));
                 Collections.nCopies(weight, workload.getGenerators()).forEach(generators::addAll);
             }
+        }
+        if (accounts.getRandom().nextInt(BULK_SEED_INTERVAL) == 0) {
+            generators.addAll(new BulkWorkload(accounts).getGenerators());
         }
     }
 
