@@ -78,7 +78,7 @@ responses.
 | Serial collector, 256 MiB young generation | 186, 142, 195 against 151, 153, 191 |
 | Serial collector, 24 MiB young generation, to keep allocation in cache | 173, 122, 124 against 118, 119, 123 |
 | Netty without leak detection, access checks and recycling | 156, 139, 193 against 151, 153, 191 |
-| Parallel collector with huge pages | 108, 109, 114 against 118, 119, 123; a repeat gave 97, 97 against 102, 87 |
+| Parallel collector with huge pages | 108, 109, 114 against 118, 119, 123; a repeat gave 97, 97, 99 against 102, 87, 103 |
 
 Not built: fetching the timestamp alongside the first hop, and one message per node for the reads of all requests. The
 RPC layer already puts those in one frame, and a shared message would make every read wait for the slowest.
@@ -93,6 +93,8 @@ The differences that it reported, and what each was:
 | `has(key, eq([0]))` | GraphBinary sends a collection operand as its items, so the server receives `eq(0)` | The generator avoids set operands |
 | `V().hasId(7, 7)` | TinkerGraph turns the filter into a look-up and returns the vertex twice | Documented; the generator uses distinct ids |
 | `range(1, 2).limit(0).count()` | TinkerPop merges the ranges into a step that discards `count()` too | Documented; the generator separates ranges |
+
+After these, seeds 100 to 124 (5,000 writes and 20,000 reads, each read on both paths) showed no difference.
 
 Its graphs are too small to page, so `FastPathWorkTest` covers paging, order across pages and read counts at degree
 12,000.
