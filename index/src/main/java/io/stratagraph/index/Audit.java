@@ -14,7 +14,6 @@ import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.NavigableMap;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -33,7 +32,7 @@ final class Audit {
     private final List<LoggedRecord> records = new ArrayList<>();
     private @Nullable KeyValueSnapshot snapshot;
     /** By index id; null until the audit is aligned, and constant afterwards. */
-    private @Nullable Map<Integer, NavigableMap<byte[], PostingChange>> changes;
+    private @Nullable Map<Integer, ChangeBuffer> changes;
 
     private int runningPageCount;
     private boolean closed;
@@ -62,12 +61,12 @@ final class Audit {
         if (changes != null) {
             return;
         }
-        Map<Integer, NavigableMap<byte[], PostingChange>> changesByIndex = new HashMap<>();
+        Map<Integer, ChangeBuffer> changesByIndex = new HashMap<>();
         for (LoggedRecord logged : records) {
             if (logged.position() <= logEnds.getOrDefault(logged.partitionId(), 0L)) {
                 IntentRecord record = logged.record();
                 changesByIndex
-                        .computeIfAbsent(record.indexId(), indexId -> IndexPostings.createLayer())
+                        .computeIfAbsent(record.indexId(), indexId -> new ChangeBuffer())
                         .put(Postings.encode(record), record.live() ? PostingChange.LIVE : PostingChange.RETIRED);
             }
         }
@@ -80,8 +79,7 @@ final class Audit {
         if (closed || source == null || changes == null) {
             throw StratagraphException.retryable("The audit of index shard=%d has ended".formatted(shardId));
         }
-        NavigableMap<byte[], PostingChange> layer =
-                changes.getOrDefault(request.indexId(), IndexPostings.createLayer());
+        ChangeBuffer layer = changes.getOrDefault(request.indexId(), new ChangeBuffer());
         runningPageCount++;
         return loop.runInBackground(() -> readDigestPage(source, layer, request))
                 .whenComplete((page, error) -> {
@@ -97,7 +95,7 @@ final class Audit {
     }
 
     private AuditMethods.DigestPage readDigestPage(
-            KeyValueSnapshot source, NavigableMap<byte[], PostingChange> layer, AuditMethods.DigestRequest request) {
+            KeyValueSnapshot source, ChangeBuffer layer, AuditMethods.DigestRequest request) {
         PostingDigest digest = new PostingDigest(BitSet.valueOf(request.selectedBuckets()));
         KeyRange range = new KeyRange(request.cursor(), IndexKeys.encodeTag(0xFF));
         byte[] prefix = StoreKeys.getIndexPrefix(shardId, request.indexId());

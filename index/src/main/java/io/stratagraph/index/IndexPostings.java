@@ -7,8 +7,6 @@ import io.stratagraph.protocol.index.SearchRequest;
 import io.stratagraph.runtime.KeyValueReader;
 import io.stratagraph.runtime.WriteBatch;
 import java.util.List;
-import java.util.NavigableMap;
-import java.util.TreeMap;
 import java.util.function.Consumer;
 
 /**
@@ -23,9 +21,9 @@ final class IndexPostings {
     private final int id;
     private final byte[] prefix;
     private final RetiredPostings retired;
-    private NavigableMap<byte[], PostingChange> recentChanges = createLayer();
+    private ChangeBuffer recentChanges = new ChangeBuffer();
     /** Read by the write-back thread; never modified. */
-    private NavigableMap<byte[], PostingChange> frozenChanges = createLayer();
+    private ChangeBuffer frozenChanges = new ChangeBuffer();
 
     /** If true, the live postings are exactly those of storage at the shard's applied positions. */
     private boolean built;
@@ -35,10 +33,6 @@ final class IndexPostings {
         this.prefix = StoreKeys.getIndexPrefix(shardId, id);
         this.retired = new RetiredPostings(state.collectionWatermark(), maxRetiredBytes);
         this.built = state.built();
-    }
-
-    static NavigableMap<byte[], PostingChange> createLayer() {
-        return new TreeMap<>(Postings.ASCENDING);
     }
 
     int getId() {
@@ -63,10 +57,10 @@ final class IndexPostings {
         byte[] posting = Postings.encode(record);
         if (!record.live()) {
             retired.add(posting, record.timestamp());
-            recentChanges.compute(posting, (key, old) -> old == PostingChange.ADDED ? null : PostingChange.RETIRED);
+            recentChanges.update(posting, old -> old == PostingChange.ADDED ? null : PostingChange.RETIRED);
         } else if (built) {
             // Storage makes a posting live only if it was not.
-            recentChanges.merge(posting, PostingChange.ADDED, (old, added) -> PostingChange.LIVE);
+            recentChanges.update(posting, old -> old == null ? PostingChange.ADDED : PostingChange.LIVE);
         } else {
             // A build applies records that its scan already reflects.
             recentChanges.put(posting, PostingChange.LIVE);
@@ -81,7 +75,7 @@ final class IndexPostings {
         if (request.ranges().isEmpty()) {
             return new SearchPage(List.of(), null);
         }
-        NavigableMap<byte[], PostingChange> possiblyLive = createLayer();
+        ChangeBuffer possiblyLive = new ChangeBuffer();
         Consumer<byte[]> collector = posting -> {
             if (request.ranges().contains(posting)) {
                 possiblyLive.put(posting, PostingChange.LIVE);
@@ -125,9 +119,9 @@ final class IndexPostings {
 
     /** Starts a write-back, and returns the task that adds its changes to a batch on any thread. */
     Consumer<WriteBatch> freezeChanges() {
-        NavigableMap<byte[], PostingChange> changes = recentChanges;
+        ChangeBuffer changes = recentChanges;
         frozenChanges = changes;
-        recentChanges = createLayer();
+        recentChanges = new ChangeBuffer();
         return batch -> changes.forEach((posting, change) -> {
             byte[] key = StoreKeys.getPostingKey(prefix, posting);
             if (change == PostingChange.RETIRED) {
@@ -140,6 +134,6 @@ final class IndexPostings {
 
     /** Ends a write-back: the store now has the frozen changes. */
     void releaseFrozenChanges() {
-        frozenChanges = createLayer();
+        frozenChanges = new ChangeBuffer();
     }
 }

@@ -7,10 +7,7 @@ import io.stratagraph.runtime.KeyValueReader;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
-import java.util.Iterator;
 import java.util.List;
-import java.util.Map;
-import java.util.NavigableMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,16 +23,15 @@ final class LayeredCursor implements AutoCloseable {
 
     /** Creates a cursor that is positioned before the first posting. */
     LayeredCursor(
-            List<NavigableMap<byte[], PostingChange>> memoryLayers,
+            List<ChangeBuffer> memoryLayers,
             KeyValueReader store,
             byte[] indexPrefix,
             KeyRange range,
             boolean descending) {
         order = Postings.getOrder(descending);
-        for (NavigableMap<byte[], PostingChange> changes : memoryLayers) {
-            if (!changes.isEmpty()) {
-                NavigableMap<byte[], PostingChange> inRange = changes.subMap(range.from(), true, range.to(), false);
-                layers.add(new MemoryLayer(descending ? inRange.descendingMap() : inRange));
+        for (ChangeBuffer changes : memoryLayers) {
+            if (changes.size() > 0) {
+                layers.add(new MemoryLayer(changes, range, descending));
             }
         }
         byte[] fromKey = StoreKeys.getPostingKey(indexPrefix, range.from());
@@ -67,7 +63,7 @@ final class LayeredCursor implements AutoCloseable {
         return live;
     }
 
-    /** Makes {@link #next} skip the postings before {@code target}, which must be within the range. */
+    /** Makes {@link #next} skip the postings before {@code target}, which must be within the range. A descending cursor may also skip {@code target} itself. */
     void skipTo(byte[] target) {
         for (Layer layer : layers) {
             if (layer.posting != null && order.compare(layer.posting, target) < 0) {
@@ -92,24 +88,28 @@ final class LayeredCursor implements AutoCloseable {
     }
 
     private static final class MemoryLayer extends Layer {
-        private final NavigableMap<byte[], PostingChange> changes;
-        private Iterator<Map.Entry<byte[], PostingChange>> iterator;
+        private final ChangeBuffer changes;
+        private final KeyRange range;
+        private final boolean descending;
+        private ChangeBuffer.Cursor cursor;
 
-        MemoryLayer(NavigableMap<byte[], PostingChange> changes) {
+        MemoryLayer(ChangeBuffer changes, KeyRange range, boolean descending) {
             this.changes = changes;
-            this.iterator = changes.entrySet().iterator();
+            this.range = range;
+            this.descending = descending;
+            this.cursor = changes.openCursor(descending ? range.to() : range.from(), descending);
         }
 
         @Override
         void advance() {
-            Map.Entry<byte[], PostingChange> entry = iterator.hasNext() ? iterator.next() : null;
-            posting = entry == null ? null : entry.getKey();
-            live = entry != null && entry.getValue() != PostingChange.RETIRED;
+            byte[] next = cursor.next();
+            posting = next != null && range.contains(next) ? next : null;
+            live = posting != null && cursor.getChange() != PostingChange.RETIRED;
         }
 
         @Override
         void seek(byte[] target) {
-            iterator = changes.tailMap(target, true).entrySet().iterator();
+            cursor = changes.openCursor(target, descending);
         }
     }
 

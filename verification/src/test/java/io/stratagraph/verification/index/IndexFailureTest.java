@@ -111,6 +111,25 @@ class IndexFailureTest {
     }
 
     @Test
+    void servesEverySearchWhileReplicaMovesToAnotherNode() {
+        SimulatedNode added = cluster.simulation.addNode("index3");
+        cluster.startIndexNode(added);
+        cluster.waitUntilReady();
+        replica.expectFailure();
+
+        front.run(() -> front.view.decommissionNode(replica.getName()));
+        for (int round = 0; round < 200; round++) {
+            front.set(round, "moving" + round);
+            assertThat(front.find("moving" + round)).containsExactly((long) round);
+            cluster.simulation.runFor(Duration.ofMillis(50));
+        }
+
+        assertThat(front.verify().replicas()).extracting(Replica::node).containsExactlyInAnyOrder("index2", "index3");
+        front.assertAllReplicasExact();
+        assertThat(cluster.getCount(added, "searches")).isPositive();
+    }
+
+    @Test
     void waitsForPausedReplicaOnlyOnce() {
         replica.pause();
 
