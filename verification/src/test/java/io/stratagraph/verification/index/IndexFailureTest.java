@@ -114,7 +114,7 @@ class IndexFailureTest {
     void servesEverySearchWhileReplicaMovesToAnotherNode() {
         SimulatedNode added = cluster.simulation.addNode("index3");
         cluster.startIndexNode(added);
-        cluster.waitUntilReady();
+        cluster.runForSeconds(2);
         replica.expectFailure();
 
         front.run(() -> front.view.decommissionNode(replica.getName()));
