@@ -1,6 +1,5 @@
 package io.stratagraph.runtime;
 
-import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -10,9 +9,6 @@ import org.jspecify.annotations.Nullable;
 public interface KeyValueReader {
     /** Returns the value of {@code key}, or null if it is absent. */
     byte @Nullable [] get(byte[] key);
-
-    /** Returns the values in the order of {@code keys}, with null for each absent key. */
-    List<byte @Nullable []> multiGet(List<byte[]> keys);
 
     /** Iterates over {@code fromKey <= key < toKey} in ascending order, as of this call. */
     KeyValueIterator scan(byte[] fromKey, byte[] toKey);

@@ -4,9 +4,7 @@ import io.stratagraph.runtime.KeyValueIterator;
 import io.stratagraph.runtime.KeyValueSnapshot;
 import io.stratagraph.runtime.WriteBatch;
 import java.util.ArrayDeque;
-import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -54,15 +52,6 @@ final class ImmutableTree implements KeyValueSnapshot {
             node = order < 0 ? node.left : node.right;
         }
         return null;
-    }
-
-    @Override
-    public List<byte @Nullable []> multiGet(List<byte[]> keys) {
-        List<byte @Nullable []> values = new ArrayList<>(keys.size());
-        for (byte[] key : keys) {
-            values.add(get(key));
-        }
-        return values;
     }
 
     @Override

@@ -4,7 +4,6 @@ import io.stratagraph.runtime.KeyValueIterator;
 import io.stratagraph.runtime.KeyValueSnapshot;
 import io.stratagraph.runtime.KeyValueStore;
 import io.stratagraph.runtime.WriteBatch;
-import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -58,11 +57,6 @@ final class SimulatedStore implements KeyValueStore {
     @Override
     public byte @Nullable [] get(byte[] key) {
         return history.getCurrent().get(key);
-    }
-
-    @Override
-    public List<byte @Nullable []> multiGet(List<byte[]> keys) {
-        return history.getCurrent().multiGet(keys);
     }
 
     @Override

@@ -3,9 +3,7 @@ package io.stratagraph.runtime.disk;
 import io.stratagraph.runtime.KeyValueIterator;
 import io.stratagraph.runtime.KeyValueSnapshot;
 import java.io.UncheckedIOException;
-import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.List;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.ReadOptions;
@@ -48,14 +46,6 @@ final class RocksReader implements KeyValueSnapshot {
         } catch (RocksDBException e) {
             throw errorReporter.apply(e);
         }
-    }
-
-    /** Reads key by key: RocksJava's {@code multiGetAsList} reports a failed read as an absent key. */
-    @Override
-    public List<byte @Nullable []> multiGet(List<byte[]> keys) {
-        List<byte @Nullable []> values = new ArrayList<>(keys.size());
-        keys.forEach(key -> values.add(get(key)));
-        return values;
     }
 
     @Override

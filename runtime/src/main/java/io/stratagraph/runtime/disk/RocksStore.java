@@ -6,7 +6,6 @@ import io.stratagraph.runtime.KeyValueStore;
 import io.stratagraph.runtime.WriteBatch;
 import java.io.IOException;
 import java.nio.file.Path;
-import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -100,11 +99,6 @@ public final class RocksStore implements KeyValueStore {
     @Override
     public byte @Nullable [] get(byte[] key) {
         return reader.get(key);
-    }
-
-    @Override
-    public List<byte @Nullable []> multiGet(List<byte[]> keys) {
-        return reader.multiGet(keys);
     }
 
     @Override

@@ -45,7 +45,8 @@ final class LoopPacer {
             windowStartNanos = nowNanos;
             windowMessageCount = 0;
         }
-        long remainingNanos = tickStartNanos + tickNanos - nowNanos;
+        // A sleep that ended early must not lengthen the next one.
+        long remainingNanos = tickNanos - Math.max(0, nowNanos - tickStartNanos);
         long sleepNanos = remainingNanos >= MIN_SLEEP_NANOS ? remainingNanos : 0;
         tickStartNanos = nowNanos + sleepNanos;
         return sleepNanos;

@@ -197,7 +197,8 @@ public final class NettyLoop implements EventLoop, AutoCloseable {
         if (!tasks.isEmpty() || !beforeFlushTasks.isEmpty()) {
             // An ordinary Netty task runs only after the sockets have been polled again.
             nettyLoop.execute(wakeUpTask);
-        } else if (sleepNanos > 0) {
+        }
+        if (sleepNanos > 0) {
             LockSupport.parkNanos(sleepNanos);
         }
     }

@@ -28,6 +28,14 @@ class LoopPacerTest {
         assertThat(pacer.endIteration(nowNanos + MAX_TICK_NANOS)).isZero();
     }
 
+    @Test
+    void neverSleepsLongerThanOneTick() {
+        runForOneSecond(100_000);
+        for (int i = 0; i < 10; i++) {
+            assertThat(pacer.endIteration(nowNanos)).isLessThanOrEqualTo(MAX_TICK_NANOS);
+        }
+    }
+
     /** Delivers evenly spaced messages and returns the last sleep. */
     private long runForOneSecond(int messageRate) {
         long intervalNanos = 1_000_000_000L / messageRate;

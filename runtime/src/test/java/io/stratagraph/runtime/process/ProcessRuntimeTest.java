@@ -91,7 +91,7 @@ class ProcessRuntimeTest {
         }
         try (ProcessRuntime process = new ProcessRuntime(OPTIONS)) {
             KeyValueStore store = process.createRuntime("node", directory).openStore("state");
-            assertThatThrownBy(() -> store.multiGet(keys)).isInstanceOf(UncheckedIOException.class);
+            assertThatThrownBy(() -> keys.forEach(store::get)).isInstanceOf(UncheckedIOException.class);
             assertThat(process.getFailure().join()).contains("checksum", "empty data directory");
         }
     }

@@ -4,7 +4,6 @@ import io.stratagraph.runtime.KeyValueIterator;
 import io.stratagraph.runtime.KeyValueSnapshot;
 import io.stratagraph.runtime.KeyValueStore;
 import io.stratagraph.runtime.WriteBatch;
-import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
 /** Counts the look-ups and iterator steps of a store, so that tests can assert a cost without a clock. */
@@ -26,12 +25,6 @@ final class CountingStore implements KeyValueStore {
     public byte[] get(byte[] key) {
         accessCount++;
         return store.get(key);
-    }
-
-    @Override
-    public List<byte[]> multiGet(List<byte[]> keys) {
-        accessCount += keys.size();
-        return store.multiGet(keys);
     }
 
     @Override
