@@ -58,5 +58,10 @@ At 8,000 operations/s on the busy machine, where most requests pay for their own
 | Requests from byte templates, flush every 500 us instead of 250 | 0.46 | Not measured apart. Building and encoding fell from 30% to 9% of the samples |
 | Four-hop search tries generated links first and lists the start's links once | 0.50 | No gain in CPU, against the guess. Answers over the budget fell from 102 to 13 of about 22,000 |
 
+Against a stub server that answers 1 to everything, with the checker built for 200 million edges, the generator sent 150,000
+operations/s on 3.3 cores with no failure. That includes the checks of writes and two-hop counts; the other checks end at
+once on such an answer. All checks together took about 21 us per operation in the runs above, so the total at that rate is
+an estimate: 5 to 6 cores. The stub run says nothing about latency, since the load average was 70.
+
 Sending all requests of one tick over one connection would save most system calls. It was rejected, because it would also
 batch the servers' reads in a way that real clients do not.
