@@ -3,6 +3,7 @@ package io.stratagraph.verification.faults;
 import io.stratagraph.verification.faults.cluster.ClusterUnderTest;
 import io.stratagraph.verification.faults.cluster.Commands;
 import io.stratagraph.verification.faults.history.Promise;
+import io.stratagraph.verification.faults.scenario.EventLog;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;

@@ -1,17 +1,22 @@
 package io.stratagraph.verification.faults;
 
 import io.stratagraph.protocol.cluster.NodeRole;
-import io.stratagraph.verification.faults.RandomFaults.Fault;
 import io.stratagraph.verification.faults.client.Clients;
 import io.stratagraph.verification.faults.client.FrontConnections;
 import io.stratagraph.verification.faults.client.Requests;
 import io.stratagraph.verification.faults.cluster.ClusterOptions;
 import io.stratagraph.verification.faults.cluster.ClusterUnderTest;
 import io.stratagraph.verification.faults.history.Promise;
+import io.stratagraph.verification.faults.scenario.EventLog;
+import io.stratagraph.verification.faults.scenario.NamedScenario;
+import io.stratagraph.verification.faults.scenario.RandomFaults;
+import io.stratagraph.verification.faults.scenario.RandomFaults.Fault;
+import io.stratagraph.verification.faults.scenario.Scenario;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -49,6 +54,14 @@ public final class FaultRunCommand implements Callable<Integer> {
 
     @Option(names = "--duration", paramLabel = "SECONDS", description = "Default: ${DEFAULT-VALUE}.")
     private int durationSeconds = 120;
+
+    @Option(
+            names = "--scenario",
+            split = ",",
+            paramLabel = "NAME",
+            description = "Run these instead of random faults: ${COMPLETION-CANDIDATES}. The background benchmark"
+                    + " runs for --duration, which should cover them.")
+    private List<NamedScenario> namedScenarios = List.of();
 
     @Option(
             names = "--faults",
@@ -108,6 +121,8 @@ public final class FaultRunCommand implements Callable<Integer> {
                 }
             } catch (TimeoutException | IllegalStateException | IOException e) {
                 log.reportViolation(Promise.PROGRESS, e.toString());
+                cluster.sendSignal("CONT", cluster.getAllNames());
+                cluster.launchNodes(cluster.getNames(NodeRole.FRONT));
                 log.printEvent(cluster.runCommand("cluster", "status").output());
             }
         }
@@ -127,20 +142,24 @@ public final class FaultRunCommand implements Callable<Integer> {
     private void runRounds(ClusterUnderTest cluster, FrontConnections connections, EventLog log, Path outputDirectory)
             throws Exception {
         Random random = new Random(seed);
-        Scenario scenario = new RandomFaults(cluster, log, new Random(random.nextLong()), faults);
+        Random faultRandom = new Random(random.nextLong());
+        Scenario randomFaults = new RandomFaults(cluster, log, faultRandom, faults);
+        List<Scenario> steps = new ArrayList<>();
+        namedScenarios.forEach(named -> steps.addAll(named.createSteps(cluster, log, faultRandom)));
         String runId = Long.toString(System.currentTimeMillis(), Character.MAX_RADIX);
         Map<String, Long> stateHashes = new LinkedHashMap<>();
         long endNanos = System.nanoTime() + Duration.ofSeconds(durationSeconds).toNanos();
         boolean isLast = false;
         for (int number = 1; !isLast; number++) {
             Duration remaining = Duration.ofNanos(endNanos - System.nanoTime());
-            isLast = remaining.compareTo(ROUND_DURATION.multipliedBy(2)) < 0;
+            isLast = steps.isEmpty() ? remaining.compareTo(ROUND_DURATION.multipliedBy(2)) < 0 : number == steps.size();
+            Scenario scenario = steps.isEmpty() ? randomFaults : steps.get(number - 1);
             String keyPrefix = runId + "." + number;
             log.printEvent("round " + number);
             Clients clients = new Clients(connections, keyPrefix);
             clients.createVertices();
             clients.start(
-                    Clients.Mix.ALL, Math.max(clientCount, connections.getFrontCount()), stepRate, random.nextLong());
+                    scenario.getMix(), Math.max(clientCount, connections.getFrontCount()), stepRate, random.nextLong());
             Round round = new Round(cluster, clients, log);
             Path historyFile = outputDirectory.resolve("history-" + number + ".jsonl.gz");
             int violationCount = log.getViolationCount();

@@ -9,6 +9,8 @@ import io.stratagraph.verification.faults.cluster.Commands;
 import io.stratagraph.verification.faults.history.HistoryChecker;
 import io.stratagraph.verification.faults.history.Operation;
 import io.stratagraph.verification.faults.history.Promise;
+import io.stratagraph.verification.faults.scenario.EventLog;
+import io.stratagraph.verification.faults.scenario.Scenario;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

@@ -81,6 +81,36 @@ public final class Clients {
         executor.shutdown();
     }
 
+    public Probe startProbe() {
+        return new Probe(connections, requests, recorder);
+    }
+
+    public BulkWriter createBulkWriter() {
+        return new BulkWriter(connections);
+    }
+
+    /** Sends, all at once, two-item appends that together write every item; with {@code retries}, until each succeeds. */
+    public List<Future<Operation>> appendToAllItems(int frontIndex, boolean retries) {
+        ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor();
+        List<Future<Operation>> appends = new ArrayList<>();
+        for (int i = 0; i < Requests.GROUP_COUNT * Requests.GROUP_SIZE; i += 2) {
+            int group = i / Requests.GROUP_SIZE;
+            List<String> items = requests.getItems(group).subList(i % Requests.GROUP_SIZE, i % Requests.GROUP_SIZE + 2);
+            appends.add(executor.submit(() -> {
+                long deadlineNanos = System.nanoTime() + RETRY_TIMEOUT.toNanos();
+                while (true) {
+                    Operation append = recorder.execute(frontIndex, requests.createAppend(group, items, 2, 0, false));
+                    if (append.isOk() || !retries) {
+                        return append;
+                    }
+                    waitForRetry(deadlineNanos, append.error());
+                }
+            }));
+        }
+        executor.shutdown();
+        return appends;
+    }
+
     /** Tells the clients to take no further step. */
     public void requestStop() {
         isStopping = true;

@@ -1,1 +1,2 @@
+/** Stock drivers, and the requests that they send. */
 package io.stratagraph.verification.faults.client;

@@ -178,6 +178,17 @@ public final class ClusterUnderTest implements AutoCloseable {
         }
     }
 
+    /** Returns the sum of a metric without labels over those of the nodes that answer. */
+    public double sumMetric(String metric, List<String> names) {
+        return names.stream()
+                .flatMap(name -> fetchAdminPage(launcher.getNode(name), "/metrics")
+                        .orElse("")
+                        .lines())
+                .filter(line -> line.startsWith(metric + " "))
+                .mapToDouble(line -> Double.parseDouble(line.substring(metric.length())))
+                .sum();
+    }
+
     /** Returns the page if the node answers with status 200. */
     public static Optional<String> fetchAdminPage(LocalNode node, String path) {
         try {

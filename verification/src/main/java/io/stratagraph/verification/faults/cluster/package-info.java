@@ -1,1 +1,2 @@
+/** Control of the processes, disks and network of a local cluster. */
 package io.stratagraph.verification.faults.cluster;

@@ -22,6 +22,10 @@ public enum Promise {
     IDEMPOTENCY,
     /** Requests succeed while a minority fails, and nodes recover by themselves. */
     PROGRESS,
+    /** A scenario's limits on latency and on the time to recover; they need an otherwise idle host. */
+    TIME_LIMIT,
+    /** A corrupt or full disk takes its node out of service with a message that names the cause. */
+    DISK_FAILURE,
     /** The benchmark that runs in the background gets no wrong answer. */
     BENCHMARK_ANSWERS
 }

@@ -1,1 +1,2 @@
+/** Recorded requests, and their checks against the promises. */
 package io.stratagraph.verification.faults.history;

@@ -1,4 +1,4 @@
-package io.stratagraph.verification.faults;
+package io.stratagraph.verification.faults.scenario;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.stratagraph.protocol.cluster.NodeRole;
@@ -21,8 +21,8 @@ import java.util.stream.Stream;
  * Injects faults in a shuffled cycle, so that a long run has each kind equally often. At most a minority of the replicas
  * has an old or empty disk at any time, as P1 requires; any number may be killed, paused or cut off.
  */
-final class RandomFaults implements Scenario {
-    enum Fault {
+public final class RandomFaults implements Scenario {
+    public enum Fault {
         KILL_FRONT,
         KILL_INDEX,
         KILL_STORAGE_MINORITY,
@@ -58,7 +58,7 @@ final class RandomFaults implements Scenario {
     private int minorityCount;
     private String metadataLeader = "";
 
-    RandomFaults(ClusterUnderTest cluster, EventLog log, Random random, List<Fault> faults) {
+    public RandomFaults(ClusterUnderTest cluster, EventLog log, Random random, List<Fault> faults) {
         this.cluster = cluster;
         this.log = log;
         this.random = random;
@@ -66,9 +66,6 @@ final class RandomFaults implements Scenario {
                 .filter(fault ->
                         cluster.findNetwork().isPresent() || !fault.name().startsWith("PARTITION"))
                 .toList();
-        if (enabledFaults.size() < faults.size()) {
-            log.printEvent("The cluster has no proxies, so network partitions are left out");
-        }
     }
 
     @Override
@@ -76,6 +73,7 @@ final class RandomFaults implements Scenario {
         long startNanos = System.nanoTime();
         do {
             if (remainingFaults.isEmpty()) {
+                log.printEvent("next cycle of faults=" + enabledFaults);
                 remainingFaults.addAll(pickRandom(enabledFaults, enabledFaults.size()));
             }
             JsonNode status = cluster.getStatus();

@@ -1,10 +1,14 @@
-package io.stratagraph.verification.faults;
+package io.stratagraph.verification.faults.scenario;
 
 import io.stratagraph.verification.faults.client.Clients;
 import java.time.Duration;
 
 /** The faults of one round. They run while the clients do, and are undone when {@link #injectFaults} returns. */
-interface Scenario {
+public interface Scenario {
     /** A scenario that repeats its faults does so for {@code duration}. */
     void injectFaults(Clients clients, Duration duration) throws Exception;
+
+    default Clients.Mix getMix() {
+        return Clients.Mix.ALL;
+    }
 }

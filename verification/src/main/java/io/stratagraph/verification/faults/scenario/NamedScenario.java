@@ -1,0 +1,54 @@
+package io.stratagraph.verification.faults.scenario;
+
+import io.stratagraph.protocol.cluster.NodeRole;
+import io.stratagraph.verification.faults.cluster.ClusterUnderTest;
+import java.util.List;
+import java.util.Random;
+
+/** The scenarios of {@code --scenario}. Each step is a round with its own history. */
+public enum NamedScenario {
+    /** F1. */
+    REORDERED_UPDATES,
+    /** F2. */
+    FRONT_CRASHES,
+    /** F3. */
+    INDEX_PAUSE,
+    /** F3. */
+    INDEX_BACKLOG,
+    NODE_FAILURES,
+    REBUILD,
+    OPERATIONS,
+    CORRUPT_DISK,
+    /** Mounts a tmpfs, and so needs root. */
+    FULL_DISK;
+
+    public List<Scenario> createSteps(ClusterUnderTest cluster, EventLog log, Random random) {
+        IndexPauses pauses = new IndexPauses(cluster, log);
+        OperatorActions operator = new OperatorActions(cluster, log);
+        DiskFailures disks = new DiskFailures(cluster, log, random);
+        return switch (this) {
+            case REORDERED_UPDATES -> List.of(new ReorderedUpdates(cluster, log, random));
+            case FRONT_CRASHES -> List.of(new FrontCrashes(cluster, log, random));
+            case INDEX_PAUSE ->
+                List.of(
+                        (clients, _) -> pauses.pauseOneReplica(clients),
+                        (clients, _) -> pauses.pauseAllReplicas(clients));
+            case INDEX_BACKLOG -> List.of((clients, _) -> pauses.buildBacklog(clients));
+            case NODE_FAILURES -> NodeFailure.createAll(cluster, log);
+            case REBUILD -> List.of((_, _) -> disks.timeRebuilds());
+            case OPERATIONS ->
+                List.of(
+                        (_, _) -> operator.addStorageNodes(),
+                        (_, _) -> operator.removeStorageNodes(),
+                        (_, _) -> operator.loseStorageNode(),
+                        (_, _) -> operator.addUniqueIndex(),
+                        (_, _) -> operator.restartAllNodes());
+            case CORRUPT_DISK ->
+                List.of((_, _) -> disks.corruptDisks(NodeRole.STORAGE), (_, _) -> disks.corruptDisks(NodeRole.INDEX));
+            case FULL_DISK ->
+                List.of(
+                        (clients, _) -> disks.fillDisk(NodeRole.STORAGE, clients),
+                        (clients, _) -> disks.fillDisk(NodeRole.INDEX, clients));
+        };
+    }
+}
