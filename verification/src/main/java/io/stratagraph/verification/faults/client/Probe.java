@@ -84,7 +84,7 @@ public final class Probe implements AutoCloseable {
             for (RequestClass requestClass : RequestClass.values()) {
                 // Reads are offset from writes, so that they do not always meet a pending write.
                 int position = requestClass == RequestClass.WRITE ? tick : tick + Requests.REGISTER_COUNT / 2;
-                var unused = executor.submit(() -> samples.add(measureRequest(requestClass, position, intendedNanos)));
+                var _ = executor.submit(() -> samples.add(measureRequest(requestClass, position, intendedNanos)));
             }
         }
     }
