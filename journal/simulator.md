@@ -67,7 +67,9 @@ All but the first involve a schema change, a rebuild or a replica move.
 Mistakes in the simulator itself: its operator used only ready front servers, so it could not declare a node lost while
 the metadata partition waited for that node; it decommissioned a node that had never registered; and it expected a blind
 write to a missing vertex to fail even when the same transaction then created or dropped that vertex, which no traversal
-can do. Combined operations now test their targets first.
+can do. Combined operations now test their targets first. It also required unique values under the schema of a commit that
+was prepared before the unique index was dropped, although an earlier commit in the serial order had already, and rightly,
+added a duplicate under the newer schema.
 
 ## Cost
 
