@@ -31,7 +31,7 @@ edges. Once that graph could be loaded, 34 of the 36 shapes that existed then to
 | `emit().repeat(both().has(..).simplePath()).times(4)` | The filter at the end of the loop body was applied to its starts, which never passed it, so each was read alone | Skip members only if the missed vertex passes | 1,101 round trips | 59 |
 | The same | Each direction formed its own cohort, so their number doubled with each hop | Read both directions in one batch | 59 | 21 |
 | `inject(rows).unfold().mergeE()`, 18,000 rows | Each row is a different query, so no cohort applies | Collect the pairs from the query's literals, and evict by pair instead of by vertex | Timed out at 30 s | 2 round trips for 200 rows |
-| `inject(rows).unfold().mergeV()` by unique value, 200 rows | Claims were batched, but each row still crossed to the event loop and back | Keep the owners on the query's thread | 38 ms | MERGEV_AFTER |
+| `inject(rows).unfold().mergeV()` by unique value, 200 rows | Claims were batched, but each row still crossed to the event loop and back | Keep the owners on the query's thread | 38 ms | 7 ms |
 
 An edge scan takes 26 round trips, one per page.
 

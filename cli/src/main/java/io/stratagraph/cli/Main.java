@@ -53,6 +53,8 @@ public final class Main {
                 .registerConverter(NodeAddress.class, NodeAddress::parse)
                 .setCaseInsensitiveEnumValuesAllowed(true)
                 .setExpandAtFiles(false)
+                // For --node-option=--tls-ca=FILE, whose value is also an option of the command.
+                .setAllowOptionsAsOptionParameters(true)
                 .setExecutionExceptionHandler((error, command, parseResult) -> reportFailure(error, command));
     }
 
