@@ -66,6 +66,10 @@ final class NodeProcess {
         finishStart(runtime, node::isReady, () -> runOnLoop(runtime, node::close));
     }
 
+    boolean hasFailed() {
+        return process.getFailure().isDone();
+    }
+
     /** Blocks until the node goes out of service, and returns the reason. */
     String waitForFailure() {
         return process.getFailure().join();

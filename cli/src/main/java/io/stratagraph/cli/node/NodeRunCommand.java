@@ -166,11 +166,18 @@ public final class NodeRunCommand implements Callable<Integer> {
                 (long) (heapBytes * STORE_SHARE),
                 Duration.ofNanos(TimeUnit.MICROSECONDS.toNanos(maxFlushDelayMicros)));
         NodeProcess process = new NodeProcess(options, config, listenHost, ioThreadCount);
-        switch (role) {
-            case FRONT ->
-                process.startFront(laneCount, front.toServerOptions(listenHost, port, security.getClientAccess()));
-            case STORAGE -> process.startStorage(requireDataDirectory(), Duration.ofSeconds(rebuildDelaySeconds));
-            case INDEX -> process.startIndex(requireDataDirectory());
+        try {
+            switch (role) {
+                case FRONT ->
+                    process.startFront(laneCount, front.toServerOptions(listenHost, port, security.getClientAccess()));
+                case STORAGE -> process.startStorage(requireDataDirectory(), Duration.ofSeconds(rebuildDelaySeconds));
+                case INDEX -> process.startIndex(requireDataDirectory());
+            }
+        } catch (RuntimeException e) {
+            // After damage to the disk, the node's failure names the file and the remedy.
+            if (!process.hasFailed()) {
+                throw e;
+            }
         }
         return process;
     }

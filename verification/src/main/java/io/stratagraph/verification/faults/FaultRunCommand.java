@@ -6,6 +6,8 @@ import io.stratagraph.verification.faults.client.FrontConnections;
 import io.stratagraph.verification.faults.client.Requests;
 import io.stratagraph.verification.faults.cluster.ClusterOptions;
 import io.stratagraph.verification.faults.cluster.ClusterUnderTest;
+import io.stratagraph.verification.faults.history.HistoryChecker;
+import io.stratagraph.verification.faults.history.HistoryFile;
 import io.stratagraph.verification.faults.history.Promise;
 import io.stratagraph.verification.faults.scenario.EventLog;
 import io.stratagraph.verification.faults.scenario.NamedScenario;
@@ -28,6 +30,7 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
 import picocli.CommandLine.Spec;
 
 /** Runs rounds of faults against real processes, and checks what stock clients saw against every promise. */
@@ -126,6 +129,14 @@ public final class FaultRunCommand implements Callable<Integer> {
                 log.printEvent(cluster.runCommand("cluster", "status").output());
             }
         }
+        log.printReport();
+        return log.getViolationCount() == 0 ? 0 : 1;
+    }
+
+    @Command(name = "check", description = "Check a saved history again.")
+    int checkHistoryFile(@Parameters(paramLabel = "FILE") Path file) throws IOException {
+        EventLog log = new EventLog(command.commandLine().getOut());
+        HistoryChecker.findViolations(HistoryFile.read(file)).forEach(log::reportViolation);
         log.printReport();
         return log.getViolationCount() == 0 ? 0 : 1;
     }

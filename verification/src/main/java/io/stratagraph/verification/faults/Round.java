@@ -1,24 +1,21 @@
 package io.stratagraph.verification.faults;
 
-import com.fasterxml.jackson.databind.ObjectMapper;
-import com.fasterxml.jackson.databind.SequenceWriter;
 import io.stratagraph.protocol.cluster.NodeRole;
 import io.stratagraph.verification.faults.client.Clients;
 import io.stratagraph.verification.faults.cluster.ClusterUnderTest;
 import io.stratagraph.verification.faults.cluster.Commands;
 import io.stratagraph.verification.faults.history.HistoryChecker;
+import io.stratagraph.verification.faults.history.HistoryFile;
 import io.stratagraph.verification.faults.history.Operation;
 import io.stratagraph.verification.faults.history.Promise;
 import io.stratagraph.verification.faults.scenario.EventLog;
 import io.stratagraph.verification.faults.scenario.Scenario;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
-import java.util.zip.GZIPOutputStream;
 
 /**
  * One period of faults with its own vertices and its own history, so that memory does not grow with the length of a run.
@@ -62,15 +59,10 @@ final class Round {
         return clients.readFinalState(0);
     }
 
-    /** Writes the history as gzipped JSON lines, and checks it. */
+    /** Saves the history, and checks it. */
     void checkHistory(Path historyFile) throws IOException {
         List<Operation> history = clients.copyHistory(0);
-        try (SequenceWriter writer = new ObjectMapper()
-                .writer()
-                .withRootValueSeparator("\n")
-                .writeValues(new GZIPOutputStream(Files.newOutputStream(historyFile)))) {
-            writer.writeAll(history);
-        }
+        HistoryFile.write(historyFile, history);
         HistoryChecker.findViolations(history).forEach(log::reportViolation);
         for (Operation operation : history) {
             log.addCount("%s %s".formatted(operation.kind().isWrite() ? "writes" : "reads", operation.outcome()), 1);

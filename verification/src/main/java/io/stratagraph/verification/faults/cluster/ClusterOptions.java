@@ -6,15 +6,15 @@ import java.util.List;
 import picocli.CommandLine.Option;
 
 /** The cluster that the fault runner starts or uses. */
-@SuppressWarnings("NullAway.Init")
 public final class ClusterOptions {
     @Option(
             names = "--directory",
-            required = true,
             paramLabel = "D",
-            description =
-                    "A local cluster's directory. An existing cluster keeps its shape and data, and keeps running.")
-    Path directory;
+            description = "A local cluster's directory. An existing cluster keeps its shape and data, and keeps running"
+                    + " (default: a new temporary directory).")
+    Path directory = Path.of(
+            System.getProperty("java.io.tmpdir"),
+            "stratagraph-faults-" + ProcessHandle.current().pid());
 
     @Option(names = "--front", paramLabel = "N", description = "At least 2 (default: ${DEFAULT-VALUE}).")
     int frontCount = 3;

@@ -31,6 +31,11 @@ final class OwnerChecker extends Checker {
             return certainFromNanos < operation.startNanos() && operation.endNanos() < certainUntilNanos;
         }
 
+        /** Each was certainly created before the other can have been dropped. */
+        boolean overlaps(Lifetime other) {
+            return certainFromNanos < other.certainUntilNanos && other.certainFromNanos < certainUntilNanos;
+        }
+
         boolean isPossibleDuring(Operation operation) {
             return claim.mayBeApplied()
                     && claim.startNanos() <= operation.endNanos()
@@ -70,7 +75,7 @@ final class OwnerChecker extends Checker {
                 .filter(lifetime -> lifetime.claim.mayBeApplied())
                 .toList();
         reads.forEach(read -> checkMissingOwners(read, applied));
-        claims.forEach(claim -> checkClaim(claim, applied));
+        lifetimes.values().forEach(lifetime -> checkClaim(lifetime, applied));
     }
 
     private void checkReturnedOwners(Operation read, Map<String, Lifetime> lifetimes) {
@@ -111,16 +116,15 @@ final class OwnerChecker extends Checker {
         }
     }
 
-    private void checkClaim(Operation claim, List<Lifetime> lifetimes) {
+    private void checkClaim(Lifetime own, List<Lifetime> lifetimes) {
+        Operation claim = own.claim;
         boolean mayBeTaken = false;
         for (Lifetime other : lifetimes) {
             if (other.claim.id() == claim.id() || !other.claim.value().equals(claim.value())) {
                 continue;
             }
             mayBeTaken |= other.isPossibleDuring(claim);
-            if (claim.isOk()
-                    && other.certainFromNanos <= claim.endNanos()
-                    && claim.endNanos() < other.certainUntilNanos) {
+            if (own.overlaps(other)) {
                 report(
                         Promise.UNIQUENESS,
                         claim,

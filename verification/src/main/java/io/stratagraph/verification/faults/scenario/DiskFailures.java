@@ -61,7 +61,7 @@ record DiskFailures(ClusterUnderTest cluster, EventLog log, Random random) {
             }
             log.addCount("corrupt %s disks: node %s".formatted(role, isRunning(name) ? "kept running" : "exited"), 1);
             if (!isRunning(name)) {
-                checkLastMessage(name, "corrupt");
+                checkLastMessage(name, "(corrupt|damaged).*empty");
             }
             replaceDisk(name);
             Thread.sleep(SERVICE_TIME.dividedBy(3));
@@ -92,7 +92,7 @@ record DiskFailures(ClusterUnderTest cluster, EventLog log, Random random) {
                 log.addFigure(
                         "seconds until a %s node exits on a full disk".formatted(role),
                         EventLog.getSecondsSince(startNanos));
-                checkLastMessage(name, "space");
+                checkLastMessage(name, "no space");
             }
             Files.delete(filler);
             cluster.launchNodes(List.of(name));
@@ -101,7 +101,7 @@ record DiskFailures(ClusterUnderTest cluster, EventLog log, Random random) {
             cluster.runCommand("index", "verify").requireSuccess();
         } finally {
             cluster.killNodes(List.of(name));
-            Commands.runTool("umount", directory.toString());
+            Commands.runTool("umount", "--lazy", directory.toString());
         }
         replaceDisk(name);
     }
@@ -128,14 +128,14 @@ record DiskFailures(ClusterUnderTest cluster, EventLog log, Random random) {
         log.printEvent("  flipped bits in %s (%d bytes)".formatted(file, usedLength));
     }
 
-    private void checkLastMessage(String name, String expectedWord) throws IOException {
+    private void checkLastMessage(String name, String expectedPattern) throws IOException {
         String message = Files.readAllLines(cluster.getLauncher().getDirectory().resolve("logs/" + name + ".log"))
                 .getLast();
         log.printEvent("  %s exited with: %s".formatted(name, message));
-        if (!message.toLowerCase(Locale.ROOT).contains(expectedWord)) {
+        if (!message.toLowerCase(Locale.ROOT).matches(".*out of service.*" + expectedPattern + ".*")) {
             log.reportViolation(
                     Promise.DISK_FAILURE,
-                    "The last message of node=%s lacks word=%s: %s".formatted(name, expectedWord, message));
+                    "The last message of node=%s lacks pattern=%s: %s".formatted(name, expectedPattern, message));
         }
     }
 

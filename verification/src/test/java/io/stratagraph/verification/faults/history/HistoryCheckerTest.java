@@ -211,6 +211,23 @@ class HistoryCheckerTest {
         }
 
         @Test
+        void acceptsAnAcknowledgementThatArrivesAfterItsOwnerWasReplaced() {
+            addClaim("first", 0, 9, OK);
+            addRead(1, 2, "first");
+            add(Kind.RELEASE, List.of("hub", "first"), "", 3, 4, OK);
+            addClaim("second", 5, 6, OK);
+            assertThat(findBrokenPromises()).isEmpty();
+        }
+
+        @Test
+        void detectsASecondOwnerWhileAnUnknownClaimIsVisible() {
+            addClaim("first", 0, 1, UNKNOWN);
+            addClaim("second", 2, 3, OK);
+            addRead(0, 4, "first");
+            assertThat(findBrokenPromises()).containsExactly(Promise.UNIQUENESS);
+        }
+
+        @Test
         void detectsTwoOwnersInOneSnapshot() {
             addClaim("first", 0, 1, UNKNOWN);
             addClaim("second", 0, 1, UNKNOWN);
