@@ -26,8 +26,9 @@ final class FrontOptions {
     private int maxConnections = ServerOptions.DEFAULT_MAX_CONNECTIONS;
 
     /**
-     * Gains nothing measurable, because a search pulls anyway, and costs two messages per indexed write. Turn it on
-     * only if index nodes have a slow link to storage. See journal/index-freshness.md.
+     * Off because a search pulls anyway: it gains no latency beyond our measurement noise, and raised the index tier's
+     * CPU by 23% or more. Turn it on only if the link from storage to index nodes limits their pulls. See
+     * journal/index-freshness.md.
      */
     @Option(
             names = "--forward-intents",
