@@ -25,7 +25,9 @@ import java.util.Set;
 final class Round {
     private static final Duration PROGRESS_TIMEOUT = Duration.ofSeconds(30);
     private static final Duration POLL_INTERVAL = Duration.ofMillis(100);
-    private static final double INDEX_CONVERGENCE_SECONDS = 10;
+
+    /** P4's 10 s, less the 3 s that {@code index verify} gives a replica to catch up. */
+    private static final double LAST_VERIFY_START_SECONDS = 7;
 
     private final ClusterUnderTest cluster;
     private final Clients clients;
@@ -114,7 +116,7 @@ final class Round {
                 return;
             }
             log.printEvent("`index verify` is not clean yet: " + result.output());
-        } while (EventLog.getSecondsSince(stopNanos) < INDEX_CONVERGENCE_SECONDS);
+        } while (EventLog.getSecondsSince(stopNanos) < LAST_VERIFY_START_SECONDS);
         log.reportViolation(Promise.INDEX_CONVERGENCE, result.output());
     }
 }

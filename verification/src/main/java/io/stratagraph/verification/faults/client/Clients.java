@@ -186,7 +186,13 @@ public final class Clients {
                 boolean isIdempotent = random.nextInt(4) == 0;
                 Request append =
                         requests.createAppend(group, items.subList(0, itemCount), writeCount, color, isIdempotent);
-                recorder.executeRepeatedly(frontIndex, append, isIdempotent ? 2 : 1);
+                if (isIdempotent) {
+                    recorder.executeRepeatedly(frontIndex, append, 2);
+                } else if (random.nextInt(8) == 0) {
+                    recorder.executeInSession(frontIndex, append);
+                } else {
+                    recorder.execute(frontIndex, append);
+                }
             }
         }
     }

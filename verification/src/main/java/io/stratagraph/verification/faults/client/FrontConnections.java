@@ -4,6 +4,7 @@ import io.stratagraph.cli.cluster.LocalNode;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.UUID;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
@@ -12,6 +13,8 @@ import org.apache.tinkerpop.gremlin.driver.Cluster;
 import org.apache.tinkerpop.gremlin.driver.RequestOptions;
 import org.apache.tinkerpop.gremlin.driver.Result;
 import org.apache.tinkerpop.gremlin.driver.ResultSet;
+import org.apache.tinkerpop.gremlin.process.traversal.Bytecode;
+import org.apache.tinkerpop.gremlin.process.traversal.GraphOp;
 import org.apache.tinkerpop.gremlin.process.traversal.Traversal;
 import org.apache.tinkerpop.gremlin.process.traversal.Traverser;
 import org.apache.tinkerpop.gremlin.util.ser.Serializers;
@@ -59,10 +62,32 @@ public final class FrontConnections implements AutoCloseable {
     /** Sends the traversal as bytecode and returns its results, with bulked traversers expanded. */
     public List<Object> submit(int frontIndex, Traversal<?, ?> traversal)
             throws InterruptedException, ExecutionException, TimeoutException {
-        List<Result> results = clients.get(frontIndex)
-                .submitAsync(traversal.asAdmin().getBytecode(), RequestOptions.EMPTY)
+        return toValues(
+                sendBytecode(clients.get(frontIndex), traversal.asAdmin().getBytecode()));
+    }
+
+    /** Sends the traversal and then the commit in a new session, as {@code g.tx()} does. */
+    List<Object> submitInSession(int frontIndex, Traversal<?, ?> traversal)
+            throws InterruptedException, ExecutionException, TimeoutException {
+        Client session = drivers.get(frontIndex).connect(UUID.randomUUID().toString());
+        try {
+            Client aliased = session.alias("g");
+            List<Result> results = sendBytecode(aliased, traversal.asAdmin().getBytecode());
+            sendBytecode(aliased, GraphOp.TX_COMMIT.getBytecode());
+            return toValues(results);
+        } finally {
+            var _ = session.closeAsync();
+        }
+    }
+
+    private static List<Result> sendBytecode(Client client, Bytecode bytecode)
+            throws InterruptedException, ExecutionException, TimeoutException {
+        return client.submitAsync(bytecode, RequestOptions.EMPTY)
                 .thenCompose(ResultSet::all)
                 .get(REQUEST_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS);
+    }
+
+    private static List<Object> toValues(List<Result> results) {
         List<Object> values = new ArrayList<>();
         for (Result result : results) {
             Traverser<?> traverser = (Traverser<?>) result.getObject();

@@ -23,7 +23,12 @@ final class Recorder {
 
     /** Sends a request once and records it. */
     Operation execute(int frontIndex, Request request) throws InterruptedException {
-        return record(send(frontIndex, request));
+        return record(send(frontIndex, request, false));
+    }
+
+    /** Sends a request in an explicit transaction and records it. */
+    Operation executeInSession(int frontIndex, Request request) throws InterruptedException {
+        return record(send(frontIndex, request, true));
     }
 
     /**
@@ -31,10 +36,10 @@ final class Recorder {
      * records one operation: the first acknowledgement, or else the weakest statement about its outcome.
      */
     Operation executeRepeatedly(int frontIndex, Request request, int sendCount) throws InterruptedException {
-        Operation first = send(frontIndex, request);
+        Operation first = send(frontIndex, request, false);
         Operation decisive = first;
         for (int i = 1; i < sendCount; i++) {
-            Operation next = send((frontIndex + i) % connections.getFrontCount(), request);
+            Operation next = send((frontIndex + i) % connections.getFrontCount(), request, false);
             if (next.outcome() == Outcome.UNEXPECTED || next.outcome() == Outcome.CONSTRAINT_VIOLATION) {
                 decisive = next;
                 break;
@@ -65,13 +70,15 @@ final class Recorder {
         return operation;
     }
 
-    private Operation send(int frontIndex, Request request) throws InterruptedException {
+    private Operation send(int frontIndex, Request request, boolean usesSession) throws InterruptedException {
         long startNanos = System.nanoTime();
         List<Object> results = List.of();
         Outcome outcome = Outcome.OK;
         String error = "";
         try {
-            results = connections.submit(frontIndex, request.traversal());
+            results = usesSession
+                    ? connections.submitInSession(frontIndex, request.traversal())
+                    : connections.submit(frontIndex, request.traversal());
         } catch (ExecutionException | TimeoutException | RuntimeException e) {
             Throwable cause = e;
             while (!(cause instanceof ResponseException) && cause.getCause() != null) {

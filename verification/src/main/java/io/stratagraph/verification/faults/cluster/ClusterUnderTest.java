@@ -16,6 +16,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.TimeoutException;
+import java.util.function.BiPredicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -73,6 +74,19 @@ public final class ClusterUnderTest implements AutoCloseable {
 
     public Optional<ProxyNetwork> findNetwork() {
         return Optional.ofNullable(network);
+    }
+
+    /** Blocks the traffic from the senders to the receivers, and unless {@code isOneWay} also back, until it is healed. */
+    public void blockTraffic(List<String> senders, List<String> receivers, boolean isOneWay) throws IOException {
+        BiPredicate<String, String> isForward =
+                (sender, receiver) -> senders.contains(sender) && receivers.contains(receiver);
+        findNetwork()
+                .orElseThrow(
+                        () -> new IllegalStateException("A partition needs a cluster that was started with proxies"))
+                .partition(
+                        launcher.getNodes(),
+                        (sender, receiver) ->
+                                isForward.test(sender, receiver) || (!isOneWay && isForward.test(receiver, sender)));
     }
 
     public List<String> getNames(NodeRole role) {

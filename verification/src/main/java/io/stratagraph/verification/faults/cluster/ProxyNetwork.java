@@ -63,7 +63,7 @@ public final class ProxyNetwork implements AutoCloseable {
     }
 
     /** Holds back the traffic for which {@code isBlocked} accepts the names of the sender and the receiver. */
-    public void partition(List<LocalNode> nodes, BiPredicate<String, String> isBlocked) throws IOException {
+    void partition(List<LocalNode> nodes, BiPredicate<String, String> isBlocked) throws IOException {
         partition = new Partition(nodes, isBlocked);
         identifyEnds(List.copyOf(connections), nodes);
     }

@@ -2,6 +2,8 @@ package io.stratagraph.verification.faults.scenario;
 
 import io.stratagraph.protocol.cluster.NodeRole;
 import io.stratagraph.verification.faults.cluster.ClusterUnderTest;
+import io.stratagraph.verification.faults.scenario.NodeFailure.Mode;
+import io.stratagraph.verification.faults.scenario.NodeFailure.Victim;
 import java.util.List;
 import java.util.Random;
 
@@ -16,6 +18,7 @@ public enum NamedScenario {
     /** F3. */
     INDEX_BACKLOG,
     NODE_FAILURES,
+    NODE_PARTITIONS,
     REBUILD,
     OPERATIONS,
     CORRUPT_DISK,
@@ -34,7 +37,14 @@ public enum NamedScenario {
                         (clients, _) -> pauses.pauseOneReplica(clients),
                         (clients, _) -> pauses.pauseAllReplicas(clients));
             case INDEX_BACKLOG -> List.of((clients, _) -> pauses.buildBacklog(clients));
-            case NODE_FAILURES -> NodeFailure.createAll(cluster, log);
+            case NODE_FAILURES ->
+                NodeFailure.createAll(cluster, log, List.of(Victim.values()), List.of(Mode.KILL, Mode.PAUSE));
+            case NODE_PARTITIONS ->
+                NodeFailure.createAll(
+                        cluster,
+                        log,
+                        List.of(Victim.METADATA_LEADER, Victim.INDEX),
+                        List.of(Mode.ISOLATE, Mode.ISOLATE_FROM_STORAGE, Mode.BLOCK_INBOUND, Mode.BLOCK_OUTBOUND));
             case REBUILD -> List.of((_, _) -> disks.timeRebuilds());
             case OPERATIONS ->
                 List.of(

@@ -11,14 +11,13 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
-import java.util.stream.Stream;
 
 /**
- * Kills or pauses one node and measures the recovery as clients see it. The time until every register has taken a
+ * Kills, pauses or cuts off one node and measures the recovery as clients see it. The time until every register has taken a
  * write that was sent after the fault is an upper bound on the time without a leader; its resolution is the 0.2 s in
  * which the probe visits all registers.
  */
-record NodeFailure(ClusterUnderTest cluster, EventLog log, Victim victim, String signal) implements Scenario {
+record NodeFailure(ClusterUnderTest cluster, EventLog log, Victim victim, Mode mode) implements Scenario {
     enum Victim {
         METADATA_LEADER,
         STORAGE,
@@ -26,35 +25,44 @@ record NodeFailure(ClusterUnderTest cluster, EventLog log, Victim victim, String
         FRONT
     }
 
+    enum Mode {
+        KILL,
+        PAUSE,
+        ISOLATE,
+        ISOLATE_FROM_STORAGE,
+        BLOCK_INBOUND,
+        BLOCK_OUTBOUND
+    }
+
     private static final Duration HEALTH_CHECK_DELAY = Duration.ofSeconds(1);
     private static final int FAULT_SECONDS = 16;
     private static final double MAX_LEADERLESS_SECONDS = 1;
     private static final double MAX_RECOVERY_SECONDS = 3;
 
-    static List<Scenario> createAll(ClusterUnderTest cluster, EventLog log) {
-        return Stream.of(Victim.values())
-                .flatMap(victim -> Stream.of("KILL", "STOP")
-                        .<Scenario>map(signal -> new NodeFailure(cluster, log, victim, signal)))
+    static List<Scenario> createAll(ClusterUnderTest cluster, EventLog log, List<Victim> victims, List<Mode> modes) {
+        return victims.stream()
+                .flatMap(victim -> modes.stream().<Scenario>map(mode -> new NodeFailure(cluster, log, victim, mode)))
                 .toList();
     }
 
     @Override
     public void injectFaults(Clients clients, Duration duration) throws Exception {
         String name = pickNode();
-        String fault = signal + " " + victim;
+        String fault = mode + " " + victim;
         long faultNanos;
         long endNanos;
         Probe probe = clients.startProbe();
         try (probe) {
             Thread.sleep(LatencyWindows.BASELINE);
             log.printEvent("fault %s %s".formatted(fault, name));
-            cluster.sendSignal(signal, List.of(name));
+            failNode(name);
             faultNanos = System.nanoTime();
             Thread.sleep(HEALTH_CHECK_DELAY);
             probe.excludeFront(name);
             Thread.sleep(Duration.ofSeconds(FAULT_SECONDS).minus(HEALTH_CHECK_DELAY));
             endNanos = System.nanoTime();
         } finally {
+            cluster.findNetwork().ifPresent(network -> network.heal(false));
             cluster.sendSignal("CONT", List.of(name));
             cluster.launchNodes(List.of(name));
         }
@@ -71,6 +79,18 @@ record NodeFailure(ClusterUnderTest cluster, EventLog log, Victim victim, String
                     "%s: seconds until %s p99 is back".formatted(fault, requestClass),
                     new LatencyWindows(probe, requestClass, faultNanos, endNanos, log).findSecondsUntilNormal(),
                     MAX_RECOVERY_SECONDS);
+        }
+    }
+
+    private void failNode(String name) throws IOException, InterruptedException {
+        List<String> storage = cluster.getNames(NodeRole.STORAGE);
+        switch (mode) {
+            case KILL -> cluster.sendSignal("KILL", List.of(name));
+            case PAUSE -> cluster.sendSignal("STOP", List.of(name));
+            case ISOLATE -> cluster.blockTraffic(List.of(name), cluster.getAllNames(), false);
+            case ISOLATE_FROM_STORAGE -> cluster.blockTraffic(List.of(name), storage, false);
+            case BLOCK_INBOUND -> cluster.blockTraffic(cluster.getAllNames(), List.of(name), true);
+            case BLOCK_OUTBOUND -> cluster.blockTraffic(List.of(name), cluster.getAllNames(), true);
         }
     }
 

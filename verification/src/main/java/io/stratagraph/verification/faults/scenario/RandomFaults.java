@@ -4,7 +4,6 @@ import com.fasterxml.jackson.databind.JsonNode;
 import io.stratagraph.protocol.cluster.NodeRole;
 import io.stratagraph.verification.faults.client.Clients;
 import io.stratagraph.verification.faults.cluster.ClusterUnderTest;
-import io.stratagraph.verification.faults.cluster.ProxyNetwork;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -14,7 +13,6 @@ import java.util.Deque;
 import java.util.List;
 import java.util.Random;
 import java.util.concurrent.TimeoutException;
-import java.util.function.BiPredicate;
 import java.util.stream.Stream;
 
 /**
@@ -180,16 +178,10 @@ public final class RandomFaults implements Scenario {
     private void partitionNetwork(List<String> senders, List<String> receivers, boolean isOneWay)
             throws IOException, InterruptedException {
         log.printEvent("  block " + senders + (isOneWay ? " -> " : " <-> ") + receivers);
-        ProxyNetwork network = cluster.findNetwork().orElseThrow();
-        BiPredicate<String, String> isForward =
-                (sender, receiver) -> senders.contains(sender) && receivers.contains(receiver);
-        network.partition(
-                cluster.getLauncher().getNodes(),
-                (sender, receiver) ->
-                        isForward.test(sender, receiver) || (!isOneWay && isForward.test(receiver, sender)));
+        cluster.blockTraffic(senders, receivers, isOneWay);
         holdFault();
         holdFault();
-        network.heal(random.nextBoolean());
+        cluster.findNetwork().orElseThrow().heal(random.nextBoolean());
     }
 
     /** Returns the storage nodes in random order, in half of the cases with the metadata leader first. */

@@ -3,7 +3,6 @@ package io.stratagraph.verification.faults.scenario;
 import io.stratagraph.protocol.cluster.NodeRole;
 import io.stratagraph.verification.faults.client.Clients;
 import io.stratagraph.verification.faults.cluster.ClusterUnderTest;
-import io.stratagraph.verification.faults.cluster.ProxyNetwork;
 import io.stratagraph.verification.faults.history.Promise;
 import java.io.IOException;
 import java.time.Duration;
@@ -54,12 +53,9 @@ record ReorderedUpdates(ClusterUnderTest cluster, EventLog log, Random random) i
     private void delayUpdates(String indexNode) throws IOException, InterruptedException {
         String source = pickNode(random.nextBoolean() ? NodeRole.FRONT : NodeRole.STORAGE);
         if (cluster.findNetwork().isPresent() && random.nextInt(4) > 0) {
-            ProxyNetwork network = cluster.findNetwork().orElseThrow();
-            network.partition(
-                    cluster.getLauncher().getNodes(),
-                    (sender, receiver) -> sender.equals(source) && receiver.equals(indexNode));
+            cluster.blockTraffic(List.of(source), List.of(indexNode), true);
             Thread.sleep(random.nextInt(MAX_DELAY_MILLIS));
-            network.heal(false);
+            cluster.findNetwork().orElseThrow().heal(false);
         } else {
             List<String> paused = List.of(random.nextBoolean() ? indexNode : pickNode(NodeRole.FRONT));
             cluster.sendSignal("STOP", paused);
