@@ -49,7 +49,9 @@ The deliberate bugs measure the result. The lowest failing seed of each, when th
 | 533 | Outcomes collected while a participant is still prepared |
 
 The last was missed in 600 seeds while the outcome window was drawn from 1 to 3 s, and was caught after we lowered that to
-0.1 to 2 s. A rule that matters only after a long partition is tested only if the simulator can shorten "long".
+0.1 to 2 s. A rule that matters only after a long partition is tested only if the simulator can shorten "long". After later
+changes had shifted every seed, it was missed again in 2,500, so that catch had been luck. A fault that drops only the
+decisions sent to one node now catches it at seed 153.
 
 ## What it found
 

@@ -1,6 +1,8 @@
 package io.stratagraph.verification.simulator.fault;
 
+import io.stratagraph.protocol.transaction.TransactionMethods;
 import io.stratagraph.runtime.Cancellable;
+import io.stratagraph.runtime.RpcMethod;
 import io.stratagraph.simulation.NetworkConditions;
 import io.stratagraph.simulation.SimulatedMessage;
 import io.stratagraph.simulation.SimulatedNetwork;
@@ -27,6 +29,7 @@ record NetworkFaults(SimulatedCluster cluster, RandomGenerator random) {
                 "two-sided partition", this::split,
                 "random links", victim -> block((source, target) -> random.nextInt(5) == 0),
                 "connection reset", this::resetConnections,
+"lost decisions", this::loseDecisions,
                 "lossy network", victim -> degrade(),
                 "held messages", this::holdMessages);
     }
@@ -57,7 +60,20 @@ record NetworkFaults(SimulatedCluster cluster, RandomGenerator random) {
         return () -> repairs.forEach(Runnable::run);
     }
 
-    private Runnable resetConnections(ClusterNode victim) {
+    /** Keeps the victim's transactions prepared while everything else, outcome collection included, goes on. */
+private Runnable loseDecisions(ClusterNode victim) {
+SimulatedNode machine = victim.getMachine();
+Cancellable interception = getNetwork().addInterceptor(message -> {
+RpcMethod<?, ?> method = message.getMethod();
+boolean carriesDecision = message.isRequest()
+? method.equals(TransactionMethods.RESOLVE) || method.equals(TransactionMethods.RESOLVE_WITH_INTENTS)
+: method.equals(TransactionMethods.FENCE);
+return carriesDecision && message.getTarget().equals(machine);
+});
+return interception::cancel;
+}
+
+private Runnable resetConnections(ClusterNode victim) {
         victim.getMachine().resetConnections();
         return () -> {};
     }
