@@ -22,16 +22,26 @@ import java.util.random.RandomGenerator;
 record NetworkFaults(SimulatedCluster cluster, RandomGenerator random) {
     Map<String, Fault> getFaults() {
         return Map.of(
-                "isolation", victim -> block((source, target) -> source.equals(victim) != target.equals(victim)),
-                "isolation within the tier", this::isolateWithinTier,
-                "outbound partition", victim -> block((source, target) -> source.equals(victim)),
-                "inbound partition", victim -> block((source, target) -> target.equals(victim)),
-                "two-sided partition", this::split,
-                "random links", victim -> block((source, target) -> random.nextInt(5) == 0),
-                "connection reset", this::resetConnections,
-"lost decisions", this::loseDecisions,
-                "lossy network", victim -> degrade(),
-                "held messages", this::holdMessages);
+                "isolation",
+                victim -> block((source, target) -> source.equals(victim) != target.equals(victim)),
+                "isolation within the tier",
+                this::isolateWithinTier,
+                "outbound partition",
+                victim -> block((source, target) -> source.equals(victim)),
+                "inbound partition",
+                victim -> block((source, target) -> target.equals(victim)),
+                "two-sided partition",
+                this::split,
+                "random links",
+                victim -> block((source, target) -> random.nextInt(5) == 0),
+                "connection reset",
+                this::resetConnections,
+                "lost decisions",
+                this::loseDecisions,
+                "lossy network",
+                victim -> degrade(),
+                "held messages",
+                this::holdMessages);
     }
 
     /** Clients still reach the victim, so a deposed leader keeps getting requests. */
@@ -61,19 +71,20 @@ record NetworkFaults(SimulatedCluster cluster, RandomGenerator random) {
     }
 
     /** Keeps the victim's transactions prepared while everything else, outcome collection included, goes on. */
-private Runnable loseDecisions(ClusterNode victim) {
-SimulatedNode machine = victim.getMachine();
-Cancellable interception = getNetwork().addInterceptor(message -> {
-RpcMethod<?, ?> method = message.getMethod();
-boolean carriesDecision = message.isRequest()
-? method.equals(TransactionMethods.RESOLVE) || method.equals(TransactionMethods.RESOLVE_WITH_INTENTS)
-: method.equals(TransactionMethods.FENCE);
-return carriesDecision && message.getTarget().equals(machine);
-});
-return interception::cancel;
-}
+    private Runnable loseDecisions(ClusterNode victim) {
+        SimulatedNode machine = victim.getMachine();
+        Cancellable interception = getNetwork().addInterceptor(message -> {
+            RpcMethod<?, ?> method = message.getMethod();
+            boolean carriesDecision = message.isRequest()
+                    ? method.equals(TransactionMethods.RESOLVE)
+                            || method.equals(TransactionMethods.RESOLVE_WITH_INTENTS)
+                    : method.equals(TransactionMethods.FENCE);
+            return carriesDecision && message.getTarget().equals(machine);
+        });
+        return interception::cancel;
+    }
 
-private Runnable resetConnections(ClusterNode victim) {
+    private Runnable resetConnections(ClusterNode victim) {
         victim.getMachine().resetConnections();
         return () -> {};
     }
