@@ -37,6 +37,10 @@ public final class PartitionRouter {
         int failureCount;
 
         long lastFailureNanos;
+
+        String getReplicaAfter(String nodeName) {
+            return replicas.get((replicas.indexOf(nodeName) + 1) % replicas.size());
+        }
     }
 
     private final NodeRuntime runtime;
@@ -86,11 +90,20 @@ public final class PartitionRouter {
         boolean useHint = leaderHint != null && view.findAddress(leaderHint) != null;
         route.leader = useHint
                 ? Objects.requireNonNull(leaderHint)
-                : route.replicas.get((route.replicas.indexOf(nodeName) + 1) % route.replicas.size());
+                : route.getReplicaAfter(nodeName);
         route.lastFailureNanos = runtime.getLoop().getNanos();
         if (++route.failureCount % (4 * route.replicas.size()) == 0) {
             // The replicas may have moved; a timestamp brings the current map.
             view.getTimestamp();
+        }
+    }
+
+    /** Tries another replica first wherever {@code nodeName} is the probable leader, to save a timeout. */
+    void avoidNode(String nodeName) {
+        for (Route route : routes) {
+            if (route.leader.equals(nodeName)) {
+                route.leader = route.getReplicaAfter(nodeName);
+            }
         }
     }
 

@@ -181,6 +181,10 @@ final class TimestampClient {
 
         private void accept(String nodeName, Grant grant) {
             accepted = true;
+            if (batch.failedRoundCount > 0 && leaderName != null && !leaderName.equals(nodeName)) {
+                // The previous leader has failed, and so has probably lost its other partitions too.
+                view.getRouter().avoidNode(leaderName);
+            }
             leaderName = nodeName;
             knownVoters = grant.voters();
             latestTimestamp = Math.max(latestTimestamp, grant.timestamp());
