@@ -88,9 +88,7 @@ public final class PartitionRouter {
             return;
         }
         boolean useHint = leaderHint != null && view.findAddress(leaderHint) != null;
-        route.leader = useHint
-                ? Objects.requireNonNull(leaderHint)
-                : route.getReplicaAfter(nodeName);
+        route.leader = useHint ? Objects.requireNonNull(leaderHint) : route.getReplicaAfter(nodeName);
         route.lastFailureNanos = runtime.getLoop().getNanos();
         if (++route.failureCount % (4 * route.replicas.size()) == 0) {
             // The replicas may have moved; a timestamp brings the current map.

@@ -63,19 +63,25 @@ public final class ProxyNetwork implements AutoCloseable {
     }
 
     /** Holds back the traffic for which {@code isBlocked} accepts the names of the sender and the receiver. */
-    void partition(List<LocalNode> nodes, BiPredicate<String, String> isBlocked) throws IOException {
+    public void partition(List<LocalNode> nodes, BiPredicate<String, String> isBlocked) throws IOException {
         partition = new Partition(nodes, isBlocked);
         identifyEnds(List.copyOf(connections), nodes);
     }
 
     /** Ends the partition; with {@code resetsConnections}, the bytes that it held back are lost. */
     public void heal(boolean resetsConnections) {
+        if (resetsConnections) {
+            resetBlockedConnections();
+        }
+        partition = HEALED;
+    }
+
+    public void resetBlockedConnections() {
         for (Connection connection : connections) {
-            if (resetsConnections && (connection.isBlocked(true) || connection.isBlocked(false))) {
+            if (connection.isBlocked(true) || connection.isBlocked(false)) {
                 closeQuietly(connection.inbound);
             }
         }
-        partition = HEALED;
     }
 
     @Override

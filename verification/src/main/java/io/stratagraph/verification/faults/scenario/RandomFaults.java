@@ -4,6 +4,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import io.stratagraph.protocol.cluster.NodeRole;
 import io.stratagraph.verification.faults.client.Clients;
 import io.stratagraph.verification.faults.cluster.ClusterUnderTest;
+import io.stratagraph.verification.faults.cluster.ProxyNetwork;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -12,6 +13,7 @@ import java.util.Collections;
 import java.util.Deque;
 import java.util.List;
 import java.util.Random;
+import java.util.SplittableRandom;
 import java.util.concurrent.TimeoutException;
 import java.util.stream.Stream;
 
@@ -42,11 +44,17 @@ public final class RandomFaults implements Scenario {
         /** A storage minority keeps its front servers and index nodes, but not its peers. */
         PARTITION_WITHIN_STORAGE,
         PARTITION_BETWEEN_TIERS,
-        PARTITION_HALVES
+        PARTITION_HALVES,
+        /** Random directed links are blocked, and change several times. A prepare can arrive after its recovery. */
+        PARTITION_LINKS,
+        /** The empty disks return beside a node that lags, while the third replica is cut off. */
+        PARTITION_AND_EMPTY_STORAGE
     }
 
     private static final int MIN_FAULT_MILLIS = 200;
     private static final int MAX_FAULT_MILLIS = 4000;
+    private static final int LINK_CHANGE_COUNT = 8;
+    private static final int LINKS_PER_BLOCKED_LINK = 8;
 
     private final ClusterUnderTest cluster;
     private final EventLog log;
@@ -129,6 +137,30 @@ public final class RandomFaults implements Scenario {
                 List<String> tier = cluster.getNames(roles.getFirst());
                 partitionNetwork(
                         pickRandom(tier, 1 + random.nextInt(tier.size())), cluster.getNames(roles.getLast()), false);
+            }
+            case PARTITION_LINKS -> {
+                ProxyNetwork network = cluster.findNetwork().orElseThrow();
+                for (int change = 0; change < LINK_CHANGE_COUNT; change++) {
+                    long seed = random.nextLong();
+                    network.partition(
+                            cluster.getLauncher().getNodes(),
+                            (sender, receiver) -> new SplittableRandom(seed + (sender + receiver).hashCode())
+                                            .nextInt(LINKS_PER_BLOCKED_LINK)
+                                    == 0);
+                    Thread.sleep(random.nextInt(MIN_FAULT_MILLIS, MAX_FAULT_MILLIS / 2));
+                }
+                network.heal(false);
+            }
+            case PARTITION_AND_EMPTY_STORAGE -> {
+                cluster.blockTraffic(others.subList(0, 1), storage, false);
+                holdFault();
+                // Blocking the second node before the first is released keeps the first from catching up.
+                cluster.blockTraffic(others.subList(0, 2), storage, false);
+                emptyDisks(minority);
+                cluster.findNetwork().orElseThrow().resetBlockedConnections();
+                cluster.blockTraffic(others.subList(1, 2), storage, false);
+                holdFault();
+                partitionNetwork(others.subList(1, 2), storage, false);
             }
             case PARTITION_HALVES -> {
                 List<String> half = Stream.of(front, index, storage.subList(0, storage.size() / 2))
