@@ -2,7 +2,7 @@
 
 The simulator checks the protocol from inside, with timestamps and receipts. The fault runner has to judge the shipped
 processes from outside, knowing only what a stock driver sent and received. Its checks were derived from the promises
-and the documentation, without reading the transaction, storage or index code or the simulator's checker.
+and the documentation, before reading any transaction, storage or index code, and without the simulator's checker.
 
 All figures here are from a 32-core host that other work kept at a load average of 25 to 80, without benchmark load
 unless stated. They show that things work, and are poor latency figures.
@@ -34,7 +34,11 @@ The simulator's deliberate bugs, compiled into real nodes; one run of 20 s each 
 | Lock check | 471 | Atomicity, durability, uniqueness |
 | Waiting for pending writes | 176 | Those three, and search precision |
 | Reads raise later commits | 30 | Those three, and search freshness |
+| Recovering replicas do not vote | 1 | Progress only, in 30 s of `partition_and_empty_storage`: a node never became ready |
 | The fence | 0 | Missed, also in 30 s of `partition_links`, which was added for it |
+| The timestamp lease | 0 | Missed in 30 s of `partition_links` |
+
+The last two need a particular order of messages, so only the simulator is evidence for those rules.
 
 ## What it found
 
@@ -59,6 +63,9 @@ No lost write, wrong answer or duplicate in the system. It did find:
 | --- | --- |
 | Random faults, 170 s, with the benchmark at 300 operations/s | 47,891 requests, no violation |
 | Random faults, 5 replicas with 2 lost, 240 s | 26 faults, 79,477 requests, no violation |
+| All 21 kinds, 420 s, `--rebuild-delay=2` and `--forward-intents`, so that replicas can move during faults | 59 faults, 164,677 requests, no violation |
+| All 21 kinds, 200 s, default settings | 31 faults, 72,982 requests, no violation |
+| An existing cluster of 8, 12 and 4 nodes with 200,000 edges, 110 s, benchmark at 300 operations/s | 17 faults, 53,694 requests, no violation |
 | `reordered_updates` | 79 delays, 16 concurrent repairs, no rebuild, clean index |
 | `front_crashes` | 136 recoveries. Keys written again after 0.19 s (worst 0.70) for a kill, 0.50 s (worst 0.69) for a pause |
 | `index_pause` | 0 of 30,980 searches failed. With all replicas paused, a refusal took 0.17 s (worst 1.50) and 0 of 2,321 writes failed |
