@@ -121,6 +121,16 @@
         <version>4.7.7</version>
       </dependency>
       <dependency>
+        <groupId>commons-io</groupId>
+        <artifactId>commons-io</artifactId>
+        <version>2.22.0</version>
+      </dependency>
+      <dependency>
+        <groupId>org.yaml</groupId>
+        <artifactId>snakeyaml</artifactId>
+        <version>2.5</version>
+      </dependency>
+      <dependency>
         <groupId>org.hdrhistogram</groupId>
         <artifactId>HdrHistogram</artifactId>
         <version>2.2.2</version>
@@ -235,6 +245,8 @@
                     <include>${boundary.any}</include>
                   </includes>
                 </bannedDependencies>
+                <!-- Maven picks the nearest version of a library, which may be older than one that other code needs. -->
+                <requireUpperBoundDeps/>
               </rules>
             </configuration>
           </execution>
