@@ -21,7 +21,9 @@ import io.stratagraph.storage.placement.InitialPlacement;
 import io.stratagraph.storage.placement.PlacementController;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
@@ -40,6 +42,9 @@ final class MetadataLeader {
 
     /** Updates that wait for the one log entry in flight; they all go into the next entry. */
     private final List<MapUpdate> queuedUpdates = new ArrayList<>();
+
+    /** By node name; each completes at the node's next heartbeat, or when the node is down. */
+    private final Map<String, CompletableFuture<Void>> livenessChecks = new LinkedHashMap<>();
 
     private boolean updateInFlight;
     private CompletableFuture<?> reservation = CompletableFuture.completedFuture(null);
@@ -63,6 +68,7 @@ final class MetadataLeader {
     void close() {
         closed = true;
         placementTimer.cancel();
+        livenessChecks.values().forEach(check -> check.completeExceptionally(createNotLeaderError(config)));
     }
 
     CompletableFuture<Grant> grantTimestamp(TimestampRequest request) {
@@ -94,6 +100,7 @@ final class MetadataLeader {
             throw StratagraphException.invalidRequest(Decommission.describeRefusal(node.name()));
         }
         placement.recordHeartbeat(heartbeat);
+        finishLivenessCheck(node.name());
         if (node.equals(registered)) {
             return CompletableFuture.completedFuture(map.version());
         }
@@ -116,8 +123,34 @@ final class MetadataLeader {
                 map.nodes().stream().map(placement::createReport).toList());
     }
 
-    /** Decides on the stored map alone, so that a refusal or a concurrent change leaves it untouched. */
+    /**
+     * Starts or continues a decommission. A node that has just died still counts as up, so the first request waits until
+     * the node sends a heartbeat or is down.
+     */
     CompletableFuture<DecommissionProgress> decommissionNode(String nodeName) {
+        ClusterMap map = stateSupplier.get().map();
+        if (map.findDecommissionState(nodeName) != null || !isUp(map, nodeName)) {
+            return advanceDecommission(nodeName);
+        }
+        return livenessChecks
+                .computeIfAbsent(nodeName, ignored -> new CompletableFuture<>())
+                .thenCompose(ignored -> advanceDecommission(nodeName));
+    }
+
+    private boolean isUp(ClusterMap map, String nodeName) {
+        NodeInfo node = map.findNode(nodeName);
+        return node != null && placement.createReport(node).isUp();
+    }
+
+    private void finishLivenessCheck(String nodeName) {
+        CompletableFuture<Void> check = livenessChecks.remove(nodeName);
+        if (check != null) {
+            check.complete(null);
+        }
+    }
+
+    /** Decides on the stored map alone, so that a refusal or a concurrent change leaves it untouched. */
+    private CompletableFuture<DecommissionProgress> advanceDecommission(String nodeName) {
         ClusterMap map = stateSupplier.get().map();
         NodeInfo node = map.findNode(nodeName);
         NodeReport report = node == null ? null : placement.createReport(node);
@@ -128,7 +161,7 @@ final class MetadataLeader {
         ClusterMap next = Decommissions.decommissionNode(map, nodeName, isDown);
         return next.equals(map)
                 ? CompletableFuture.completedFuture(Decommissions.describeProgress(map, nodeName))
-                : replaceMap(map, next).thenCompose(ignored -> decommissionNode(nodeName));
+                : replaceMap(map, next).thenCompose(ignored -> advanceDecommission(nodeName));
     }
 
     private static boolean isExpelled(ClusterMap map, String nodeName) {
@@ -142,6 +175,10 @@ final class MetadataLeader {
         if (!updateInFlight && !next.equals(map)) {
             replaceMap(map, next);
         }
+        livenessChecks.keySet().stream()
+                .filter(name -> !isUp(map, name))
+                .toList()
+                .forEach(this::finishLivenessCheck);
     }
 
     /** Stores {@code next} unless the map is no longer {@code expected}. */

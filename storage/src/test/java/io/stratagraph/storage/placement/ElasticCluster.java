@@ -55,7 +55,7 @@ final class ElasticCluster {
     private final ClusterShape shape;
     private final List<ElementId> acknowledgedIds = new ArrayList<>();
     private final NodeRuntime clientRuntime;
-    private final ClusterView view;
+    final ClusterView view;
     private final CommitCoordinator coordinator;
     private long nextVertexId;
     private long lastCommitNanos;

@@ -109,6 +109,19 @@ class PlacementSimulationTest {
     }
 
     @Test
+    void declaresNodeLostThatDiedJustBeforeItsDecommission() {
+        cluster = new ElasticCluster(5, 6, 3);
+        cluster.simulation.runFor(Duration.ofSeconds(2));
+        cluster.machines.get("storage6").crash();
+        assertThat(cluster.simulation
+                        .await(cluster.view.decommissionNode("storage6"))
+                        .state())
+                .isEqualTo(Decommission.State.LOST);
+        cluster.decommission("storage6");
+        cluster.waitUntilSettled();
+    }
+
+    @Test
     void recoversFromLossOfMajorityWhenBothNodesAreDeclaredLost() {
         cluster = new ElasticCluster(6, 5, 3);
         cluster.simulation.runFor(Duration.ofSeconds(2));
