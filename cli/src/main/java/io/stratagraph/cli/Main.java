@@ -61,7 +61,8 @@ public final class Main {
     private static int reportFailure(Exception error, CommandLine command) {
         Throwable cause = Futures.unwrap(error);
         switch (cause) {
-            case CommandException _, StratagraphException _ -> command.getErr().println(cause.getMessage());
+            case CommandException _, StratagraphException _ ->
+                command.getErr().println(TerminalText.escapeLines(String.valueOf(cause.getMessage())));
             case UncheckedIOException unchecked -> command.getErr().println(unchecked.getCause());
             case IOException _ -> command.getErr().println(cause);
             default -> cause.printStackTrace(command.getErr());

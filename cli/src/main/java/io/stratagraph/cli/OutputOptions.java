@@ -22,7 +22,8 @@ public final class OutputOptions {
     /** Prints {@code result}, a record, map or tree, as JSON with snake-case names, or else prints {@code text}. */
     public void printResult(Object result, String text) {
         try {
-            String output = json ? Json.MAPPER.writeValueAsString(result) : text.stripTrailing();
+            String output =
+                    json ? Json.MAPPER.writeValueAsString(result) : TerminalText.escapeLines(text.stripTrailing());
             if (!output.isEmpty()) {
                 command.commandLine().getOut().println(output);
             }
@@ -32,6 +33,6 @@ public final class OutputOptions {
     }
 
     public void printProgress(String line) {
-        command.commandLine().getErr().println(line);
+        command.commandLine().getErr().println(TerminalText.escapeLines(line));
     }
 }

@@ -26,7 +26,7 @@ final class QueryCommand implements Runnable {
                 results.valueStream().map(QueryCommand::formatResult).collect(Collectors.joining("\n")));
     }
 
-    /** A string with control characters is printed as JSON, so that it stays one line and cannot drive the terminal. */
+    /** A string with control characters is printed as JSON, so that it stays one line. */
     private static String formatResult(JsonNode result) {
         return result.isTextual() && result.asText().chars().noneMatch(Character::isISOControl)
                 ? result.asText()

@@ -1,5 +1,6 @@
 package io.stratagraph.cli.load;
 
+import io.stratagraph.cli.TerminalText;
 import io.stratagraph.model.StratagraphException;
 import io.stratagraph.protocol.load.LoadBatch;
 import io.stratagraph.protocol.load.LoadRow;
@@ -142,7 +143,7 @@ public final class BulkLoader implements AutoCloseable {
     private synchronized void reportBadRow(String location, StratagraphException exception) {
         if (badRows.size() < maxBadRowCount) {
             badRows.add(new BadRow(location, exception.getDetail()));
-            progressBar.printLine(location + ": " + exception.getDetail());
+            progressBar.printLine(TerminalText.escapeControlCharacters(location + ": " + exception.getDetail()));
         }
     }
 

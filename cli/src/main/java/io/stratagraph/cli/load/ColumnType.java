@@ -73,10 +73,10 @@ enum ColumnType {
             return switch (this) {
                 case BOOL ->
                     (text.equalsIgnoreCase("true") || text.equalsIgnoreCase("false")) ? Boolean.valueOf(text) : null;
-                case BYTE -> Byte.valueOf(text);
-                case SHORT -> Short.valueOf(text);
-                case INT -> Integer.valueOf(text);
-                case LONG -> Long.valueOf(text);
+                case BYTE -> Byte.valueOf(removeZeroFraction(text));
+                case SHORT -> Short.valueOf(removeZeroFraction(text));
+                case INT -> Integer.valueOf(removeZeroFraction(text));
+                case LONG -> Long.valueOf(removeZeroFraction(text));
                 case FLOAT -> tryParseDecimal(text, Float::valueOf);
                 case DOUBLE -> tryParseDecimal(text, Double::valueOf);
                 case STRING -> text;
@@ -85,6 +85,11 @@ enum ColumnType {
         } catch (NumberFormatException | DateTimeException exception) {
             return null;
         }
+    }
+
+    /** Data frames write an integer column that has blanks as {@code 41.0}. More zeros could be a digit group. */
+    private static String removeZeroFraction(String text) {
+        return text.endsWith(".0") ? text.substring(0, text.length() - 2) : text;
     }
 
     /** Excludes Java's suffixes and hexadecimal forms, and numbers that overflow to infinity. */
@@ -98,7 +103,7 @@ enum ColumnType {
 
     /** A time without an offset is in UTC. As in Neptune, only the instant is kept. */
     private static OffsetDateTime parseDate(String text) {
-        TemporalAccessor fields = DATE_FORMAT.parse(text.replace(' ', 'T'));
+        TemporalAccessor fields = DATE_FORMAT.parse(text.replace(' ', 'T').replace('/', '-'));
         return OffsetDateTime.of(
                         LocalDate.from(fields),
                         Objects.requireNonNullElse(fields.query(TemporalQueries.localTime()), LocalTime.MIDNIGHT),

@@ -21,18 +21,21 @@ import java.util.Objects;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.zip.GZIPInputStream;
+import org.apache.commons.compress.compressors.bzip2.BZip2CompressorInputStream;
+import org.apache.commons.compress.compressors.gzip.GzipCompressorInputStream;
 import org.apache.commons.io.ByteOrderMark;
 import org.apache.commons.io.input.BOMInputStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Streams the rows of one file, which may be compressed with gzip. The header is the first line with a system column;
+ * Streams the rows of one file, which may be compressed with gzip or bzip2. The header is the first line with a system column;
  * the separator is the one next to that column. An error that makes the rest of the file unreadable is a {@link
  * CommandException} that names the file, the line and the cause.
  */
 final class CsvFile implements AutoCloseable {
     private static final int MAX_TITLE_LINE_COUNT = 20;
     private static final int BUFFER_SIZE = 1 << 20;
+    private static final int SIGNATURE_BYTES = 3;
     private static final Pattern SYSTEM_COLUMN =
             Pattern.compile("(?i)(?:^|(?<before>[,;\\t|]))[ \"]*~(?:id|from|to|label)[ \"]*(?:(?<after>[,;\\t|])|$)");
 
@@ -44,10 +47,9 @@ final class CsvFile implements AutoCloseable {
     private Charset charset;
     private int titleLineCount;
 
-    /** A byte order mark takes precedence over {@code defaultCharset}. */
-    CsvFile(Path path, Charset defaultCharset) throws IOException {
+    CsvFile(Path path, CsvOptions options) throws IOException {
         this.path = path;
-        this.charset = defaultCharset;
+        this.charset = options.defaultCharset();
         this.channel = FileChannel.open(path);
         try {
             BufferedReader reader = openReader();
@@ -61,7 +63,7 @@ final class CsvFile implements AutoCloseable {
                     .missingFieldStrategy(FieldMismatchStrategy.IGNORE)
                     .build(handler, reader)
                     .iterator();
-            this.header = new CsvHeader(rows.next());
+            this.header = new CsvHeader(rows.next(), options.keepsEmptyStrings());
         } catch (IOException | UncheckedIOException | CsvParseException | StratagraphException exception) {
             channel.close();
             throw createError(titleLineCount + 1L, exception);
@@ -69,12 +71,9 @@ final class CsvFile implements AutoCloseable {
     }
 
     private BufferedReader openReader() throws IOException {
-        InputStream bytes = new BufferedInputStream(Channels.newInputStream(channel));
-        bytes.mark(2);
-        boolean isCompressed = (bytes.read() | bytes.read() << 8) == GZIPInputStream.GZIP_MAGIC;
-        bytes.reset();
+
         BOMInputStream text = BOMInputStream.builder()
-                .setInputStream(isCompressed ? new GZIPInputStream(bytes, BUFFER_SIZE) : bytes)
+                .setInputStream(openDecompressed())
                 .setByteOrderMarks(
                         ByteOrderMark.UTF_8,
                         ByteOrderMark.UTF_16LE,
@@ -86,6 +85,19 @@ final class CsvFile implements AutoCloseable {
             charset = Charset.forName(text.getBOMCharsetName());
         }
         return new BufferedReader(new InputStreamReader(text, charset.newDecoder()));
+    }
+
+    private InputStream openDecompressed() throws IOException {
+        InputStream bytes = new BufferedInputStream(Channels.newInputStream(channel));
+        bytes.mark(SIGNATURE_BYTES);
+        byte[] signature = bytes.readNBytes(SIGNATURE_BYTES);
+        bytes.reset();
+        if (GzipCompressorInputStream.matches(signature, signature.length)) {
+            return new GZIPInputStream(bytes, BUFFER_SIZE);
+        }
+        return BZip2CompressorInputStream.matches(signature, signature.length)
+                ? new BZip2CompressorInputStream(bytes, true)
+                : bytes;
     }
 
     /** Leaves {@code reader} at the start of the header, and returns the separator. */

@@ -25,14 +25,17 @@ final class CsvHeader {
     private static final String DEFAULT_EDGE_LABEL = "edge";
 
     private final CsvRow header;
+    private final boolean readsEmptyStringAsBlank;
     private final Map<String, Integer> systemPositions = new HashMap<>();
     private final List<PropertyColumn> propertyColumns = new ArrayList<>();
     /** Spreadsheets append columns without a header, which must then stay empty. */
     private final List<Integer> unnamedPositions = new ArrayList<>();
 
     /** Throws a {@code StratagraphException} that names the cause if {@code header} is invalid. */
-    CsvHeader(CsvRow header) {
+    CsvHeader(CsvRow header, boolean keepsEmptyStrings) {
         this.header = header;
+        // A writer that quotes every field writes an absent value as "".
+        this.readsEmptyStringAsBlank = header.isFullyQuoted() && !keepsEmptyStrings;
         List<String> names = header.fields().stream()
                 .map(name -> Objects.requireNonNullElse(name, "").strip())
                 .toList();
@@ -78,9 +81,22 @@ final class CsvHeader {
         return systemPositions.containsKey(FROM) || systemPositions.containsKey(TO);
     }
 
-    /** A writer that quotes every field cannot tell an absent value from an empty string, so "" then means absent. */
-    boolean isFullyQuoted() {
-        return header.isFullyQuoted();
+    /** Describes each way in which the file may be read differently from what its author intended. */
+    List<String> getNotices() {
+        List<String> notices = new ArrayList<>();
+        if (readsEmptyStringAsBlank) {
+            notices.add("the whole header is quoted, so \"\" is read as a blank field; --keep-empty-strings stores it");
+        }
+        String idName = Objects.requireNonNull(header.fields().get(Objects.requireNonNull(systemPositions.get(ID))))
+                .strip();
+        if (!idName.equals(ID) && !propertyColumns.isEmpty()) {
+            notices.add("%s is read as %s, but property names keep their letter case: %s"
+                    .formatted(
+                            idName,
+                            ID,
+                            propertyColumns.stream().map(PropertyColumn::key).toList()));
+        }
+        return notices;
     }
 
     /** Returns whether {@code row} is the header again, as in files that were concatenated. */
@@ -158,6 +174,6 @@ final class CsvHeader {
 
     private @Nullable String getField(CsvRow row, int position) {
         String field = row.fields().get(position);
-        return field != null && field.isEmpty() && isFullyQuoted() ? null : field;
+        return field != null && field.isEmpty() && readsEmptyStringAsBlank ? null : field;
     }
 }

@@ -3,18 +3,21 @@ package io.stratagraph.cli.load;
 import io.stratagraph.cli.CommandException;
 import io.stratagraph.protocol.load.LoadRow;
 import java.io.IOException;
-import java.nio.charset.Charset;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 
 /** Loads a set of CSV files: checks all headers first, then loads the vertex files, then the edge files. */
 final class CsvLoader {
     /** Keeps a batch of wide rows well below the size limit of a transaction. */
     private static final int MAX_BATCH_CHARACTERS = 1 << 20;
+
+    /** Other files of a directory, such as a README, are loaded only if they have a valid header. */
+    private static final Pattern CSV_FILE_NAME = Pattern.compile("(?i).*\\.[ct]sv(\\.gz|\\.bz2)?");
 
     private record Batch(Path path, CsvHeader header, List<CsvRow> rows, double progress) implements BatchSource {
         @Override
@@ -38,53 +41,70 @@ final class CsvLoader {
         }
     }
 
-    private final Charset charset;
+    private final CsvOptions options;
     private final int batchRowCount;
     private final List<Path> vertexFiles = new ArrayList<>();
     private final List<Path> edgeFiles = new ArrayList<>();
     private long totalBytes;
     private long finishedBytes;
 
-    /** Reads the headers of {@code paths}. A directory stands for the files in it. */
-    CsvLoader(List<Path> paths, Charset charset, int batchRowCount, Consumer<String> notices) throws IOException {
-        this.charset = charset;
+    /** Reads the headers of {@code paths}. A directory stands for the files below it that are not hidden. */
+    CsvLoader(List<Path> paths, CsvOptions options, int batchRowCount, Consumer<String> notices) throws IOException {
+        this.options = options;
         this.batchRowCount = batchRowCount;
-        for (Path argument : paths) {
-            for (Path path : listFiles(argument)) {
+        for (Path path : paths) {
+            if (Files.isRegularFile(path)) {
                 addFile(path, notices);
+            } else if (Files.isDirectory(path)) {
+                if (addDirectory(path, notices) == 0) {
+                    throw new CommandException(path + ": the directory has no file with an ~id header");
+                }
+            } else {
+                throw new CommandException(path + ": no such regular file or directory");
             }
         }
     }
 
-    private static List<Path> listFiles(Path path) throws IOException {
-        if (Files.isRegularFile(path)) {
-            return List.of(path);
-        }
-        if (!Files.isDirectory(path)) {
-            throw new CommandException(path + ": no such regular file or directory");
-        }
-        try (Stream<Path> entries = Files.list(path)) {
-            List<Path> files = entries.filter(entry -> Files.isRegularFile(entry)
-                            && entry.getFileName().toString().matches("(?i)[^.].*\\.[ct]sv(\\.gz)?"))
-                    .sorted()
-                    .toList();
-            if (files.isEmpty()) {
-                throw new CommandException(path + ": the directory has no .csv, .tsv, .csv.gz or .tsv.gz file");
+    /** Returns the number of files added. As in Neptune, a file may have any name. */
+    private int addDirectory(Path directory, Consumer<String> notices) throws IOException {
+        int fileCount = 0;
+        try (Stream<Path> entries = Files.list(directory)) {
+            for (Path path : entries.sorted().toList()) {
+                if (Files.isHidden(path)) {
+                    continue;
+                }
+                if (Files.isDirectory(path)) {
+                    fileCount += addDirectory(path, notices);
+                } else if (Files.isRegularFile(path) && tryAddFile(path, notices)) {
+                    fileCount++;
+                }
             }
-            return files;
+        }
+        return fileCount;
+    }
+
+    private boolean tryAddFile(Path path, Consumer<String> notices) throws IOException {
+        try {
+            addFile(path, notices);
+            return true;
+        } catch (CommandException exception) {
+            if (Files.size(path) > 0
+                    && CSV_FILE_NAME.matcher(path.getFileName().toString()).matches()) {
+                throw exception;
+            }
+            notices.accept("Skipping " + exception.getMessage());
+            return false;
         }
     }
 
     private void addFile(Path path, Consumer<String> notices) throws IOException {
-        try (CsvFile file = new CsvFile(path, charset)) {
+        try (CsvFile file = new CsvFile(path, options)) {
             (file.getHeader().isEdgeFile() ? edgeFiles : vertexFiles).add(path);
             totalBytes += Files.size(path);
             if (file.getTitleLineCount() > 0) {
                 notices.accept("%s: skipping %d lines above the header".formatted(path, file.getTitleLineCount()));
             }
-            if (file.getHeader().isFullyQuoted()) {
-                notices.accept(path + ": the whole header is quoted, so \"\" is read as a blank field");
-            }
+            file.getHeader().getNotices().forEach(notice -> notices.accept(path + ": " + notice));
         }
     }
 
@@ -100,7 +120,7 @@ final class CsvLoader {
     }
 
     private void submitFile(Path path, BulkLoader loader) throws IOException, InterruptedException {
-        try (CsvFile file = new CsvFile(path, charset)) {
+        try (CsvFile file = new CsvFile(path, options)) {
             List<CsvRow> rows;
             do {
                 rows = readBatch(file);

@@ -26,7 +26,7 @@ public final class LoadCommand implements Callable<Integer> {
     @Parameters(
             arity = "1..*",
             paramLabel = "FILE",
-            description = "Vertex files, edge files or directories of them, in any order; plain or gzip.")
+            description = "Vertex files, edge files or directories of them, in any order; plain, gzip or bzip2.")
     private List<Path> paths;
 
     @Option(
@@ -44,6 +44,11 @@ public final class LoadCommand implements Callable<Integer> {
             names = "--encoding",
             description = "The encoding of files without a byte order mark (default: ${DEFAULT-VALUE}).")
     private Charset charset = StandardCharsets.UTF_8;
+
+    @Option(
+            names = "--keep-empty-strings",
+            description = "Store \"\" as the empty string even if the whole header is quoted.")
+    private boolean keepsEmptyStrings;
 
     @Option(names = "--batch-rows", paramLabel = "N", description = "Rows per transaction (default: ${DEFAULT-VALUE}).")
     private int batchRowCount = 2_000;
@@ -66,7 +71,8 @@ public final class LoadCommand implements Callable<Integer> {
             throw new ParameterException(
                     command.commandLine(), "--max-errors, --batch-rows and --concurrency must be positive");
         }
-        CsvLoader files = new CsvLoader(paths, charset, batchRowCount, output::printProgress);
+        CsvLoader files =
+                new CsvLoader(paths, new CsvOptions(charset, keepsEmptyStrings), batchRowCount, output::printProgress);
         BatchSender sender = BatchSender.discoverServers(endpoint.createClient());
         BulkLoader.Summary summary;
         try (ProgressBar progressBar = new ProgressBar(command.commandLine().getErr());

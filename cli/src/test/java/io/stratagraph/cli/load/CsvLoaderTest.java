@@ -20,7 +20,7 @@ import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.io.PrintWriter;
-import java.io.Writer;
+import java.io.StringWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.OffsetDateTime;
@@ -32,6 +32,7 @@ import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.zip.GZIPOutputStream;
+import org.apache.commons.compress.compressors.bzip2.BZip2CompressorOutputStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -48,6 +49,9 @@ class CsvLoaderTest {
     private Path directory;
 
     private final List<LoadRow> loadedRows = new ArrayList<>();
+    private final List<String> notices = new ArrayList<>();
+    private final StringWriter errorOutput = new StringWriter();
+    private CsvOptions options = new CsvOptions(UTF_8, false);
     private Consumer<LoadBatch> validator = _ -> {};
 
     @ParameterizedTest
@@ -72,6 +76,57 @@ class CsvLoaderTest {
     void readsGzipAndUtf16() throws Exception {
         load(compress(PLAIN.getBytes(UTF_16)));
         assertThat(loadedRows).isEqualTo(PLAIN_ROWS);
+    }
+
+    @Test
+    void readsBzip2() throws Exception {
+        ByteArrayOutputStream compressed = new ByteArrayOutputStream();
+        try (OutputStream output = new BZip2CompressorOutputStream(compressed)) {
+            output.write(PLAIN.getBytes(UTF_8));
+        }
+        load(compressed.toByteArray());
+        assertThat(loadedRows).isEqualTo(PLAIN_ROWS);
+    }
+
+    @Test
+    void loadsFilesOfAnyNameBelowADirectoryAndNamesTheSkippedOnes() throws Exception {
+        Path nodes = Files.createDirectory(directory.resolve("nodes"));
+        Files.writeString(nodes.resolve("part-00000"), PLAIN);
+        Files.writeString(nodes.resolve("part-00001.csv"), "");
+        Files.writeString(nodes.resolve(".part-00000.swp"), PLAIN);
+        Files.writeString(directory.resolve("README"), "An export");
+        load();
+        assertThat(loadedRows).isEqualTo(PLAIN_ROWS);
+        assertThat(notices)
+                .satisfiesExactly(
+                        notice -> assertThat(notice).contains("Skipping", "README:1: no header"),
+                        notice -> assertThat(notice).contains("Skipping", "part-00001.csv"));
+    }
+
+    @Test
+    void keepsEmptyStringsUnderAQuotedHeaderOnRequest() throws Exception {
+        options = new CsvOptions(UTF_8, true);
+        load("\"~id\",\"a\",\"b\"\n\"v\",\"\",\n".getBytes(UTF_8));
+        assertThat(((VertexRow) loadedRows.getFirst()).properties()).containsExactly(createSet("a", ""));
+    }
+
+    @Test
+    void warnsThatPropertyNamesOfAnUpperCaseHeaderKeepTheirCase() throws Exception {
+        load("~ID,NAME:STRING\nv,a\n".getBytes(UTF_8));
+        assertThat(notices).singleElement().asString().endsWith("keep their letter case: [NAME]");
+    }
+
+    @Test
+    void readsOtherSpellingsThatHaveOneMeaning() throws Exception {
+        load("~id,a:Int,b:Date\nv,41.0,2024/01/02 08:30\n".getBytes(UTF_8));
+        assertThat(((VertexRow) loadedRows.getFirst()).properties())
+                .containsExactly(createSet("a", 41), createSet("b", OffsetDateTime.parse("2024-01-02T08:30Z")));
+    }
+
+    @Test
+    void printsABadValueWithoutItsControlCharacters() throws Exception {
+        load("~id,a:Int\nv,\"1\n\033[2J\"\n".getBytes(UTF_8));
+        assertThat(errorOutput.toString()).hasLineCount(1).contains("\"1\\u000A\\u001B[2J\"");
     }
 
     @Test
@@ -111,7 +166,7 @@ class CsvLoaderTest {
             delimiter = '|',
             quoteCharacter = '\'',
             value = {
-                "x:Int    | v,1.0           | expected a 32-bit integer",
+                "x:Int    | v,1.000         | expected a 32-bit integer",
                 "x:Byte   | v,128           | expected an integer from -128",
                 "x:Double | v,\"1,5\"       | with a decimal point",
                 "x:Double | v,1d            | with a decimal point",
@@ -207,9 +262,8 @@ class CsvLoaderTest {
         }
         BatchSender sender = new BatchSender(List.of(validator.andThen(
                 batch -> loadedRows.addAll(LoadBatch.fromBytes(batch.toBytes()).rows()))));
-        try (BulkLoader loader =
-                new BulkLoader(sender, new ProgressBar(new PrintWriter(Writer.nullWriter())), 1, 10, false)) {
-            return new CsvLoader(List.of(directory), UTF_8, 64, _ -> {}).loadFiles(loader);
+        try (BulkLoader loader = new BulkLoader(sender, new ProgressBar(new PrintWriter(errorOutput)), 1, 10, false)) {
+            return new CsvLoader(List.of(directory), options, 64, notices::add).loadFiles(loader);
         }
     }
 
