@@ -2,20 +2,29 @@ package io.stratagraph.verification.differential;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.stratagraph.cli.AdminClient;
 import io.stratagraph.verification.cluster.TestCluster;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.function.BiFunction;
 import java.util.stream.LongStream;
+import org.apache.tinkerpop.gremlin.language.grammar.GremlinAntlrToJava;
+import org.apache.tinkerpop.gremlin.language.grammar.GremlinQueryParser;
+import org.apache.tinkerpop.gremlin.process.traversal.Traversal;
 import org.apache.tinkerpop.gremlin.process.traversal.dsl.graph.GraphTraversal;
 import org.apache.tinkerpop.gremlin.process.traversal.dsl.graph.GraphTraversalSource;
+import org.apache.tinkerpop.gremlin.process.traversal.strategy.optimization.EarlyLimitStrategy;
+import org.apache.tinkerpop.gremlin.structure.T;
+import org.apache.tinkerpop.gremlin.tinkergraph.process.traversal.strategy.optimization.TinkerGraphStepStrategy;
 import org.apache.tinkerpop.gremlin.tinkergraph.structure.TinkerGraph;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * Runs seeded random writes and reads on a running cluster and on TinkerGraph, and requires equal results.
@@ -67,7 +76,7 @@ class DifferentialTest {
     @ParameterizedTest
     @MethodSource("getSeeds")
     void matchesTinkerGraph(long seed) {
-        GraphTraversalSource reference = TinkerGraph.open().traversal();
+        GraphTraversalSource reference = createReference();
         fastPath.V().drop().iterate();
         long querySeed = seed * 1_000_000;
         for (int writeIndex = 1; writeIndex <= WRITE_COUNT && differences.size() < MAX_DIFFERENCE_COUNT; writeIndex++) {
@@ -89,6 +98,39 @@ class DifferentialTest {
             }
         }
         assertThat(differences).isEmpty();
+    }
+
+    /** The drivers send the set in {@code eq(set)} as its items, so only a script can express these. */
+    @ParameterizedTest
+    @ValueSource(strings = {"eq({1})", "neq({1})", "eq({1,2})", "eq([1,2])", "eq(1)", "gt({1})", "within([{1},2])"})
+    void comparesSetOperandsLikeTinkerGraph(String predicate) throws Exception {
+        GraphTraversalSource reference = createReference();
+        for (GraphTraversalSource g : List.of(reference, fastPath)) {
+            g.V().drop().iterate();
+            long id = 0;
+            for (Object value : List.of(1, 2, Set.of(1), Set.of(1, 2), List.of(1), List.of(1, 2))) {
+                g.addV().property(T.id, ++id).property("mixed", value).iterate();
+            }
+        }
+        String steps = ".V().has('mixed',%s).id().order()".formatted(predicate);
+        Traversal<?, ?> expected =
+                (Traversal<?, ?>) GremlinQueryParser.parse("g" + steps, new GremlinAntlrToJava(reference));
+        String expectedIds = expected.toList().toString().replace(" ", "");
+        AdminClient client = new AdminClient(cluster.getEndpoint(0));
+        for (String source : List.of("g", "g.withSideEffect('unused',0)")) {
+            assertThat(client.runQuery(source + steps)).hasToString(expectedIds);
+        }
+    }
+
+    /**
+     * Two of TinkerGraph's optimizations change results: one merges adjacent ranges wrongly, and the other makes
+     * {@code V().hasId(7, 7)} return the vertex twice.
+     */
+    @SuppressWarnings("unchecked")
+    private static GraphTraversalSource createReference() {
+        return TinkerGraph.open()
+                .traversal()
+                .withoutStrategies(EarlyLimitStrategy.class, TinkerGraphStepStrategy.class);
     }
 
     private void compareQuery(

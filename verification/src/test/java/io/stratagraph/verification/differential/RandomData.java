@@ -116,7 +116,7 @@ final class RandomData {
         };
     }
 
-    /** GraphBinary sends a collection operand as its items, so a set would not arrive as a set. */
+    /** GraphBinary sends a collection operand as its items, so sets are compared in {@code within} and in scripts. */
     private Object nextOperand(String key) {
         Object value = nextValue(key);
         return value instanceof Set ? "set" : value;

@@ -56,10 +56,8 @@ final class ReadGenerator {
             case 0 -> traversal.has(key);
             case 1 -> traversal.hasNot(key);
             case 2 -> traversal.hasLabel(data.nextVertexLabel());
-            // After V(), TinkerGraph returns a vertex once per occurrence of its id, so the ids are distinct.
             case 3 ->
-                traversal.hasId(
-                        Stream.generate(data::nextVertexId).distinct().limit(3).toList());
+                traversal.hasId(Stream.generate(data::nextVertexId).limit(3).toList());
             default -> traversal.has(key, data.nextPredicate(key));
         };
     }
@@ -91,15 +89,19 @@ final class ReadGenerator {
                         : traversal.and(createChild(depth), createChild(depth));
             case 18 ->
                 traversal.local(__.out(data.nextEdgeLabels()).order().by(T.id).limit(data.nextInt(3)));
-            // The filter separates two ranges: TinkerPop merges an empty pair into a step that also discards count().
-            default ->
-                traversal
-                        .order()
-                        .by("age", nextOrder())
-                        .by(T.id)
-                        .range(data.nextInt(2), 2 + data.nextInt(4))
-                        .has("age");
+            default -> addRanges(traversal.order().by("age", nextOrder()).by(T.id));
         };
+    }
+
+    private GraphTraversal<?, ?> addRanges(GraphTraversal<?, ?> traversal) {
+        do {
+            switch (data.nextInt(4)) {
+                case 0 -> traversal.skip(data.nextInt(3));
+                case 1 -> traversal.limit(data.nextInt(3));
+                default -> traversal.range(data.nextInt(2), 2 + data.nextInt(4));
+            }
+        } while (data.nextChance(50));
+        return traversal;
     }
 
     @SuppressWarnings("unchecked")

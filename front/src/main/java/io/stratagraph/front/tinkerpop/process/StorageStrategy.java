@@ -27,8 +27,10 @@ public final class StorageStrategy extends AbstractTraversalStrategy<TraversalSt
         implements TraversalStrategy.ProviderOptimizationStrategy {
 
     /** For the traversals of clients: TinkerPop's defaults and this one. */
-    public static final TraversalStrategies QUERY_STRATEGIES =
-            TraversalStrategies.GlobalCache.getStrategies(Graph.class).clone().addStrategies(new StorageStrategy());
+    public static final TraversalStrategies QUERY_STRATEGIES = TraversalStrategies.GlobalCache.getStrategies(
+                    Graph.class)
+            .clone()
+            .addStrategies(new RangeSeparationStrategy(), new StorageStrategy());
 
     /** For the fixed shapes that {@code mergeV} and {@code mergeE} run per input, which need no other strategy. */
     public static final TraversalStrategies LOOKUP_STRATEGIES =
