@@ -4,7 +4,7 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelPromise;
 import io.stratagraph.front.server.access.Authenticator;
 import io.stratagraph.front.server.access.Credentials;
-import io.stratagraph.front.server.access.Role;
+import io.stratagraph.front.server.access.Login;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -44,13 +44,13 @@ final class ClientConnection {
         return cancellations;
     }
 
-    /** Completes on the loop with the role of {@code credentials}, or empty if they are refused. */
-    CompletableFuture<Optional<Role>> authenticate(@Nullable Credentials credentials) {
+    /** Completes on the loop with the login of {@code credentials}, or empty if they are refused. */
+    CompletableFuture<Optional<Login>> authenticate(@Nullable Credentials credentials) {
         if (authenticator == null) {
-            return CompletableFuture.completedFuture(Optional.of(Role.ADMIN));
+            return CompletableFuture.completedFuture(Optional.of(Login.UNRESTRICTED));
         }
-        CompletableFuture<Optional<Role>> verdict = authenticator.authenticate(credentials);
-        return verdict.isDone() ? verdict : verdict.thenApplyAsync(role -> role, lane.loop());
+        CompletableFuture<Optional<Login>> verdict = authenticator.authenticate(credentials);
+        return verdict.isDone() ? verdict : verdict.thenApplyAsync(login -> login, lane.loop());
     }
 
     void write(Object message) {

@@ -17,6 +17,7 @@ import io.netty.handler.codec.http.QueryStringDecoder;
 import io.stratagraph.front.query.QueryLimits;
 import io.stratagraph.front.server.access.BrowserGuard;
 import io.stratagraph.front.server.access.Credentials;
+import io.stratagraph.front.server.access.Login;
 import io.stratagraph.front.server.access.Role;
 import io.stratagraph.front.server.wire.GraphSonFormat;
 import io.stratagraph.front.server.wire.WireFormat;
@@ -115,7 +116,7 @@ final class HttpHandler extends ChannelInboundHandlerAdapter {
                 Credentials credentials = Credentials.fromBasicHeader(headers.get(HttpHeaderNames.AUTHORIZATION));
                 connection
                         .authenticate(credentials)
-                        .thenAccept(role -> route(role, credentials != null))
+                        .thenAccept(login -> route(login, credentials != null))
                         .exceptionally(failure -> {
                             fail(ClientError.of(failure));
                             return null;
@@ -123,13 +124,13 @@ final class HttpHandler extends ChannelInboundHandlerAdapter {
             }
         }
 
-        private void route(Optional<Role> role, boolean hasCredentials) {
+        private void route(Optional<Login> login, boolean hasCredentials) {
             boolean gremlinPath = path.equals("/gremlin") || path.equals("/");
             boolean upgrade = gremlinPath
                     && request.headers().containsValue(HttpHeaderNames.UPGRADE, HttpHeaderValues.WEBSOCKET, true);
-            if (upgrade && (role.isPresent() || !hasCredentials)) {
-                WebSocketHandler.upgrade(context, request, connection, role.orElse(null));
-            } else if (role.isEmpty()) {
+            if (upgrade && (login.isPresent() || !hasCredentials)) {
+                WebSocketHandler.upgrade(context, request, connection, login.orElse(null));
+            } else if (login.isEmpty()) {
                 fail(ClientError.UNAUTHENTICATED);
             } else if (!gremlinPath && !path.startsWith(ADMIN_PREFIX)) {
                 fail(ClientError.invalidHttpRequest(HttpResponseStatus.NOT_FOUND, "unknown path; use /gremlin"));
@@ -138,9 +139,9 @@ final class HttpHandler extends ChannelInboundHandlerAdapter {
                         HttpResponseStatus.METHOD_NOT_ALLOWED,
                         "method " + request.method() + " is not supported; use POST"));
             } else if (gremlinPath) {
-                runQuery(role.get());
+                runQuery(login.get().role());
             } else {
-                runAdminOperation(role.get(), path.substring(ADMIN_PREFIX.length()));
+                runAdminOperation(login.get().role(), path.substring(ADMIN_PREFIX.length()));
             }
         }
 

@@ -1,7 +1,7 @@
 package io.stratagraph.front.server;
 
 import io.stratagraph.front.server.access.Credentials;
-import io.stratagraph.front.server.access.Role;
+import io.stratagraph.front.server.access.Login;
 import io.stratagraph.front.server.wire.WireRequest;
 import io.stratagraph.model.StratagraphException;
 import java.util.ArrayList;
@@ -24,17 +24,22 @@ final class SaslGate {
 
     private final ClientConnection connection;
     private final List<HeldRequest> heldRequests = new ArrayList<>();
-    private @Nullable Role role;
+    private @Nullable Login login;
 
-    /** Creates a gate that is already open if {@code role} is not null. */
-    SaslGate(ClientConnection connection, @Nullable Role role) {
+    /** Creates a gate that is already open if {@code login} is not null. */
+    SaslGate(ClientConnection connection, @Nullable Login login) {
         this.connection = connection;
-        this.role = role;
+        this.login = login;
+    }
+
+    /** Returns whether the user's entry in the user file has changed since this connection authenticated. */
+    boolean isRevoked() {
+        return login != null && !login.isValid();
     }
 
     void admit(WireRequest request, Responder responder) {
-        if (role != null) {
-            connection.getLane().dispatcher().dispatch(connection, role, request, responder);
+        if (login != null) {
+            connection.getLane().dispatcher().dispatch(connection, login.role(), request, responder);
         } else if (request.operation().equals(Tokens.OPS_AUTHENTICATION)) {
             if (heldRequests.isEmpty()) {
                 responder.sendError(ClientError.UNAUTHENTICATED);
@@ -61,13 +66,13 @@ final class SaslGate {
     private void verifyResponse(WireRequest request) {
         Credentials credentials = Credentials.fromSaslPlain(request.arguments().get(Tokens.ARGS_SASL));
         connection.authenticate(credentials).whenComplete((verdict, failure) -> {
-            if (role == null && failure == null) {
-                role = verdict.orElse(null);
+            if (login == null && failure == null) {
+                login = verdict.orElse(null);
             }
             List<HeldRequest> released = List.copyOf(heldRequests);
             heldRequests.clear();
             for (HeldRequest held : released) {
-                if (role != null) {
+                if (login != null) {
                     admit(held.request(), held.responder());
                 } else {
                     held.responder().sendError(failure == null ? ClientError.UNAUTHENTICATED : ClientError.of(failure));

@@ -17,7 +17,7 @@ import io.netty.handler.codec.http.websocketx.WebSocketFrameAggregator;
 import io.netty.handler.codec.http.websocketx.WebSocketHandshakeException;
 import io.netty.handler.codec.http.websocketx.WebSocketServerHandshaker13;
 import io.stratagraph.front.query.QueryLimits;
-import io.stratagraph.front.server.access.Role;
+import io.stratagraph.front.server.access.Login;
 import io.stratagraph.front.server.wire.GraphSonFormat;
 import io.stratagraph.front.server.wire.MalformedRequestException;
 import io.stratagraph.front.server.wire.WireFormat;
@@ -44,18 +44,21 @@ final class WebSocketHandler extends SimpleChannelInboundHandler<WebSocketFrame>
     private final ClientConnection connection;
     private final SaslGate gate;
 
-    private WebSocketHandler(ClientConnection connection, @Nullable Role role) {
+    private WebSocketHandler(ClientConnection connection, @Nullable Login login) {
         this.connection = connection;
-        this.gate = new SaslGate(connection, role);
+        this.gate = new SaslGate(connection, login);
     }
 
     /**
      * Answers the handshake and replaces the HTTP handler of {@code context}.
      *
-     * @param role null if the client has yet to authenticate
+     * @param login null if the client has yet to authenticate
      */
     static void upgrade(
-            ChannelHandlerContext context, FullHttpRequest request, ClientConnection connection, @Nullable Role role) {
+            ChannelHandlerContext context,
+            FullHttpRequest request,
+            ClientConnection connection,
+            @Nullable Login login) {
         try {
             new WebSocketServerHandshaker13(request.uri(), null, false, MAX_FRAME_BYTES)
                     .handshake(context.channel(), request);
@@ -66,7 +69,7 @@ final class WebSocketHandler extends SimpleChannelInboundHandler<WebSocketFrame>
                 .addLast(
                         new FrameBatcher(),
                         new WebSocketFrameAggregator(MAX_FRAME_BYTES),
-                        new WebSocketHandler(connection, role))
+                        new WebSocketHandler(connection, login))
                 .remove(context.handler());
     }
 
@@ -101,7 +104,14 @@ final class WebSocketHandler extends SimpleChannelInboundHandler<WebSocketFrame>
             return;
         }
         boolean bytecode = request.operation().equals(Tokens.OPS_BYTECODE);
-        gate.admit(request, new FrameResponder(format, request.id(), bytecode, text));
+        Responder responder = new FrameResponder(format, request.id(), bytecode, text);
+        if (gate.isRevoked()) {
+            // The Java driver cannot answer a second challenge, but it authenticates again on a new connection.
+            responder.sendError(ClientError.UNAUTHENTICATED);
+            closeWithStatus(context, WebSocketCloseStatus.POLICY_VIOLATION, "the user was changed or removed");
+        } else {
+            gate.admit(request, responder);
+        }
     }
 
     private static void closeWithStatus(ChannelHandlerContext context, WebSocketCloseStatus status, String detail) {

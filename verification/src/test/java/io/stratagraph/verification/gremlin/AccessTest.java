@@ -23,6 +23,7 @@ import java.util.Arrays;
 import java.util.Base64;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import javax.net.ssl.SSLException;
@@ -32,6 +33,7 @@ import org.apache.tinkerpop.gremlin.driver.ResultSet;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
 /** A front server with TLS and one user per role, named after the role. */
@@ -41,11 +43,12 @@ class AccessTest {
     private static TestCluster cluster;
     private static SslContext trustingContext;
     private static HttpProbe https;
+    private static Path users;
 
     @BeforeAll
     static void startCluster(@TempDir Path directory) throws Exception {
         Path certificate = createCertificate(directory, "server");
-        Path users = directory.resolve("users");
+        users = directory.resolve("users");
         PasswordHash hash = PasswordHash.create(PASSWORD);
         UserFile.write(
                 users,
@@ -95,14 +98,20 @@ class AccessTest {
                 client, "https://localhost:" + cluster.getEndpoint(0).port());
     }
 
-    /** Sends {@code script} several times at once, so that some requests wait for the authentication of the first. */
-    private static void submit(String user, String password, String script) {
-        Cluster driver = Cluster.build("localhost")
+    private static Cluster openDriver(String user, String password) {
+        return Cluster.build("localhost")
                 .port(cluster.getEndpoint(0).port())
                 .enableSsl(true)
                 .sslContext(trustingContext)
                 .credentials(user, password)
+                .minConnectionPoolSize(1)
+                .maxConnectionPoolSize(1)
                 .create();
+    }
+
+    /** Sends {@code script} several times at once, so that some requests wait for the authentication of the first. */
+    private static void submit(String user, String password, String script) {
+        Cluster driver = openDriver(user, password);
         try {
             Client client = driver.connect();
             IntStream.range(0, 4)
@@ -125,6 +134,38 @@ class AccessTest {
         submit("write", PASSWORD, "g.addV()");
         assertRefused(401, () -> submit("write", "wrong-password", "g.V()"));
         assertRefused(401, () -> submit("nobody", PASSWORD, "g.V()"));
+    }
+
+    @Test
+    @Timeout(60)
+    void refusesOpenConnectionOfDemotedOrRemovedUser() throws Exception {
+        setRole("ann", Role.WRITE, 200);
+        assertConnectionRefusedAfterChange("g.addV()", Role.READ, 403);
+        assertConnectionRefusedAfterChange("g.V()", null, 401);
+    }
+
+    private static void assertConnectionRefusedAfterChange(String script, Role newRole, int httpStatus)
+            throws Exception {
+        Cluster driver = openDriver("ann", PASSWORD);
+        try {
+            Client client = driver.connect();
+            client.submit(script).all().join();
+            setRole("ann", newRole, httpStatus);
+            assertRefused(401, () -> client.submit(script).all().join());
+        } finally {
+            driver.close();
+        }
+    }
+
+    /** Removes the user if {@code role} is null. Returns when a write over HTTP gets {@code expectedStatus}. */
+    private static void setRole(String name, Role role, int expectedStatus) throws Exception {
+        Map<String, UserFile.User> usersByName = UserFile.read(users);
+        usersByName.compute(
+                name, (_, _) -> role == null ? null : new UserFile.User(name, role, PasswordHash.create(PASSWORD)));
+        UserFile.write(users, usersByName.values());
+        while (https.postScript("g.addV()", authorize(name, PASSWORD)).statusCode() != expectedStatus) {
+            Thread.sleep(100);
+        }
     }
 
     @Test

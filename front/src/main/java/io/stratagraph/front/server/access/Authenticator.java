@@ -38,7 +38,7 @@ public final class Authenticator implements AutoCloseable {
 
     /** One version of the file and the verdicts reached under it. */
     private record Users(
-            FileTime modifiedAt, Map<String, User> byName, Cache<String, CompletableFuture<Optional<Role>>> verdicts) {
+            FileTime modifiedAt, Map<String, User> byName, Cache<String, CompletableFuture<Optional<Login>>> verdicts) {
         static Users load(Path file) throws IOException {
             return new Users(
                     Files.getLastModifiedTime(file),
@@ -62,8 +62,8 @@ public final class Authenticator implements AutoCloseable {
                 this::reloadIfChanged, RELOAD_PERIOD_SECONDS, RELOAD_PERIOD_SECONDS, TimeUnit.SECONDS);
     }
 
-    /** Completes, on any thread, with the user's role, or empty if {@code credentials} are absent or wrong. */
-    public CompletableFuture<Optional<Role>> authenticate(@Nullable Credentials credentials) {
+    /** Completes, on any thread, with the user's login, or empty if {@code credentials} are absent or wrong. */
+    public CompletableFuture<Optional<Login>> authenticate(@Nullable Credentials credentials) {
         if (credentials == null) {
             return CompletableFuture.completedFuture(Optional.empty());
         }
@@ -75,7 +75,7 @@ public final class Authenticator implements AutoCloseable {
         }
     }
 
-    private CompletableFuture<Optional<Role>> startVerification(Users current, Credentials credentials) {
+    private CompletableFuture<Optional<Login>> startVerification(Users current, Credentials credentials) {
         if (!queueSlots.tryAcquire()) {
             throw StratagraphException.retryable(
                     "more than " + MAX_QUEUED_VERIFICATIONS + " password verifications are waiting");
@@ -86,10 +86,15 @@ public final class Authenticator implements AutoCloseable {
                     User user = current.byName().get(credentials.userName());
                     PasswordHash hash = user == null ? PasswordHash.UNMATCHABLE : user.passwordHash();
                     return hash.matches(credentials.password())
-                            ? Optional.ofNullable(user).map(User::role)
+                            ? Optional.ofNullable(user)
+                                    .map(verified -> new Login(verified.role(), () -> isCurrent(verified)))
                             : Optional.empty();
                 },
                 hasher);
+    }
+
+    private boolean isCurrent(User user) {
+        return user.equals(users.byName().get(user.name()));
     }
 
     private String computeCacheKey(Credentials credentials) {

@@ -3,9 +3,11 @@ package io.stratagraph.front.server.access;
 import java.security.GeneralSecurityException;
 import java.security.MessageDigest;
 import java.security.SecureRandom;
+import java.util.Arrays;
 import java.util.Base64;
 import javax.crypto.SecretKeyFactory;
 import javax.crypto.spec.PBEKeySpec;
+import org.jspecify.annotations.Nullable;
 
 /** A salted PBKDF2-HMAC-SHA256 hash, written as {@code pbkdf2-sha256$ITERATIONS$SALT$DIGEST}. */
 public final class PasswordHash {
@@ -59,6 +61,19 @@ public final class PasswordHash {
     /** Deliberately slow: do not call it on an event loop. */
     boolean matches(String password) {
         return MessageDigest.isEqual(digest, computeDigest(password, salt, iterations));
+    }
+
+    @Override
+    public boolean equals(@Nullable Object other) {
+        return other instanceof PasswordHash hash
+                && iterations == hash.iterations
+                && Arrays.equals(salt, hash.salt)
+                && Arrays.equals(digest, hash.digest);
+    }
+
+    @Override
+    public int hashCode() {
+        return Arrays.hashCode(salt);
     }
 
     private static byte[] computeDigest(String password, byte[] salt, int iterations) {

@@ -21,13 +21,18 @@ class AuthenticatorTest {
         UserFile.write(file, List.of(new UserFile.User("ann", Role.WRITE, PasswordHash.create(ANN.password()))));
         assertThat(Files.readString(file)).doesNotContain(ANN.password());
         try (Authenticator authenticator = new Authenticator(file)) {
-            assertThat(authenticator.authenticate(ANN).join()).contains(Role.WRITE);
+            Login login = authenticator.authenticate(ANN).join().orElseThrow();
+            assertThat(login.role()).isEqualTo(Role.WRITE);
+            Files.setLastModifiedTime(file, FileTime.fromMillis(1_000));
+            authenticator.reloadIfChanged();
+            assertThat(login.isValid()).isTrue();
             assertThat(authenticator.authenticate(new Credentials("ann", "")).join())
                     .isEmpty();
             UserFile.write(file, List.of());
             Files.setLastModifiedTime(file, FileTime.fromMillis(0));
             authenticator.reloadIfChanged();
             assertThat(authenticator.authenticate(ANN).join()).isEmpty();
+            assertThat(login.isValid()).isFalse();
         }
     }
 
