@@ -127,3 +127,13 @@ help: a posting that changes between the two scans still differs. So both sides 
 the replica takes a snapshot and records what it applies, then storage takes its snapshot, and the replica adds the
 records up to that log end. Each side sums hashes into 1,024 buckets, and a second pass lists only differing buckets.
 545,000 postings took 3 s, the command's start included.
+
+## A dropped index and two timestamp rounds
+
+Reads carry no schema version, so we suspected that a front server with an old schema could answer from the claims of a
+dropped unique index. That guess was wrong: index ids are never reused, and storage refuses a claim of a dropped index.
+
+The search for it found a narrower fault. A front server has two timestamp rounds in flight. If the later one answered
+first and brought the drop, the earlier one gave a write the new schema with an old timestamp. That write skipped the
+index and could commit below the snapshot of a search that still used it. A round now returns the highest confirmed
+timestamp, which is the one that came with the installed map. It costs nothing per read.

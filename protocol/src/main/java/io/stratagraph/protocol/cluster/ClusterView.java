@@ -28,7 +28,7 @@ import org.slf4j.LoggerFactory;
  * One event loop's connection to the metadata partition: timestamps, the cluster map and heartbeats.
  *
  * <p>A map arrives only with a confirmed timestamp. When {@link #getTimestamp} completes, {@link #getMap} therefore
- * includes every change that was committed before the call.
+ * includes every change that was committed before the call, and none that was committed after the timestamp's grant.
  */
 public final class ClusterView implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(ClusterView.class);

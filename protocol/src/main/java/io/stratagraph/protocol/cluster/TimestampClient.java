@@ -192,7 +192,9 @@ final class TimestampClient {
             if (grant.map() != null) {
                 view.install(grant.map());
             }
-            Long timestamp = grant.timestamp();
+            // A later round may have installed a newer map. A write under its schema must start above every snapshot of
+            // the older schema, or it could commit below a search that relies on an index that the write skips.
+            Long timestamp = latestTimestamp;
             for (CompletableFuture<Long> caller : batch.callers) {
                 caller.complete(timestamp);
             }
