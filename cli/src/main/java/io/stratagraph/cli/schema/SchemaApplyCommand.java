@@ -12,9 +12,10 @@ import picocli.CommandLine.Parameters;
 
 @Command(
         name = "apply",
-        description = "Make the schema match FILE while the cluster serves, and return when the new indexes are ready."
-                + " Indexes and edge orders that FILE lacks are dropped. Run it again to continue after an"
-                + " interruption.")
+        description =
+                "Make the schema match FILE while the cluster serves, and return when the new indexes and edge orders are ready."
+                        + " Indexes and edge orders that FILE lacks are dropped. Run it again to continue after an"
+                        + " interruption.")
 @SuppressWarnings("NullAway.Init")
 final class SchemaApplyCommand implements Runnable {
     @Parameters(paramLabel = "FILE", description = "The schema in YAML; `schema show` prints the current one.")

@@ -1,12 +1,26 @@
 package io.stratagraph.protocol.storage;
 
+import io.stratagraph.model.schema.EdgeOrder;
+import io.stratagraph.protocol.cluster.PartitionRouter.Redirect;
 import io.stratagraph.runtime.RpcMethod;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** The graph reads that storage nodes serve. */
 public final class StorageMethods {
     /** Served by the partition's leader, once no write to the same keys is pending at or below the read timestamp. */
     public static final RpcMethod<ReadRequest, ReadResult> READ =
             RpcMethod.of(40, "storage.read", ReadRequest.class, ReadResult.class);
+
+    /** Served by the partition's leader. The other replicas do the same work at the same time. */
+    public static final RpcMethod<EdgeOrderRequest, EdgeOrderProgress> GET_EDGE_ORDER_PROGRESS =
+            RpcMethod.of(55, "storage.getEdgeOrderProgress", EdgeOrderRequest.class, EdgeOrderProgress.class);
+
+    /** Asks how far {@code partition} has moved its existing edges to {@code orders}. */
+    public record EdgeOrderRequest(int partition, List<EdgeOrder> orders) {}
+
+    /** {@code percent} is 100 only when the move is complete; {@code redirect} is null in a leader's response. */
+    public record EdgeOrderProgress(int percent, @Nullable Redirect redirect) {}
 
     private StorageMethods() {}
 }

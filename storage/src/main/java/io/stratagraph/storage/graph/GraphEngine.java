@@ -55,12 +55,11 @@ public final class GraphEngine {
     public List<String> describeMigration() {
         return openStores.stream()
                 .filter(GraphStore::isMigratingEdgeOrder)
-                .mapToDouble(GraphStore::getEdgeOrderProgress)
+                .mapToInt(GraphStore::getEdgeOrderPercent)
                 .min()
                 .stream()
-                .mapToObj(
-                        progress -> "Moving edges to a new order, %d%% done. Until it ends, ordered reads may be slow."
-                                .formatted((int) (100 * progress)))
+                .mapToObj(percent -> "Moving edges to a new order, %d%% done. Until it ends, ordered reads may be slow."
+                        .formatted(percent))
                 .toList();
     }
 

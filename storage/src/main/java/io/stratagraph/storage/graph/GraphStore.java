@@ -239,8 +239,9 @@ public final class GraphStore implements AutoCloseable {
         engine.release(this);
     }
 
-    double getEdgeOrderProgress() {
-        return migration.getProgress(layout);
+    /** Returns 100 once all edges are stored in the schema's edge order, and until then the share that was visited. */
+    public int getEdgeOrderPercent() {
+        return isMigratingEdgeOrder() ? Math.min(99, (int) (100 * migration.getProgress(layout))) : 100;
     }
 
     VersionedStore getVersionedStore() {

@@ -5,6 +5,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import io.stratagraph.model.StratagraphException;
 import io.stratagraph.model.graph.IntentRecord;
 import io.stratagraph.model.schema.IndexDefinition;
+import io.stratagraph.protocol.cluster.PartitionRouter.Redirect;
 import io.stratagraph.protocol.index.IndexMethods;
 import io.stratagraph.protocol.index.PostingScanRequest;
 import io.stratagraph.protocol.index.PostingScanResponse;
@@ -13,6 +14,8 @@ import io.stratagraph.protocol.index.PullResponse;
 import io.stratagraph.protocol.storage.ReadRequest;
 import io.stratagraph.protocol.storage.ReadResult;
 import io.stratagraph.protocol.storage.StorageMethods;
+import io.stratagraph.protocol.storage.StorageMethods.EdgeOrderProgress;
+import io.stratagraph.protocol.storage.StorageMethods.EdgeOrderRequest;
 import io.stratagraph.protocol.transaction.TransactionMethods;
 import io.stratagraph.protocol.transaction.TransactionMethods.ResolveRequest;
 import io.stratagraph.protocol.transaction.TransactionStatus;
@@ -59,6 +62,8 @@ final class PartitionServer {
         rpc.register(
                 TransactionMethods.GET_RESOLVED_TIMESTAMP,
                 (_, partition) -> completedFuture(getResolvedTimestamp(partition)));
+        rpc.register(
+                StorageMethods.GET_EDGE_ORDER_PROGRESS, (_, request) -> completedFuture(getEdgeOrderProgress(request)));
         rpc.register(IndexMethods.PULL, (_, request) -> completedFuture(pull(request)));
         rpc.register(IndexMethods.SCAN_POSTINGS, (_, request) -> scanPostings(request));
         rpc.registerOneWay(IndexMethods.CLOSE_SCAN, (_, scanId) -> scans.close(scanId));
@@ -90,6 +95,16 @@ final class PartitionServer {
         PartitionReplica replica = host.findReplica(partition);
         PartitionState state = replica == null ? null : replica.getState();
         return state == null ? 0 : state.getResolvedTimestamp();
+    }
+
+    private EdgeOrderProgress getEdgeOrderProgress(EdgeOrderRequest request) {
+        PartitionLeader leader = host.findLeader(request.partition());
+        if (leader == null) {
+            return new EdgeOrderProgress(0, new Redirect(host.getLeaderHint(request.partition())));
+        }
+        PartitionState state = leader.term.state;
+        boolean hasOrders = state.getSchema().edgeOrders().equals(request.orders());
+        return new EdgeOrderProgress(hasOrders ? state.getGraph().getEdgeOrderPercent() : 0, null);
     }
 
     private PullResponse pull(PullRequest request) {

@@ -79,7 +79,11 @@ public final class Front {
 
     /** Makes {@code indexes} the schema, and returns the messages of those that failed. */
     public List<String> applySchema(SchemaSpec.Index... indexes) {
-        run(() -> new SchemaStore(view).apply(new SchemaSpec(List.of(indexes), List.of()), false));
+        return applySchema(new SchemaSpec(List.of(indexes), List.of()));
+    }
+
+    List<String> applySchema(SchemaSpec spec) {
+        run(() -> new SchemaStore(view).apply(spec, false));
         IndexActivator activator = new IndexActivator(runtime, view, transactions);
         List<String> failures = new ArrayList<>();
         byte[] continuation = new byte[0];

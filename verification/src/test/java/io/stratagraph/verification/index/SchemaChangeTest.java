@@ -5,11 +5,18 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.stratagraph.front.admin.schema.SchemaStore;
+import io.stratagraph.front.transaction.GraphTransaction;
+import io.stratagraph.model.ElementId;
+import io.stratagraph.model.graph.EdgeKey;
+import io.stratagraph.model.graph.EdgeRecord;
+import io.stratagraph.model.schema.EdgeOrder;
 import io.stratagraph.model.schema.IndexDefinition;
 import io.stratagraph.model.schema.IndexType;
 import io.stratagraph.model.schema.SchemaSpec;
+import io.stratagraph.protocol.cluster.ClusterStatus;
 import io.stratagraph.protocol.cluster.MetadataProtocol;
 import io.stratagraph.protocol.index.IndexMethods;
+import io.stratagraph.protocol.storage.StorageMethods;
 import io.stratagraph.protocol.transaction.TransactionMethods;
 import io.stratagraph.simulation.SimulatedMessage;
 import java.time.Duration;
@@ -132,6 +139,59 @@ class SchemaChangeTest {
         searches.release();
 
         assertThatThrownBy(() -> cluster.simulation.await(found)).hasMessageStartingWith("RETRYABLE");
+    }
+
+    @Test
+    void claimReadPlannedBeforeIndexWasRecreatedIsRepeatedWithNewIndex() {
+        front.applySchema(UNIQUE_INDEX);
+        Front searcher = cluster.addFront(false);
+        IndexCluster.HeldMessages reads =
+                cluster.hold(StorageMethods.READ, message -> message.getSource().equals(searcher.node));
+        CompletableFuture<List<Long>> found = searcher.startFind("value1");
+        cluster.simulation.runUntil(() -> !reads.messages().isEmpty());
+        front.applySchema();
+        front.set(1, "changed");
+        front.set(2, "value1");
+        front.applySchema(UNIQUE_INDEX);
+        reads.release();
+        assertThat(cluster.simulation.await(found)).containsExactly(2L);
+    }
+
+    /** Otherwise a write that skips a dropped index could commit below the snapshot of a search that still uses it. */
+    @Test
+    void writeThatKnowsOfDropStartsAboveEverySnapshotThatDoesNot() {
+        front.applySchema(UNIQUE_INDEX);
+        Front writer = cluster.addFront(false);
+        IndexCluster.HeldMessages grants = cluster.hold(
+                MetadataProtocol.GET_TIMESTAMP, message -> message.getTarget().equals(writer.node));
+        CompletableFuture<GraphTransaction> started = writer.startTransaction(CompletableFuture::completedFuture);
+        cluster.simulation.runUntil(() -> grants.messages().size() == cluster.storageNodes.size());
+        grants.interception().cancel();
+
+        long searchTimestamp = front.run(front.view::getTimestamp);
+        front.run(() -> new SchemaStore(front.view).apply(new SchemaSpec(List.of(), List.of()), false));
+        writer.run(writer.view::getTimestamp);
+        grants.release();
+
+        GraphTransaction transaction = cluster.simulation.await(started);
+        assertThat(transaction.getSchema().indexes()).isEmpty();
+        assertThat(transaction.getTimestamp()).isGreaterThan(searchTimestamp);
+    }
+
+    @Test
+    void returnsOnlyWhenExistingEdgesAreInTheNewOrder() {
+        front.write(transaction -> {
+            for (long id = 1; id < VERTEX_COUNT; id++) {
+                EdgeKey key = new EdgeKey(ElementId.of(0), "paid", ElementId.of(id), ElementId.of(id), false);
+                transaction.addEdge(new EdgeRecord(key, Map.of("time", id)));
+            }
+        });
+        assertThat(front.applySchema(new SchemaSpec(List.of(), List.of(new EdgeOrder("paid", "time")))))
+                .isEmpty();
+        cluster.runForSeconds(2);
+        ClusterStatus status = front.run(() -> front.view.callMetadataLeader(MetadataProtocol.GET_STATUS, null));
+        assertThat(status.reports())
+                .allSatisfy(report -> assertThat(report.status().problems()).isEmpty());
     }
 
     @Test

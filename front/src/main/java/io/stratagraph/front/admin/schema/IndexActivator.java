@@ -9,12 +9,16 @@ import io.stratagraph.model.StratagraphException;
 import io.stratagraph.model.codec.Codec;
 import io.stratagraph.model.codec.Codecs;
 import io.stratagraph.model.codec.MalformedDataException;
+import io.stratagraph.model.schema.EdgeOrder;
 import io.stratagraph.model.schema.IndexDefinition;
 import io.stratagraph.model.schema.IndexKeys;
 import io.stratagraph.protocol.cluster.ClusterView;
 import io.stratagraph.protocol.index.KeyRanges;
 import io.stratagraph.protocol.index.Postings;
 import io.stratagraph.protocol.index.ReplicaStatus;
+import io.stratagraph.protocol.storage.StorageMethods;
+import io.stratagraph.protocol.storage.StorageMethods.EdgeOrderProgress;
+import io.stratagraph.protocol.storage.StorageMethods.EdgeOrderRequest;
 import io.stratagraph.runtime.EventLoop;
 import io.stratagraph.runtime.Futures;
 import io.stratagraph.runtime.NodeRuntime;
@@ -38,13 +42,14 @@ import org.jspecify.annotations.Nullable;
  *       another vertex has claimed is a duplicate, and duplicates fail the index.
  *   <li>The index becomes ready for snapshots after all of that, and replaces its predecessor. A failed index is
  *       dropped, and its predecessor stays.
+ *   <li>The change is done when every partition has also moved its existing edges to the new edge orders.
  * </ol>
  */
 public final class IndexActivator {
     private static final int CLAIM_BATCH_SIZE = 1024;
     private static final int MAX_NAMED_COUNT = 100;
     private static final long POLL_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
-    private static final long TRANSACTION_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(10);
+    private static final long REQUEST_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(10);
 
     private final EventLoop loop;
     private final ClusterView view;
@@ -75,7 +80,7 @@ public final class IndexActivator {
                     .filter(IndexDefinition::isBuilding)
                     .toList();
             if (building.isEmpty()) {
-                return CompletableFuture.completedFuture(BuildProgress.of(true, "No index is building"));
+                return pollEdgeOrders(schema.edgeOrders());
             }
             for (IndexDefinition index : building) {
                 if (backfill != null && backfill.indexId() == index.id()) {
@@ -87,6 +92,30 @@ public final class IndexActivator {
                             .toList())
                     .thenCompose(statuses -> advanceIfBuilt(building, statuses));
         });
+    }
+
+    private CompletableFuture<BuildProgress> pollEdgeOrders(List<EdgeOrder> orders) {
+        long deadlineNanos = loop.getNanos() + REQUEST_TIMEOUT_NANOS;
+        return Futures.collectAll(view.getMap().partitions().stream()
+                        .map(partition -> view.getRouter()
+                                .callLeader(
+                                        partition.id(),
+                                        StorageMethods.GET_EDGE_ORDER_PROGRESS,
+                                        new EdgeOrderRequest(partition.id(), orders),
+                                        deadlineNanos,
+                                        EdgeOrderProgress::redirect))
+                        .toList())
+                .thenCompose(progresses -> {
+                    int percent = progresses.stream()
+                            .mapToInt(EdgeOrderProgress::percent)
+                            .min()
+                            .orElse(100);
+                    return percent == 100
+                            ? CompletableFuture.completedFuture(BuildProgress.of(true, "Nothing is building"))
+                            : loop.delay(POLL_DELAY_NANOS)
+                                    .thenApply(ignored -> BuildProgress.of(
+                                            false, "Moving edges to the new order: %d%% done".formatted(percent)));
+                });
     }
 
     private CompletableFuture<BuildProgress> advanceIfBuilt(
@@ -149,7 +178,7 @@ public final class IndexActivator {
         return readCandidates(index, ranges, CLAIM_BATCH_SIZE)
                 .thenCompose(postings -> transactions
                         .runWrite(
-                                loop.getNanos() + TRANSACTION_TIMEOUT_NANOS,
+                                loop.getNanos() + REQUEST_TIMEOUT_NANOS,
                                 transaction -> ClaimBackfill.claimValues(transaction, index, getVertexIds(postings)))
                         .thenCompose(found -> finishBatch(index, backfill, postings, found)));
     }
