@@ -15,21 +15,26 @@ import java.net.http.HttpResponse;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.Map;
-import java.util.function.Supplier;
+import java.util.Set;
 import javax.net.ssl.SSLHandshakeException;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Calls one front server over HTTP. Thread-safe.
  *
- * <p>A refusal is a {@link StratagraphException} with the server's code. A server that cannot be reached gives {@code
- * RETRYABLE}, and a connection that breaks gives {@code UNKNOWN_OUTCOME}.
+ * <p>A refusal of the request is a {@link StratagraphException} with the server's code, and a refusal of the caller a
+ * {@link CommandException}. A server that cannot be reached gives {@code RETRYABLE}, and a connection that breaks gives
+ * {@code UNKNOWN_OUTCOME}.
  */
 public final class AdminClient {
     private static final Duration CONNECT_TIMEOUT = Duration.ofSeconds(10);
     private static final Duration RESPONSE_TIMEOUT = Duration.ofMinutes(10);
-    private static final Duration RETRY_DELAY = Duration.ofMillis(250);
-    private static final Duration RETRY_TIMEOUT = Duration.ofSeconds(30);
+    /** Credentials, role, or a path that the server lacks: no other request body would fare better. */
+    private static final Set<Integer> ACCESS_STATUSES = Set.of(401, 403, 404);
+
+    /** What a load balancer answers when it has lost its front server. */
+    private static final Set<Integer> GATEWAY_STATUSES = Set.of(502, 503, 504);
+
     private static final String PLAIN_JSON = "application/vnd.gremlin-v3.0+json;types=false";
 
     private final HttpClient http;
@@ -72,28 +77,7 @@ public final class AdminClient {
 
     /** Like {@link #call}, for an idempotent operation: retries it while it fails as retryable or unknown. */
     public byte[] callWithRetries(String operation, byte[] body) {
-        return retry(operation, () -> call(operation, body));
-    }
-
-    /** Repeats the idempotent {@code attempt} of {@code operation} while it fails as retryable or unknown. */
-    public static <R> R retry(String operation, Supplier<R> attempt) {
-        long deadlineNanos = System.nanoTime() + RETRY_TIMEOUT.toNanos();
-        while (true) {
-            try {
-                return attempt.get();
-            } catch (StratagraphException e) {
-                boolean isTransient = e.getCode() == ErrorCode.RETRYABLE || e.getCode() == ErrorCode.UNKNOWN_OUTCOME;
-                if (!isTransient || System.nanoTime() - deadlineNanos >= 0) {
-                    throw e;
-                }
-            }
-            try {
-                Thread.sleep(RETRY_DELAY);
-            } catch (InterruptedException e) {
-                Thread.currentThread().interrupt();
-                throw new CommandException("Interrupted during operation=" + operation, e);
-            }
-        }
+        return Retries.callWithRetries(() -> call(operation, body));
     }
 
     /** Sends {@code request} as JSON and parses the response as JSON. */
@@ -146,14 +130,19 @@ public final class AdminClient {
         String message = isJson
                 ? parse(response.body()).path("message").asText()
                 : new String(response.body(), StandardCharsets.UTF_8);
+        if (ACCESS_STATUSES.contains(response.statusCode()) && message.startsWith(ErrorCode.INVALID_REQUEST + ": ")) {
+            return new CommandException(message);
+        }
         for (ErrorCode code : ErrorCode.values()) {
             if (message.startsWith(code + ": ")) {
                 return new StratagraphException(
                         code, message.substring(code.name().length() + 2));
             }
         }
-        return new CommandException(
-                "endpoint=%s answered status=%d: %s".formatted(endpoint, response.statusCode(), message));
+        String detail = "endpoint=%s answered status=%d: %s".formatted(endpoint, response.statusCode(), message);
+        return GATEWAY_STATUSES.contains(response.statusCode())
+                ? StratagraphException.unknownOutcome(detail)
+                : new CommandException(detail);
     }
 
     private static byte[] toJson(Object value) {

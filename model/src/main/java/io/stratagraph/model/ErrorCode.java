@@ -9,5 +9,10 @@ public enum ErrorCode {
     /** A unique value or an id is taken; nothing was applied. */
     CONSTRAINT_VIOLATION,
     /** The request is wrong or past a limit; nothing was applied. */
-    INVALID_REQUEST
+    INVALID_REQUEST;
+
+    /** Returns whether an idempotent request that failed this way can succeed when it is sent again. */
+    public boolean isTransient() {
+        return this == RETRYABLE || this == UNKNOWN_OUTCOME;
+    }
 }

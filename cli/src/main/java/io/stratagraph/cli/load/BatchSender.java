@@ -3,7 +3,7 @@ package io.stratagraph.cli.load;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.stratagraph.cli.AdminClient;
 import io.stratagraph.cli.CommandException;
-import io.stratagraph.model.ErrorCode;
+import io.stratagraph.cli.Retries;
 import io.stratagraph.model.StratagraphException;
 import io.stratagraph.protocol.load.LoadBatch;
 import io.stratagraph.runtime.NodeAddress;
@@ -11,15 +11,12 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 
 /** Sends batches to all front servers, and resends them until they are applied or refused for good. Thread-safe. */
 public final class BatchSender {
     private static final Duration RETRY_TIMEOUT = Duration.ofMinutes(2);
-    private static final long FIRST_BACKOFF_MILLIS = 20;
-    private static final long MAX_BACKOFF_MILLIS = 2_000;
 
     private final List<Consumer<LoadBatch>> servers;
     private final AtomicInteger nextServer = new AtomicInteger();
@@ -62,28 +59,25 @@ public final class BatchSender {
      *
      * @throws StratagraphException if a row is invalid or violates a constraint; nothing was applied then
      */
-    void send(LoadBatch batch) throws InterruptedException {
-        long deadlineNanos = System.nanoTime() + RETRY_TIMEOUT.toNanos();
-        for (long backoffMillis = FIRST_BACKOFF_MILLIS;
-                ;
-                backoffMillis = Math.min(2 * backoffMillis, MAX_BACKOFF_MILLIS)) {
-            try {
+    void send(LoadBatch batch) {
+        try {
+            Retries.callWithRetries(RETRY_TIMEOUT, _ -> switchServer(), () -> {
                 servers.get(serverIndex.get() % servers.size()).accept(batch);
-                return;
-            } catch (StratagraphException exception) {
-                if (exception.getCode() != ErrorCode.RETRYABLE && exception.getCode() != ErrorCode.UNKNOWN_OUTCOME) {
-                    throw exception;
-                }
-                if (System.nanoTime() > deadlineNanos) {
-                    throw new CommandException(
-                            "A batch failed for timeoutSeconds=%d; run the same command again to resume. Last error: %s"
-                                    .formatted(RETRY_TIMEOUT.toSeconds(), exception.getMessage()),
-                            exception);
-                }
+                return batch;
+            });
+        } catch (StratagraphException exception) {
+            if (!exception.getCode().isTransient()) {
+                throw exception;
             }
-            resendCount.incrementAndGet();
-            serverIndex.set(serverIndex.get() + 1);
-            Thread.sleep(ThreadLocalRandom.current().nextLong(backoffMillis / 2, backoffMillis));
+            throw new CommandException(
+                    "A batch failed for timeoutSeconds=%d; run the same command again to resume. Last error: %s"
+                            .formatted(RETRY_TIMEOUT.toSeconds(), exception.getMessage()),
+                    exception);
         }
+    }
+
+    private void switchServer() {
+        resendCount.incrementAndGet();
+        serverIndex.set(serverIndex.get() + 1);
     }
 }

@@ -73,7 +73,7 @@ public final class BulkLoader implements AutoCloseable {
         executor.execute(() -> {
             try {
                 loadBatch(source);
-            } catch (InterruptedException | RuntimeException | Error error) {
+            } catch (RuntimeException | Error error) {
                 failure.compareAndSet(null, error);
             } finally {
                 permits.release();
@@ -102,7 +102,7 @@ public final class BulkLoader implements AutoCloseable {
         return failure.get() != null || badRows.size() >= maxBadRowCount;
     }
 
-    private void loadBatch(BatchSource source) throws InterruptedException {
+    private void loadBatch(BatchSource source) {
         List<IndexedRow> rows = new ArrayList<>(source.getRowCount());
         for (int index = 0; index < source.getRowCount(); index++) {
             try {
@@ -114,7 +114,7 @@ public final class BulkLoader implements AutoCloseable {
         sendRows(source, rows);
     }
 
-    private void sendRows(BatchSource source, List<IndexedRow> rows) throws InterruptedException {
+    private void sendRows(BatchSource source, List<IndexedRow> rows) {
         if (rows.isEmpty() || isStopped()) {
             return;
         }
@@ -132,10 +132,10 @@ public final class BulkLoader implements AutoCloseable {
     }
 
     private synchronized void countRows(BatchSource source, List<IndexedRow> rows) {
-        if (!(rows.getFirst().row() instanceof LoadRow.EdgeRow)) {
-            vertexRowCount += rows.size();
-        } else {
+        if (rows.getFirst().row() instanceof LoadRow.EdgeRow) {
             edgeRowCount += rows.size();
+        } else {
+            vertexRowCount += rows.size();
         }
         progressBar.update(source.getProgress(), vertexRowCount + edgeRowCount);
     }

@@ -6,9 +6,8 @@ import io.stratagraph.cli.CommandException;
 import io.stratagraph.cli.EndpointOptions;
 import io.stratagraph.cli.Json;
 import io.stratagraph.cli.OutputOptions;
+import io.stratagraph.cli.Retries;
 import io.stratagraph.cli.cluster.LocalCluster;
-import io.stratagraph.model.ErrorCode;
-import io.stratagraph.model.StratagraphException;
 import io.stratagraph.protocol.cluster.Decommission.State;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
@@ -90,20 +89,11 @@ final class NodeDecommissionCommand implements Callable<Integer> {
         return 0;
     }
 
-    private JsonNode pollProgress(AdminClient client) throws IOException, InterruptedException {
-        long startNanos = System.nanoTime();
-        while (true) {
-            try {
-                return Json.MAPPER.readTree(client.call("decommission", name.getBytes(StandardCharsets.UTF_8)));
-            } catch (StratagraphException e) {
-                boolean isTransient = e.getCode() == ErrorCode.RETRYABLE || e.getCode() == ErrorCode.UNKNOWN_OUTCOME;
-                if (!isTransient || System.nanoTime() - startNanos > UNAVAILABLE_TIMEOUT.toNanos()) {
-                    throw e;
-                }
-                printChangedProgress("Retrying: " + e.getDetail());
-                Thread.sleep(POLL_INTERVAL);
-            }
-        }
+    private JsonNode pollProgress(AdminClient client) throws IOException {
+        return Json.MAPPER.readTree(Retries.<byte[]>callWithRetries(
+                UNAVAILABLE_TIMEOUT,
+                failure -> printChangedProgress("Retrying: " + failure.getDetail()),
+                () -> client.call("decommission", name.getBytes(StandardCharsets.UTF_8))));
     }
 
     private void printChangedProgress(String line) {

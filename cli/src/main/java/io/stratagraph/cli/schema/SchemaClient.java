@@ -3,6 +3,7 @@ package io.stratagraph.cli.schema;
 import io.stratagraph.cli.AdminClient;
 import io.stratagraph.cli.CommandException;
 import io.stratagraph.cli.Json;
+import io.stratagraph.cli.Retries;
 import io.stratagraph.front.admin.schema.BuildProgress;
 import io.stratagraph.front.admin.schema.SchemaChange;
 import io.stratagraph.front.admin.schema.SchemaOperations;
@@ -79,7 +80,7 @@ public final class SchemaClient {
 
     /** Every schema operation is idempotent, so an unknown outcome is retried too. */
     private <R> R callWithRetries(String operation, Object request, Class<R> responseType) {
-        return AdminClient.retry(operation, () -> call(operation, request, responseType));
+        return Retries.callWithRetries(() -> call(operation, request, responseType));
     }
 
     private <R> R call(String operation, Object request, Class<R> responseType) {

@@ -6,12 +6,13 @@ import io.stratagraph.model.graph.EdgeRecord;
 import io.stratagraph.model.graph.ReadCondition;
 import io.stratagraph.model.graph.VertexRecord;
 import io.stratagraph.model.query.VertexQuery;
+import io.stratagraph.protocol.load.LoadBatch;
 import io.stratagraph.protocol.load.LoadRow;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Reads the elements that rows name, in one round per kind, and writes only what the rows change. */
@@ -69,7 +70,7 @@ record RowWriter(GraphTransaction transaction, RowMerger merger) {
     }
 
     CompletableFuture<Void> writeSuppliedEdges(List<EdgeRecord> rows) {
-        List<Object> ids = rows.stream().map(edge -> edge.key().toClientId()).toList();
+        List<Object> ids = getClientIds(rows);
         return transaction.getReader().readEdgesById(ids).thenAccept(storedEdges -> {
             Map<Object, EdgeRecord> merged = LinkedHashMap.newLinkedHashMap(rows.size());
             for (int index = 0; index < rows.size(); index++) {
@@ -88,18 +89,31 @@ record RowWriter(GraphTransaction transaction, RowMerger merger) {
         });
     }
 
-    /** The read of the first edge is validated at the commit, so two copies of a batch cannot both be applied. */
+    /** See {@link LoadBatch}. The reads are validated at the commit, so two copies of a batch cannot both be applied. */
     CompletableFuture<Void> writeGeneratedEdges(List<EdgeRecord> rows) {
         if (rows.isEmpty()) {
             return CompletableFuture.completedFuture(null);
         }
+        return findAbsentEdges(List.of(rows.getFirst(), rows.getLast()))
+                .thenCompose(absentEnds -> switch (absentEnds.size()) {
+                    case 0 -> CompletableFuture.completedFuture(List.<EdgeRecord>of());
+                    case 1 -> findAbsentEdges(rows);
+                    default -> CompletableFuture.completedFuture(rows);
+                })
+                .thenAccept(absentEdges -> absentEdges.forEach(transaction::addEdge));
+    }
+
+    private CompletableFuture<List<EdgeRecord>> findAbsentEdges(List<EdgeRecord> rows) {
         return transaction
                 .getReader()
-                .readEdgesById(List.of(rows.getFirst().key().toClientId()))
-                .thenAccept(storedEdges -> {
-                    if (storedEdges.stream().allMatch(Objects::isNull)) {
-                        rows.forEach(transaction::addEdge);
-                    }
-                });
+                .readEdgesById(getClientIds(rows))
+                .thenApply(storedEdges -> IntStream.range(0, rows.size())
+                        .filter(index -> storedEdges.get(index) == null)
+                        .mapToObj(rows::get)
+                        .toList());
+    }
+
+    private static List<Object> getClientIds(List<EdgeRecord> rows) {
+        return rows.stream().map(edge -> edge.key().toClientId()).toList();
     }
 }

@@ -23,7 +23,7 @@ import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Turns a write set into mutations, and adds the read conditions that they require. Used once per transaction.
+ * Turns a write set into mutations, and adds the read conditions that they require. An instance plans once.
  *
  * <p>It reads what the transaction has not read yet, in at most three parallel rounds: the edges of dropped vertices;
  * the written vertices and the endpoints of added edges; the claims. Mutations are ordered so that each applies to the

@@ -11,8 +11,9 @@ import java.util.List;
 /**
  * Rows that a front server applies in one ordinary transaction. A batch is safe to send again after any failure.
  *
- * <p>Edges with generated keys are not looked up one by one. The loader must always send such an edge in the same
- * batch, and the server takes the existence of the first as proof that all of them exist.
+ * <p>Edges with generated keys are not looked up one by one. The loader must always form the same batches, and
+ * send the parts of a refused one in order. The first and the last edge then tell whether all, none or some of them
+ * exist, and only in the last case is each looked up.
  *
  * @param replacesSingleValues whether a row may replace a different value of a single-valued property
  */

@@ -12,7 +12,11 @@ import io.stratagraph.cli.Json;
 import io.stratagraph.cli.load.BatchSender;
 import io.stratagraph.cli.load.BulkLoader;
 import io.stratagraph.cli.load.ProgressBar;
+import io.stratagraph.model.ElementId;
+import io.stratagraph.model.graph.EdgeKey;
+import io.stratagraph.model.graph.EdgeRecord;
 import io.stratagraph.protocol.load.LoadBatch;
+import io.stratagraph.protocol.load.LoadRow;
 import io.stratagraph.verification.cluster.TestCluster.CommandResult;
 import java.io.IOException;
 import java.io.PrintWriter;
@@ -20,10 +24,13 @@ import java.io.Writer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executors;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.apache.tinkerpop.gremlin.process.traversal.dsl.graph.GraphTraversalSource;
+import org.apache.tinkerpop.gremlin.structure.T;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.MethodOrderer;
@@ -130,6 +137,21 @@ class LoadAndBenchmarkTest {
             assertThat(g.V("a").values("tags").toList()).containsExactly("x", "y", "z");
             assertThat(g.V("a", "b").outE().values("weight").toList()).containsExactly(0.5);
         }
+    }
+
+    /** A refused batch is sent in halves, so an interrupted load can have applied only the first. */
+    @Test
+    void completesABatchOfGeneratedEdgesWhoseFirstHalfIsStored() {
+        g.addV().property(T.id, "halved").iterate();
+        ElementId vertex = ElementId.of("halved");
+        List<LoadRow> rows = LongStream.range(0, 4)
+                .<LoadRow>mapToObj(localId -> new LoadRow.EdgeRow(
+                        new EdgeRecord(new EdgeKey(vertex, "self", vertex, ElementId.of(localId), false), Map.of())))
+                .toList();
+        AdminClient client = new AdminClient(cluster.getEndpoint(1));
+        client.call(LoadBatch.OPERATION, new LoadBatch(rows.subList(0, 2), false).toBytes());
+        client.call(LoadBatch.OPERATION, new LoadBatch(rows, false).toBytes());
+        assertThat(g.V("halved").outE().count().next()).isEqualTo(4);
     }
 
     @Test
