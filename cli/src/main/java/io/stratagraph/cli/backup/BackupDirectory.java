@@ -4,16 +4,14 @@ import com.fasterxml.jackson.databind.JsonNode;
 import io.stratagraph.cli.CommandException;
 import io.stratagraph.cli.Json;
 import io.stratagraph.protocol.backup.BackupMethods.ElementKind;
+import io.stratagraph.runtime.disk.DurableFiles;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
 import java.io.UncheckedIOException;
-import java.nio.channels.FileChannel;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
-import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.security.DigestInputStream;
 import java.security.MessageDigest;
@@ -64,15 +62,13 @@ record BackupDirectory(Path path) {
         List<Path> files = getDataFiles(manifest);
         files.add(manifestFile);
         for (Path file : files) {
-            sync(file);
+            DurableFiles.syncPath(file);
         }
-        Path temporaryFile = path.resolve(CHECKSUMS_NAME + ".tmp");
-        Files.write(
-                temporaryFile,
-                files.parallelStream().map(BackupDirectory::computeChecksumLine).toList());
-        sync(temporaryFile);
-        Files.move(temporaryFile, path.resolve(CHECKSUMS_NAME), StandardCopyOption.ATOMIC_MOVE);
-        sync(path);
+        String checksums = files.parallelStream()
+                .map(file -> computeChecksumLine(file) + "\n")
+                .collect(Collectors.joining());
+        DurableFiles.replaceFile(path.resolve(CHECKSUMS_NAME), checksums.getBytes(StandardCharsets.UTF_8));
+        DurableFiles.syncPath(path.resolve(".."));
     }
 
     /** Checks every file against its checksum and returns the manifest, or throws what is wrong. */
@@ -128,12 +124,6 @@ record BackupDirectory(Path path) {
             throw new UncheckedIOException(e);
         } catch (NoSuchAlgorithmException e) {
             throw new IllegalStateException("The JDK lacks SHA-256", e);
-        }
-    }
-
-    private static void sync(Path file) throws IOException {
-        try (FileChannel channel = FileChannel.open(file, StandardOpenOption.READ)) {
-            channel.force(true);
         }
     }
 }

@@ -4,11 +4,10 @@ import io.stratagraph.cli.CommandException;
 import io.stratagraph.cli.Json;
 import io.stratagraph.protocol.cluster.ClusterShape;
 import io.stratagraph.protocol.cluster.NodeRole;
+import io.stratagraph.runtime.disk.DurableFiles;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
-import java.nio.file.StandardOpenOption;
 import java.util.List;
 import java.util.stream.Stream;
 
@@ -41,22 +40,30 @@ record ClusterFile(
                 throw new CommandException("%s has format_version=%d; this release reads format_version=%d"
                         .formatted(path, formatVersion, FORMAT_VERSION));
             }
-            return Json.MAPPER.readValue(path.toFile(), ClusterFile.class);
+            return Json.MAPPER.readValue(path.toFile(), ClusterFile.class).relocate(directory.toRealPath());
         } catch (IOException e) {
             throw new CommandException("Cannot read %s: %s".formatted(path, e.getMessage()), e);
         }
     }
 
+    /** A cluster directory that was moved or copied uses the data in it, not that at its old path. */
+    private ClusterFile relocate(Path directory) {
+        return new ClusterFile(
+                formatVersion,
+                shape,
+                metadataVoters,
+                memoryBytes,
+                nodeArguments,
+                nodes.stream()
+                        .map(node -> node.withDataDirectory(directory.resolve(node.name())))
+                        .toList());
+    }
+
     /** Replaces the file atomically, so that a concurrent reader sees a whole one. */
     void write(Path directory) throws IOException {
-        Path temporary = directory.resolve(NAME + ".tmp");
-        Files.write(
-                temporary,
-                Json.MAPPER.writerWithDefaultPrettyPrinter().writeValueAsBytes(this),
-                StandardOpenOption.CREATE,
-                StandardOpenOption.TRUNCATE_EXISTING,
-                StandardOpenOption.SYNC);
-        Files.move(temporary, directory.resolve(NAME), StandardCopyOption.ATOMIC_MOVE);
+        DurableFiles.replaceFile(
+                directory.resolve(NAME),
+                Json.MAPPER.writerWithDefaultPrettyPrinter().writeValueAsBytes(this));
     }
 
     /** Replaces each metadata voter that is no longer among {@code newNodes} by another storage node. */

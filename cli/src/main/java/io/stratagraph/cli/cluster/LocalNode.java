@@ -2,6 +2,7 @@ package io.stratagraph.cli.cluster;
 
 import io.stratagraph.protocol.cluster.NodeRole;
 import io.stratagraph.runtime.NodeAddress;
+import java.nio.file.Path;
 import java.util.Optional;
 
 /**
@@ -28,6 +29,10 @@ public record LocalNode(String name, String role, long pid, int port, int adminP
 
     LocalNode withPid(long newPid) {
         return new LocalNode(name, role, newPid, port, adminPort, dataDirectory);
+    }
+
+    LocalNode withDataDirectory(Path directory) {
+        return new LocalNode(name, role, pid, port, adminPort, directory.toString());
     }
 
     /** The first JVM argument of this node's process, which tells it from a process that reuses its pid. */

@@ -35,8 +35,8 @@ public final class DataDirectory implements AutoCloseable {
         try {
             Files.createDirectories(root.resolve("files"));
             Files.createDirectories(root.resolve("stores"));
-            FileDisk.syncDirectory(root);
-            FileDisk.syncDirectory(root.resolve(".."));
+            DurableFiles.syncPath(root);
+            DurableFiles.syncPath(root.resolve(".."));
             this.lockFile = lock(root.resolve("lock"));
         } catch (IOException e) {
             throw new UncheckedIOException("Cannot use the data directory %s: %s".formatted(root, e), e);

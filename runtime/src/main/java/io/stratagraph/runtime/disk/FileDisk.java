@@ -30,13 +30,6 @@ public final class FileDisk implements Disk {
         this.context = context;
     }
 
-    /** Makes the entries of {@code directory} durable. */
-    public static void syncDirectory(Path directory) throws IOException {
-        try (FileChannel channel = FileChannel.open(directory, StandardOpenOption.READ)) {
-            channel.force(true);
-        }
-    }
-
     /** Returns {@code name} if it is a plain file name, and throws {@link IllegalArgumentException} otherwise. */
     public static String checkName(String name) {
         if (!FILE_NAME.matcher(name).matches()) {
@@ -85,7 +78,7 @@ public final class FileDisk implements Disk {
     }
 
     void syncEntries() throws IOException {
-        syncDirectory(directory);
+        DurableFiles.syncPath(directory);
     }
 
     <T> T run(String operation, Path path, IoCall<T> call) {

@@ -38,7 +38,7 @@ public final class RocksStore implements KeyValueStore {
         this.writeOptions = new WriteOptions().setDisableWAL(true);
         try {
             this.database = RocksDB.open(options, directory.toString());
-            FileDisk.syncDirectory(directory.resolve(".."));
+            DurableFiles.syncPath(directory.resolve(".."));
         } catch (RocksDBException | IOException e) {
             throw context.reportError("open", directory, e);
         }

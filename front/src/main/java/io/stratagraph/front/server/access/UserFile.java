@@ -1,9 +1,11 @@
 package io.stratagraph.front.server.access;
 
+import io.stratagraph.runtime.disk.DurableFiles;
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -58,15 +60,16 @@ public final class UserFile {
         return new User(fields[0], Role.valueOf(fields[1].toUpperCase(Locale.ROOT)), PasswordHash.parse(fields[2]));
     }
 
-    /** Replaces {@code file} atomically. Only its owner can read the new file. */
+    /** Replaces {@code file} atomically. It keeps its owner and permissions; only its owner can read a new one. */
     public static void write(Path file, Iterable<User> users) throws IOException {
         List<String> lines = new ArrayList<>(List.of(VERSION_LINE));
         for (User user : users) {
             String role = user.role().name().toLowerCase(Locale.ROOT);
             lines.add(user.name() + ":" + role + ":" + user.passwordHash().format());
         }
-        Path temporary = Files.createTempFile(file.toAbsolutePath().getParent(), "users", ".tmp");
-        Files.write(temporary, lines);
-        Files.move(temporary, file, StandardCopyOption.ATOMIC_MOVE);
+        DurableFiles.replaceFile(
+                file,
+                (String.join("\n", lines) + "\n").getBytes(StandardCharsets.UTF_8),
+                PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-------")));
     }
 }

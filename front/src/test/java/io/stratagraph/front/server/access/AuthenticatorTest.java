@@ -8,6 +8,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.FileTime;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -34,6 +35,19 @@ class AuthenticatorTest {
             assertThat(authenticator.authenticate(ANN).join()).isEmpty();
             assertThat(login.isValid()).isFalse();
         }
+    }
+
+    /** A front server that cannot read the edited file would keep accepting a removed user. */
+    @Test
+    void keepsTheUserFileReadableByTheServerAfterAnEdit(@TempDir Path directory) throws IOException {
+        Path file = directory.resolve("users");
+        UserFile.write(file, List.of());
+        assertThat(PosixFilePermissions.toString(Files.getPosixFilePermissions(file)))
+                .isEqualTo("rw-------");
+        Files.setPosixFilePermissions(file, PosixFilePermissions.fromString("rw-r-----"));
+        UserFile.write(file, List.of());
+        assertThat(PosixFilePermissions.toString(Files.getPosixFilePermissions(file)))
+                .isEqualTo("rw-r-----");
     }
 
     @Test
