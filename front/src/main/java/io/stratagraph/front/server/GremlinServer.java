@@ -10,7 +10,6 @@ import io.netty.channel.ServerChannel;
 import io.netty.channel.WriteBufferWaterMark;
 import io.netty.channel.group.ChannelGroup;
 import io.netty.channel.group.DefaultChannelGroup;
-import io.netty.handler.codec.http.HttpObjectAggregator;
 import io.netty.handler.codec.http.HttpServerCodec;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
@@ -132,7 +131,7 @@ public final class GremlinServer implements AutoCloseable {
             if (excess >= 0) {
                 channel.pipeline().addLast(new ConnectionRefusalHandler(options.maxConnections()));
             } else {
-                channel.pipeline().addLast(new HttpObjectAggregator(AdminOperation.MAX_REQUEST_BYTES));
+                channel.pipeline().addLast(new RequestAggregator());
                 channel.pipeline().addLast(new HttpHandler(connection, browserGuard));
             }
             lane.loop().getNettyLoop().register(channel);

@@ -43,6 +43,9 @@ final class Session {
     private @Nullable StratagraphException failure;
     private boolean closed;
 
+    /** Whether a script has committed a write by itself since the client last ended or began a transaction. */
+    private boolean hasCommittedAlone;
+
     Session(String id, TransactionManager transactions, QueryExecutor executor) {
         this.id = id;
         this.transactions = transactions;
@@ -118,6 +121,10 @@ final class Session {
         if (failure != null) {
             throw failure;
         }
+        boolean followsCommittedWrite = hasCommittedAlone;
+        hasCommittedAlone = (hasCommittedAlone || query.isMutating())
+                && !usesTransaction(query)
+                && query.getTransactionEnd() == null;
         if (usesTransaction(query)) {
             return Futures.callSafely(() -> runInTransaction(request)).whenComplete((_, error) -> {
                 if (error != null) {
@@ -129,6 +136,11 @@ final class Session {
             });
         }
         if (onlyRollsBack) {
+            // A server that opens a transaction for every script would undo those writes, so success would mislead.
+            if (followsCommittedWrite) {
+                throw StratagraphException.invalidRequest(
+                        "nothing was rolled back: each script of a session commits by itself unless it follows g.tx().begin()");
+            }
             executor.sendResults(request, List.of());
             return CompletableFuture.completedFuture(null);
         }

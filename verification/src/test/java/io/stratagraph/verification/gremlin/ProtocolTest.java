@@ -36,6 +36,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The Gremlin port as drivers and curl use it. */
 class ProtocolTest {
@@ -256,6 +257,13 @@ class ProtocolTest {
         assertThat(sendRaw("GET /gremlin", own + upgrade + "Sec-WebSocket-Extensions: permessage-deflate\r\n"))
                 .contains(" 101 ")
                 .doesNotContain("deflate");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"", "Expect: 100-continue\r\n"})
+    void namesTheLimitOfAnOversizedHttpBody(String expectHeader) throws Exception {
+        assertThat(sendRaw("POST /gremlin", expectHeader + "Content-Length: 100000000\r\n"))
+                .contains(" 413 ", "INVALID_REQUEST: the body is too large");
     }
 
     /** Returns the start of the response. */

@@ -142,4 +142,13 @@ class TransactionSessionTest {
         session.submit("g.tx().commit()").all().join();
         assertThat(observer.V("inside").hasNext()).isTrue();
     }
+
+    @Test
+    void refusesToRollBackAScriptThatCommittedByItself() {
+        Client session = cluster.openDriver(0).connect("unbegun-session");
+        session.submit("g.addV()").all().join();
+        assertRefused(499, () -> session.submit("g.tx().rollback()").all().join())
+                .contains("g.tx().begin()");
+        assertThat(session.submit("g.tx().rollback()").all().join()).isEmpty();
+    }
 }
