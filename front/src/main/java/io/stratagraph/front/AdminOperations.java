@@ -1,8 +1,7 @@
 package io.stratagraph.front;
 
 import io.stratagraph.front.admin.BackupOperations;
-import io.stratagraph.front.admin.DecommissionOperation;
-import io.stratagraph.front.admin.StatusOperation;
+import io.stratagraph.front.admin.ClusterOperations;
 import io.stratagraph.front.admin.index.IndexOperations;
 import io.stratagraph.front.admin.schema.SchemaOperations;
 import io.stratagraph.front.load.LoadOperation;
@@ -20,11 +19,10 @@ final class AdminOperations {
     /** Creates the operations of one lane, on its loop. */
     static List<AdminOperation> create(NodeRuntime runtime, ClusterView view, TransactionManager transactions) {
         List<AdminOperation> operations = new ArrayList<>();
-        operations.add(new StatusOperation(view));
-        operations.add(new DecommissionOperation(view));
+        operations.addAll(ClusterOperations.create(view));
         operations.addAll(SchemaOperations.create(runtime, view, transactions));
         operations.addAll(IndexOperations.create(runtime, view));
-        operations.add(new LoadOperation(transactions));
+        operations.add(LoadOperation.create(transactions));
         operations.addAll(BackupOperations.create(runtime, view));
         return operations;
     }

@@ -47,7 +47,7 @@ public final class FrontServer implements AutoCloseable {
         ClusterView view = new ClusterView(runtime, config);
         TransactionManager transactions = new TransactionManager(runtime, view, options.forwardsIntents());
         Map<String, AdminOperation> operations = AdminOperations.create(runtime, view, transactions).stream()
-                .collect(Collectors.toMap(AdminOperation::getName, operation -> operation));
+                .collect(Collectors.toMap(AdminOperation::name, operation -> operation));
         RequestDispatcher dispatcher = new RequestDispatcher(runtime, transactions, options);
         return new Lane(runtime, view, new ServerLane(runtime.getLoop(), dispatcher, operations));
     }

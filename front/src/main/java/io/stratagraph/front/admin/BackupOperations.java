@@ -23,31 +23,12 @@ import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
-import java.util.function.Function;
 
 /** The operator commands of {@link BackupMethods}. The client holds the session, so any front server can serve each. */
 public final class BackupOperations {
     private static final long PIN_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(10);
     private static final long FIRST_PIN_ATTEMPT_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(3);
     private static final long PAGE_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(30);
-
-    private record Operation(String name, Function<byte[], CompletableFuture<byte[]>> handler)
-            implements AdminOperation {
-        @Override
-        public String getName() {
-            return name;
-        }
-
-        @Override
-        public Role getRequiredRole() {
-            return Role.ADMIN;
-        }
-
-        @Override
-        public CompletableFuture<byte[]> execute(byte[] request) {
-            return handler.apply(request);
-        }
-    }
 
     private final NodeRuntime runtime;
     private final ClusterView view;
@@ -60,15 +41,17 @@ public final class BackupOperations {
     public static List<AdminOperation> create(NodeRuntime runtime, ClusterView view) {
         BackupOperations operations = new BackupOperations(runtime, view);
         return List.of(
-                new Operation(
+                new AdminOperation(
                         BackupMethods.BEGIN_OPERATION,
+                        Role.ADMIN,
                         _ -> view.getTimestamp()
                                 .thenCompose(operations::pinAllPartitions)
                                 .thenApply(BackupMethods.SESSION_CODEC::toBytes)),
-                new Operation(
+                new AdminOperation(
                         BackupMethods.READ_OPERATION,
+                        Role.ADMIN,
                         body -> operations.readPage(decode(BackupMethods.READ_PAGE.requestCodec(), body))),
-                new Operation(BackupMethods.END_OPERATION, body -> {
+                new AdminOperation(BackupMethods.END_OPERATION, Role.ADMIN, body -> {
                     operations.unpin(decode(BackupMethods.SESSION_CODEC, body).backupId());
                     return CompletableFuture.completedFuture(new byte[0]);
                 }));

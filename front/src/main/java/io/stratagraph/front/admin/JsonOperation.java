@@ -13,12 +13,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.Supplier;
 
-/** An operator command whose request and response are records in JSON with snake-case names. */
-public final class JsonOperation implements AdminOperation {
-    private final String name;
-    private final Role requiredRole;
-    private final Function<byte[], CompletableFuture<?>> handler;
-
+/** Creates operator commands whose request and response are records in JSON with snake-case names. */
+public final class JsonOperation {
     /** Created on first use, since most front servers never need it. */
     private static final class Json {
         static final ObjectMapper MAPPER = new ObjectMapper()
@@ -26,36 +22,23 @@ public final class JsonOperation implements AdminOperation {
                 .enable(DeserializationFeature.FAIL_ON_NULL_CREATOR_PROPERTIES);
     }
 
-    private JsonOperation(String name, Role requiredRole, Function<byte[], CompletableFuture<?>> handler) {
-        this.name = name;
-        this.requiredRole = requiredRole;
-        this.handler = handler;
-    }
+    private JsonOperation() {}
 
     /** Creates a command that ignores the request body. */
-    public static JsonOperation of(String name, Role requiredRole, Supplier<CompletableFuture<?>> handler) {
-        return new JsonOperation(name, requiredRole, request -> handler.get());
+    public static AdminOperation of(String name, Role requiredRole, Supplier<CompletableFuture<?>> handler) {
+        return ofRawRequest(name, requiredRole, _ -> handler.get());
     }
 
     /** Creates a command whose request must have every component of {@code requestType}. */
-    public static <Q> JsonOperation of(
+    public static <Q> AdminOperation of(
             String name, Role requiredRole, Class<Q> requestType, Function<Q, CompletableFuture<?>> handler) {
-        return new JsonOperation(name, requiredRole, request -> handler.apply(parse(name, request, requestType)));
+        return ofRawRequest(name, requiredRole, request -> handler.apply(parse(name, request, requestType)));
     }
 
-    @Override
-    public String getName() {
-        return name;
-    }
-
-    @Override
-    public Role getRequiredRole() {
-        return requiredRole;
-    }
-
-    @Override
-    public CompletableFuture<byte[]> execute(byte[] request) {
-        return handler.apply(request).thenApply(JsonOperation::toJson);
+    /** Creates a command of which only the response is JSON. */
+    static AdminOperation ofRawRequest(String name, Role requiredRole, Function<byte[], CompletableFuture<?>> handler) {
+        return new AdminOperation(
+                name, requiredRole, request -> handler.apply(request).thenApply(JsonOperation::toJson));
     }
 
     private static <Q> Q parse(String name, byte[] request, Class<Q> requestType) {

@@ -17,27 +17,16 @@ import java.util.concurrent.CompletableFuture;
  * Applies one {@link LoadBatch} in one transaction. The commit checks endpoints, unique values and index types, and
  * replicates and indexes the writes, exactly as for a Gremlin request.
  */
-public final class LoadOperation implements AdminOperation {
+public final class LoadOperation {
     private static final Duration TIMEOUT = Duration.ofSeconds(20);
 
-    private final TransactionManager transactions;
+    private LoadOperation() {}
 
-    public LoadOperation(TransactionManager transactions) {
-        this.transactions = transactions;
+    public static AdminOperation create(TransactionManager transactions) {
+        return new AdminOperation(LoadBatch.OPERATION, Role.WRITE, request -> applyBatch(transactions, request));
     }
 
-    @Override
-    public String getName() {
-        return LoadBatch.OPERATION;
-    }
-
-    @Override
-    public Role getRequiredRole() {
-        return Role.WRITE;
-    }
-
-    @Override
-    public CompletableFuture<byte[]> execute(byte[] request) {
+    private static CompletableFuture<byte[]> applyBatch(TransactionManager transactions, byte[] request) {
         LoadBatch batch = LoadBatch.fromBytes(request);
         long deadlineNanos = transactions.getLoop().getNanos() + TIMEOUT.toNanos();
         return transactions

@@ -149,12 +149,13 @@ final class HttpHandler extends ChannelInboundHandlerAdapter {
             AdminOperation operation = connection.getLane().adminOperations().get(name);
             if (operation == null) {
                 fail(ClientError.invalidHttpRequest(HttpResponseStatus.NOT_FOUND, "unknown operation " + name));
-            } else if (!role.includes(operation.getRequiredRole())) {
-                fail(ClientError.missingRole(role, operation.getRequiredRole()));
+            } else if (!role.includes(operation.requiredRole())) {
+                fail(ClientError.missingRole(role, operation.requiredRole()));
             } else {
                 ByteBuf body = request.content();
                 operation
-                        .execute(body.isReadable() ? body.array() : new byte[0])
+                        .handler()
+                        .apply(body.isReadable() ? body.array() : new byte[0])
                         .whenComplete((result, failure) -> {
                             if (failure != null) {
                                 fail(ClientError.of(failure));
