@@ -48,14 +48,25 @@ class RaftHostTest {
         assertThat(measureWorstFailover(voterCount, SimulatedNode::crash)).isLessThan(Duration.ofMillis(800));
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {3, 5})
+    void replacesLeaderThatCannotReceiveAsFastAsPausedOne(int voterCount) {
+        Consumer<SimulatedNode> blockInbound = leader ->
+                cluster.members.forEach(member -> simulation.getNetwork().block(member.node, leader));
+        assertThat(measureWorstFailover(voterCount, blockInbound)).isLessThan(Duration.ofMillis(800));
+    }
+
     private Duration measureWorstFailover(int voterCount, Consumer<SimulatedNode> fault) {
         long worstNanos = 0;
         for (int seed = 0; seed < 50; seed++) {
             startCluster(seed, voterCount, voterCount, 1);
             simulation.runFor(Duration.ofMillis(simulation.getRandom().nextInt(1000)));
-            fault.accept(cluster.waitForLeader(0).node);
+            SimulatedNode failed = cluster.waitForLeader(0).node;
+            fault.accept(failed);
             long startNanos = simulation.getNanos();
-            cluster.waitForLeader(0);
+            simulation.runUntil(() -> cluster.findLeader(0)
+                    .filter(leader -> !leader.node.equals(failed))
+                    .isPresent());
             worstNanos = Math.max(worstNanos, simulation.getNanos() - startNanos);
         }
         return Duration.ofNanos(worstNanos);

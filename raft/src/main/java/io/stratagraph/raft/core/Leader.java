@@ -37,6 +37,7 @@ public final class Leader {
 
     private long sampledCommitIndex;
     private long tickCount;
+    private boolean isMajoritySilent;
 
     private @Nullable Progress transferTarget;
     private int transferTicks;
@@ -206,7 +207,11 @@ public final class Leader {
         for (Progress follower : followers) {
             follower.ticksSinceResponse = Math.min(follower.ticksSinceResponse + 1, Integer.MAX_VALUE - 1);
             follower.snapshotDelayTicks = Math.max(0, follower.snapshotDelayTicks - 1);
-            if (isHeartbeatTick) {
+        }
+        boolean wasMajoritySilent = isMajoritySilent;
+        isMajoritySilent = !hasHeardMajority();
+        for (Progress follower : followers) {
+            if (isHeartbeatTick || isMajoritySilent != wasMajoritySilent) {
                 sendHeartbeat(
                         follower,
                         follower.ticksSinceResponse >= Timing.RESPONSE_REQUEST_TICKS
@@ -232,6 +237,7 @@ public final class Leader {
             return;
         }
         follower.ticksSinceResponse = 0;
+        isMajoritySilent = isMajoritySilent && !hasHeardMajority();
         if (follower.incarnation != message.fromIncarnation()) {
             follower.replaceIncarnation(message.fromIncarnation());
         }
@@ -346,12 +352,28 @@ public final class Leader {
                         entries,
                         commitIndex,
                         follower.getEffectiveActivationIndex(commitIndex),
-                        isResponseRequired));
+                        isResponseRequired,
+                        isMajoritySilent));
+    }
+
+    private boolean hasHeardMajority() {
+        GroupConfiguration configuration = replica.getConfiguration();
+        int count = configuration.isVoter(replica.getName()) ? 1 : 0;
+        for (Progress follower : followers) {
+            if (configuration.isVoter(follower.name) && hasRespondedWithin(follower, Timing.SILENT_MAJORITY_TICKS)) {
+                count++;
+            }
+        }
+        return count >= configuration.getMajoritySize();
     }
 
     private boolean isResponsive(Progress follower) {
-        return follower.ticksSinceResponse < Timing.RESPONSE_TICKS
-                || follower.ticksSinceResponse < Timing.RESPONSE_TICKS + effects.getOverloadTicks(follower.name);
+        return hasRespondedWithin(follower, Timing.RESPONSE_TICKS);
+    }
+
+    private boolean hasRespondedWithin(Progress follower, int timeoutTicks) {
+        return follower.ticksSinceResponse < timeoutTicks
+                || follower.ticksSinceResponse < timeoutTicks + effects.getOverloadTicks(follower.name);
     }
 
     private boolean isCaughtUp(Progress follower) {

@@ -21,6 +21,8 @@ public record Message(int groupId, long term, long fromIncarnation, long toIncar
      *
      * @param activationIndex if positive, the addressed incarnation is active once it has stored the log through it
      * @param isResponseRequired asks for a response even if the receiver has nothing new to report
+     * @param isMajoritySilent the leader has not heard from a majority for an election timeout, so it may be unable to
+     *     receive; this message must not keep the followers from electing another
      */
     public record Append(
             long previousIndex,
@@ -28,7 +30,8 @@ public record Message(int groupId, long term, long fromIncarnation, long toIncar
             List<LogEntry> entries,
             long commitIndex,
             long activationIndex,
-            boolean isResponseRequired)
+            boolean isResponseRequired,
+            boolean isMajoritySilent)
             implements Body {}
 
     /**

@@ -78,6 +78,11 @@ public final class Replica {
             case Append append -> {
                 Follower current = followLeader(sender, message.term(), message.fromIncarnation());
                 if (current != null) {
+                    if (append.isMajoritySilent()) {
+                        elector.suspectLeader();
+                    } else {
+                        elector.onLeaderContact(sender);
+                    }
                     current.onAppend(append, isAddressed);
                 } else {
                     reply(sender, message, new AppendRejected(append.previousIndex(), LogPosition.ZERO, false));
@@ -147,8 +152,11 @@ public final class Replica {
     /** Returns true if the install may begin; the state machine then counts as missing until it has finished. */
     public boolean beginSnapshot(String sender, long term, long senderIncarnation, LogBase snapshot) {
         LogPosition position = snapshot.position();
-        if (followLeader(sender, term, senderIncarnation) == null
-                || position.index() < log.getBaseIndex()
+        if (followLeader(sender, term, senderIncarnation) == null) {
+            return false;
+        }
+        elector.onLeaderContact(sender);
+        if (position.index() < log.getBaseIndex()
                 || (!isStateMissing() && log.contains(position.index(), position.term()))) {
             return false;
         }
@@ -312,7 +320,6 @@ public final class Replica {
         if (follower == null) {
             follower = new Follower(this, log, effects, sender, senderIncarnation);
         }
-        elector.onLeaderContact(sender);
         return follower;
     }
 

@@ -31,6 +31,9 @@ public final class Timing {
     /** Base of the time for which a candidate waits for votes after its own vote is durable. */
     static final int VOTE_TICKS = 3;
 
+    /** A leader that hears no majority for this long says so in its appends, and the followers campaign at once. */
+    static final int SILENT_MAJORITY_TICKS = ELECTION_TICKS - 1;
+
     /** A leader regards a follower as unresponsive after this long. */
     static final int RESPONSE_TICKS = 16;
 
