@@ -7,7 +7,9 @@ import io.stratagraph.runtime.NodeAddress;
 import java.net.http.HttpClient;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.Base64;
+import java.util.List;
 import javax.net.ssl.SSLException;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
@@ -48,6 +50,18 @@ public final class CredentialOptions {
         } catch (SSLException | IllegalArgumentException e) {
             throw new CommandException("Cannot read --tls-ca=%s: %s".formatted(trustedCertificates, e.getMessage()), e);
         }
+    }
+
+    /** Returns these options as the arguments of a child process, which inherits the password. */
+    public List<String> toArguments() {
+        List<String> arguments = new ArrayList<>();
+        if (user != null) {
+            arguments.add("--user=" + user);
+        }
+        if (trustedCertificates != null) {
+            arguments.add("--tls-ca=" + trustedCertificates);
+        }
+        return arguments;
     }
 
     public @Nullable String getUser() {

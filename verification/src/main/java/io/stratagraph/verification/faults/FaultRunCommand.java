@@ -3,7 +3,6 @@ package io.stratagraph.verification.faults;
 import io.stratagraph.protocol.cluster.NodeRole;
 import io.stratagraph.verification.faults.client.Clients;
 import io.stratagraph.verification.faults.client.FrontConnections;
-import io.stratagraph.verification.faults.client.Requests;
 import io.stratagraph.verification.faults.cluster.ClusterOptions;
 import io.stratagraph.verification.faults.cluster.ClusterUnderTest;
 import io.stratagraph.verification.faults.history.HistoryChecker;
@@ -38,6 +37,7 @@ import picocli.CommandLine.Spec;
         name = "fault-run",
         mixinStandardHelpOptions = true,
         sortOptions = false,
+        subcommands = ObserveCommand.class,
         description =
                 "Fail the nodes of a local cluster under load and check the promises. Exits with 1 on a violation.")
 @SuppressWarnings("NullAway.Init")
@@ -73,14 +73,8 @@ public final class FaultRunCommand implements Callable<Integer> {
             description = "Default: all of ${COMPLETION-CANDIDATES}.")
     private List<Fault> faults = List.of(Fault.values());
 
-    @Option(
-            names = "--clients",
-            paramLabel = "N",
-            description = "At least one per front server is used (default: ${DEFAULT-VALUE}).")
-    private int clientCount = 48;
-
-    @Option(names = "--rate", paramLabel = "R", description = "Recorded steps per second (default: ${DEFAULT-VALUE}).")
-    private int stepRate = 600;
+    @Mixin
+    private ClientOptions clientOptions;
 
     @Option(names = "--bench-edges", paramLabel = "N", description = "Run `bench load` with this many edges first.")
     private long benchmarkEdgeCount;
@@ -108,8 +102,7 @@ public final class FaultRunCommand implements Callable<Integer> {
     public Integer call() throws Exception {
         EventLog log = new EventLog(command.commandLine().getOut());
         try (ClusterUnderTest cluster = ClusterUnderTest.start(clusterOptions);
-                FrontConnections connections =
-                        new FrontConnections(cluster.getLauncher().getNodes(NodeRole.FRONT))) {
+                FrontConnections connections = new FrontConnections(cluster)) {
             Path outputDirectory =
                     Files.createTempDirectory(cluster.getLauncher().getDirectory(), "fault-run-");
             log.printEvent("seed=%d output_directory=%s".formatted(seed, outputDirectory));
@@ -145,9 +138,7 @@ public final class FaultRunCommand implements Callable<Integer> {
         if (benchmarkEdgeCount > 0) {
             cluster.runCommand("bench", "load", "--edges=" + benchmarkEdgeCount).requireSuccess();
         }
-        Path schemaFile = Files.writeString(outputDirectory.resolve("schema.yaml"), Requests.SCHEMA);
-        cluster.runCommand("schema", "apply", "--keep-existing", schemaFile.toString())
-                .requireSuccess();
+        Round.applySchema(cluster, outputDirectory);
     }
 
     private void runRounds(ClusterUnderTest cluster, FrontConnections connections, EventLog log, Path outputDirectory)
@@ -157,7 +148,7 @@ public final class FaultRunCommand implements Callable<Integer> {
         Scenario randomFaults = new RandomFaults(cluster, log, faultRandom, faults);
         List<Scenario> steps = new ArrayList<>();
         namedScenarios.forEach(named -> steps.addAll(named.createSteps(cluster, log, faultRandom)));
-        String runId = Long.toString(System.currentTimeMillis(), Character.MAX_RADIX);
+        String runId = Round.createRunId();
         Map<String, Long> stateHashes = new LinkedHashMap<>();
         long endNanos = System.nanoTime() + Duration.ofSeconds(durationSeconds).toNanos();
         boolean isLast = false;
@@ -167,17 +158,15 @@ public final class FaultRunCommand implements Callable<Integer> {
             Scenario scenario = steps.isEmpty() ? randomFaults : steps.get(number - 1);
             String keyPrefix = runId + "." + number;
             log.printEvent("round " + number);
-            Clients clients = new Clients(connections, keyPrefix);
-            clients.createVertices();
-            clients.start(
-                    scenario.getMix(), Math.max(clientCount, connections.getFrontCount()), stepRate, random.nextLong());
+            Clients clients = clientOptions.startClients(connections, keyPrefix, scenario.getMix(), random.nextLong());
             Round round = new Round(cluster, clients, log);
             Path historyFile = outputDirectory.resolve("history-" + number + ".jsonl.gz");
             int violationCount = log.getViolationCount();
             try {
                 stateHashes.put(
                         keyPrefix,
-                        round.run(scenario, isLast ? remaining : ROUND_DURATION, isLast || !verifiesOnlyAtEnd));
+                        round.run(
+                                cluster, scenario, isLast ? remaining : ROUND_DURATION, isLast || !verifiesOnlyAtEnd));
             } finally {
                 clients.stop();
                 round.checkHistory(historyFile);

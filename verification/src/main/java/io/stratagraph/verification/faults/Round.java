@@ -2,8 +2,10 @@ package io.stratagraph.verification.faults;
 
 import io.stratagraph.protocol.cluster.NodeRole;
 import io.stratagraph.verification.faults.client.Clients;
+import io.stratagraph.verification.faults.client.Requests;
 import io.stratagraph.verification.faults.cluster.ClusterUnderTest;
 import io.stratagraph.verification.faults.cluster.Commands;
+import io.stratagraph.verification.faults.cluster.Deployment;
 import io.stratagraph.verification.faults.history.HistoryChecker;
 import io.stratagraph.verification.faults.history.HistoryFile;
 import io.stratagraph.verification.faults.history.Operation;
@@ -11,6 +13,7 @@ import io.stratagraph.verification.faults.history.Promise;
 import io.stratagraph.verification.faults.scenario.EventLog;
 import io.stratagraph.verification.faults.scenario.Scenario;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.HashSet;
@@ -29,18 +32,31 @@ final class Round {
     /** P4's 10 s, less the 3 s that {@code index verify} gives a replica to catch up. */
     private static final double LAST_VERIFY_START_SECONDS = 7;
 
-    private final ClusterUnderTest cluster;
+    private final Deployment deployment;
     private final Clients clients;
     private final EventLog log;
 
-    Round(ClusterUnderTest cluster, Clients clients, EventLog log) {
-        this.cluster = cluster;
+    Round(Deployment deployment, Clients clients, EventLog log) {
+        this.deployment = deployment;
         this.clients = clients;
         this.log = log;
     }
 
+    /** Returns a prefix for keys that no earlier run on the same cluster has used. */
+    static String createRunId() {
+        return Long.toString(System.currentTimeMillis(), Character.MAX_RADIX);
+    }
+
+    /** Adds the indexes that the clients of every round search. */
+    static void applySchema(Deployment deployment, Path outputDirectory) throws IOException, InterruptedException {
+        Path schemaFile = Files.writeString(outputDirectory.resolve("schema.yaml"), Requests.SCHEMA);
+        deployment
+                .runCommand("schema", "apply", "--keep-existing", schemaFile.toString())
+                .requireSuccess();
+    }
+
     /** Expects running clients; stops them, and returns the hash of the round's final state. */
-    long run(Scenario scenario, Duration duration, boolean verifiesIndex) throws Exception {
+    long run(ClusterUnderTest cluster, Scenario scenario, Duration duration, boolean verifiesIndex) throws Exception {
         List<String> lastFront = List.of(cluster.getNames(NodeRole.FRONT).getLast());
         try {
             scenario.injectFaults(clients, duration);
@@ -61,6 +77,19 @@ final class Round {
         return clients.readFinalState(0);
     }
 
+    /** Like {@link #run}, for faults that something else injects and undoes within {@code duration}. */
+    void observe(Duration duration) throws Exception {
+        try {
+            Thread.sleep(duration);
+            checkProgress();
+        } finally {
+            clients.requestStop();
+        }
+        checkIndexConvergence();
+        clients.stop();
+        clients.readFinalState(0);
+    }
+
     /** Saves the history, and checks it. */
     void checkHistory(Path historyFile) throws IOException {
         List<Operation> history = clients.copyHistory(0);
@@ -77,7 +106,7 @@ final class Round {
     /** Every front server must complete a write and a search that were sent after the faults. */
     private void checkProgress() throws InterruptedException {
         long startNanos = System.nanoTime();
-        Set<String> withoutWrite = new HashSet<>(cluster.getNames(NodeRole.FRONT));
+        Set<String> withoutWrite = new HashSet<>(deployment.getFrontAddresses().keySet());
         Set<String> withoutSearch = new HashSet<>(withoutWrite);
         int seenCount = 0;
         while (!withoutWrite.isEmpty() || !withoutSearch.isEmpty()) {
@@ -108,7 +137,7 @@ final class Round {
         Commands.Result result;
         do {
             double startSeconds = EventLog.getSecondsSince(stopNanos);
-            result = cluster.runCommand("index", "verify");
+            result = deployment.runCommand("index", "verify");
             if (result.exitStatus() == 0) {
                 log.addFigure("seconds from last write to start of clean `index verify`", startSeconds);
                 log.addFigure(

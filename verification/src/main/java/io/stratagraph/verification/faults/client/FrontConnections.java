@@ -1,9 +1,11 @@
 package io.stratagraph.verification.faults.client;
 
-import io.stratagraph.cli.cluster.LocalNode;
+import io.stratagraph.runtime.NodeAddress;
+import io.stratagraph.verification.faults.cluster.Deployment;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.SequencedMap;
 import java.util.UUID;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
@@ -26,14 +28,16 @@ public final class FrontConnections implements AutoCloseable {
     private static final int RECONNECT_INTERVAL_MILLIS = 200;
     private static final int MAX_REQUESTS_PER_CONNECTION = 1024;
 
-    private final List<LocalNode> fronts;
+    private final List<String> frontNames;
     private final List<Cluster> drivers = new ArrayList<>();
     private final List<Client> clients = new ArrayList<>();
 
-    public FrontConnections(List<LocalNode> fronts) {
-        this.fronts = fronts;
-        for (LocalNode front : fronts) {
-            Cluster driver = Cluster.build(LocalNode.HOST)
+    public FrontConnections(Deployment deployment) {
+        SequencedMap<String, NodeAddress> fronts = deployment.getFrontAddresses();
+        frontNames = List.copyOf(fronts.keySet());
+        for (NodeAddress front : fronts.values()) {
+            Cluster driver = deployment
+                    .configureDriver(Cluster.build(front.host()))
                     .port(front.port())
                     .serializer(Serializers.GRAPHBINARY_V1)
                     .nioPoolSize(1)
@@ -52,11 +56,11 @@ public final class FrontConnections implements AutoCloseable {
     }
 
     public int getFrontCount() {
-        return fronts.size();
+        return frontNames.size();
     }
 
     public String getFrontName(int frontIndex) {
-        return fronts.get(frontIndex).name();
+        return frontNames.get(frontIndex);
     }
 
     /** Sends the traversal as bytecode and returns its results, with bulked traversers expanded. */

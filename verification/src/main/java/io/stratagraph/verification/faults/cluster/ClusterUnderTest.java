@@ -5,6 +5,7 @@ import com.fasterxml.jackson.databind.ObjectMapper;
 import io.stratagraph.cli.cluster.LocalCluster;
 import io.stratagraph.cli.cluster.LocalNode;
 import io.stratagraph.protocol.cluster.NodeRole;
+import io.stratagraph.runtime.NodeAddress;
 import java.io.IOException;
 import java.net.HttpURLConnection;
 import java.net.URI;
@@ -13,15 +14,17 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Optional;
+import java.util.SequencedMap;
 import java.util.concurrent.TimeoutException;
 import java.util.function.BiPredicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** A local cluster, and what an operator or a failure can do to it: commands, signals and changes to its files. */
-public final class ClusterUnderTest implements AutoCloseable {
+public final class ClusterUnderTest implements Deployment, AutoCloseable {
     private static final Duration READY_TIMEOUT = Duration.ofMinutes(5);
     private static final Duration POLL_INTERVAL = Duration.ofMillis(50);
     private static final int HTTP_TIMEOUT_MILLIS = 2000;
@@ -103,7 +106,14 @@ public final class ClusterUnderTest implements AutoCloseable {
         return file.required("shape").required("replica_count").asInt();
     }
 
-    /** Runs a command against a running front server. */
+    @Override
+    public SequencedMap<String, NodeAddress> getFrontAddresses() {
+        SequencedMap<String, NodeAddress> addresses = new LinkedHashMap<>();
+        launcher.getNodes(NodeRole.FRONT).forEach(node -> addresses.put(node.name(), node.toAddress()));
+        return addresses;
+    }
+
+    @Override
     public Commands.Result runCommand(String... arguments) throws IOException, InterruptedException {
         return Commands.runStratagraph(
                 Stream.concat(Stream.of(arguments), Stream.of("--endpoint=" + launcher.findRunningFront("")))
