@@ -1,6 +1,7 @@
 package io.stratagraph.verification.faults;
 
 import io.stratagraph.protocol.cluster.NodeRole;
+import io.stratagraph.runtime.NodeAddress;
 import io.stratagraph.verification.faults.client.Clients;
 import io.stratagraph.verification.faults.client.FrontConnections;
 import io.stratagraph.verification.faults.cluster.ClusterOptions;
@@ -95,7 +96,9 @@ public final class FaultRunCommand implements Callable<Integer> {
     static CommandLine createCommandLine() {
         // The driver logs a stack trace for every failed connection; the history has those errors.
         System.setProperty("org.slf4j.simpleLogger.log.org.apache.tinkerpop", "off");
-        return new CommandLine(new FaultRunCommand()).setCaseInsensitiveEnumValuesAllowed(true);
+        return new CommandLine(new FaultRunCommand())
+                .registerConverter(NodeAddress.class, NodeAddress::parse)
+                .setCaseInsensitiveEnumValuesAllowed(true);
     }
 
     @Override

@@ -43,6 +43,13 @@ final class ObserveCommand implements Callable<Integer> {
             description = "Every fault must be undone by then (default: ${DEFAULT-VALUE}).")
     private int durationSeconds = 120;
 
+    @Option(
+            names = "--index-updates",
+            paramLabel = "N",
+            description =
+                    "Before --duration starts, commit this many index updates: a backlog for a paused index node.")
+    private long indexUpdateCount;
+
     @Option(names = "--seed", description = "Chooses the requests (default: ${DEFAULT-VALUE}).")
     private long seed = 1;
 
@@ -59,6 +66,9 @@ final class ObserveCommand implements Callable<Integer> {
         try (FrontConnections connections = new FrontConnections(cluster)) {
             String runId = Round.createRunId();
             Clients clients = clientOptions.startClients(connections, runId, Clients.Mix.ALL, seed);
+            if (indexUpdateCount > 0) {
+                clients.createBulkWriter().writeUpdates(indexUpdateCount);
+            }
             log.printEvent("recording for %d s".formatted(durationSeconds));
             long startNanos = System.nanoTime();
             Round round = new Round(cluster, clients, log);

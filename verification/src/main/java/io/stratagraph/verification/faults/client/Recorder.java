@@ -14,6 +14,10 @@ import org.apache.tinkerpop.gremlin.structure.T;
 
 /** Sends requests and keeps the history of one round. Thread-safe. */
 final class Recorder {
+    private static final List<String> CONFLICT_MESSAGES = List.of(
+            "RETRYABLE: Another transaction is committing the same keys",
+            "RETRYABLE: What the transaction read changed");
+
     private final FrontConnections connections;
     private final List<Operation> history = new ArrayList<>();
 
@@ -86,6 +90,9 @@ final class Recorder {
             }
             error = cause instanceof ResponseException ? String.valueOf(cause.getMessage()) : cause.toString();
             outcome = cause instanceof ResponseException ? classifyError(error) : Outcome.UNKNOWN;
+            if (usesSession && CONFLICT_MESSAGES.stream().anyMatch(error::startsWith)) {
+                outcome = Outcome.CONFLICT;
+            }
         }
         long endNanos = System.nanoTime();
         return new Operation(

@@ -54,6 +54,8 @@ public record Operation(
         OK,
         /** The server said that nothing was applied. */
         RETRYABLE,
+        /** The same, because an explicit transaction lost a conflict, which only its client can retry. */
+        CONFLICT,
         CONSTRAINT_VIOLATION,
         /** The server said so, the connection failed, or the client timed out. */
         UNKNOWN,
@@ -76,8 +78,13 @@ public record Operation(
         return outcome == Outcome.OK;
     }
 
+    /** A refusal that another client's write has caused is a correct answer, not a failure. */
+    public boolean isFailure() {
+        return !isOk() && outcome != Outcome.CONFLICT && outcome != Outcome.CONSTRAINT_VIOLATION;
+    }
+
     public boolean mayBeApplied() {
-        return outcome != Outcome.RETRYABLE && outcome != Outcome.CONSTRAINT_VIOLATION;
+        return outcome != Outcome.RETRYABLE && outcome != Outcome.CONFLICT && outcome != Outcome.CONSTRAINT_VIOLATION;
     }
 
     /** A write with an unknown outcome may take effect at any later time. */

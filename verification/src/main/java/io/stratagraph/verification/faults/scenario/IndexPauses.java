@@ -123,7 +123,7 @@ record IndexPauses(ClusterUnderTest cluster, EventLog log) {
                                 : operation.kind().isSearch()))
                 .toList();
         List<String> errors = selected.stream()
-                .filter(operation -> !operation.isOk() && operation.outcome() != Operation.Outcome.CONSTRAINT_VIOLATION)
+                .filter(Operation::isFailure)
                 .map(Operation::error)
                 .toList();
         log.addCount(description, selected.size());
