@@ -10,15 +10,17 @@ import java.util.TreeSet;
 import java.util.function.Consumer;
 
 /**
- * An index on one property of the vertices with one label. Writes maintain it and its claims also while it is building.
+ * An index on one property of the vertices with one label. Writes maintain it and its claims also while it is building
+ * or dropping.
  *
  * @param id is never reused, also after the index is dropped
  * @param readyTimestamp postings and claims are complete at snapshots above it; {@link #BUILDING} while those of
- *     existing data are being added
+ *     existing data are being added; {@link #DROPPING} while transactions that read its claims may still commit
  */
 public record IndexDefinition(
         int id, String label, String property, IndexType type, boolean unique, long readyTimestamp) {
     public static final long BUILDING = Long.MAX_VALUE;
+    public static final long DROPPING = Long.MAX_VALUE - 1;
 
     public boolean covers(String otherLabel, String otherProperty) {
         return property.equals(otherProperty) && label.equals(otherLabel);
@@ -26,6 +28,10 @@ public record IndexDefinition(
 
     public boolean isBuilding() {
         return readyTimestamp == BUILDING;
+    }
+
+    public boolean isDropping() {
+        return readyTimestamp == DROPPING;
     }
 
     /** Returns whether reads at {@code timestamp} may rely on the postings and claims. */

@@ -1,6 +1,8 @@
 package io.stratagraph.model.schema;
 
+import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -18,12 +20,14 @@ public record Schema(long version, int nextIndexId, List<IndexDefinition> indexe
         return found.isEmpty() ? null : found.getFirst();
     }
 
-    /** Returns the indexes that a write must maintain: at most one, or a ready one and its building replacement. */
+    /** Returns the indexes that a write must maintain: a ready one, its building replacement, and dropping ones. */
     public List<IndexDefinition> findIndexes(String label, String property) {
         List<IndexDefinition> found = List.of();
         for (IndexDefinition index : indexes) {
             if (index.covers(label, property)) {
-                found = found.isEmpty() ? List.of(index) : List.of(found.getFirst(), index);
+                found = found.isEmpty()
+                        ? List.of(index)
+                        : Stream.concat(found.stream(), Stream.of(index)).toList();
             }
         }
         return found;
@@ -36,6 +40,29 @@ public record Schema(long version, int nextIndexId, List<IndexDefinition> indexe
             }
         }
         return null;
+    }
+
+    /** Returns this version without its dropping indexes. */
+    public Schema withoutDroppingIndexes() {
+        return new Schema(
+                version,
+                nextIndexId,
+                indexes.stream().filter(index -> !index.isDropping()).toList(),
+                edgeOrders);
+    }
+
+    /**
+     * Returns this version plus, as dropping, the unique indexes of {@code previous} that it lacks and that a transaction
+     * may have read. Such a transaction locks only the claim, so writes must maintain claims until it is resolved.
+     */
+    public Schema withDroppingIndexesOf(Schema previous) {
+        List<IndexDefinition> allIndexes = new ArrayList<>(indexes);
+        for (IndexDefinition index : previous.indexes) {
+            if (index.unique() && !index.isBuilding() && !indexes.contains(index)) {
+                allIndexes.add(index.withReadyTimestamp(IndexDefinition.DROPPING));
+            }
+        }
+        return new Schema(version, nextIndexId, allIndexes, edgeOrders);
     }
 
     /** Returns the successor of this schema that has {@code newIndexes}. */

@@ -174,7 +174,7 @@ class SchemaChangeTest {
         grants.release();
 
         GraphTransaction transaction = cluster.simulation.await(started);
-        assertThat(transaction.getSchema().indexes()).isEmpty();
+        assertThat(transaction.getSchema().indexes()).allMatch(IndexDefinition::isDropping);
         assertThat(transaction.getTimestamp()).isGreaterThan(searchTimestamp);
     }
 
@@ -192,6 +192,29 @@ class SchemaChangeTest {
         ClusterStatus status = front.run(() -> front.view.callMetadataLeader(MetadataProtocol.GET_STATUS, null));
         assertThat(status.reports())
                 .allSatisfy(report -> assertThat(report.status().problems()).isEmpty());
+    }
+
+    @Test
+    void enforcesDroppedUniqueIndexUntilEarlierTransactionsAreResolved() {
+        front.applySchema(UNIQUE_INDEX);
+        front.run(() -> new SchemaStore(front.view).apply(new SchemaSpec(List.of(), List.of()), false));
+        assertThatThrownBy(() -> front.set(1, "value2")).hasMessageStartingWith("CONSTRAINT_VIOLATION");
+
+        assertThat(front.applySchema()).isEmpty();
+
+        assertThat(listIndexes()).isEmpty();
+        front.set(1, "value2");
+    }
+
+    @Test
+    void replacesUniqueIndexByPlainOne() {
+        front.applySchema(UNIQUE_INDEX);
+
+        assertThat(front.applySchema(Front.STRING_INDEX)).isEmpty();
+
+        assertThat(listIndexes()).containsExactly(Front.STRING_INDEX);
+        front.set(1, "value2");
+        assertThat(front.find("value2")).containsExactlyInAnyOrder(1L, 2L);
     }
 
     @Test

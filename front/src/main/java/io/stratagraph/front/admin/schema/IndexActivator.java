@@ -12,8 +12,10 @@ import io.stratagraph.model.codec.MalformedDataException;
 import io.stratagraph.model.schema.EdgeOrder;
 import io.stratagraph.model.schema.IndexDefinition;
 import io.stratagraph.model.schema.IndexKeys;
+import io.stratagraph.model.schema.Schema;
 import io.stratagraph.protocol.cluster.ClusterView;
 import io.stratagraph.protocol.index.KeyRanges;
+import io.stratagraph.protocol.index.PostingScan;
 import io.stratagraph.protocol.index.Postings;
 import io.stratagraph.protocol.index.ReplicaStatus;
 import io.stratagraph.protocol.storage.StorageMethods;
@@ -44,6 +46,8 @@ import org.jspecify.annotations.Nullable;
  *       dropped, and its predecessor stays.
  *   <li>The change is done when every partition has also moved its existing edges to the new edge orders.
  * </ol>
+ *
+ * <p>It also removes dropping indexes, once every partition has resolved the transactions that could read them.
  */
 public final class IndexActivator {
     private static final int CLAIM_BATCH_SIZE = 1024;
@@ -51,6 +55,7 @@ public final class IndexActivator {
     private static final long POLL_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
     private static final long REQUEST_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(10);
 
+    private final NodeRuntime runtime;
     private final EventLoop loop;
     private final ClusterView view;
     private final TransactionManager transactions;
@@ -64,6 +69,7 @@ public final class IndexActivator {
     }
 
     public IndexActivator(NodeRuntime runtime, ClusterView view, TransactionManager transactions) {
+        this.runtime = runtime;
         this.loop = runtime.getLoop();
         this.view = view;
         this.transactions = transactions;
@@ -76,6 +82,9 @@ public final class IndexActivator {
     public CompletableFuture<BuildProgress> advance(byte[] continuation) {
         Backfill backfill = decodeContinuation(continuation);
         return schemas.read().thenCompose(schema -> {
+            if (schema.indexes().stream().anyMatch(IndexDefinition::isDropping)) {
+                return finishDrops(schema, continuation);
+            }
             List<IndexDefinition> building = schema.indexes().stream()
                     .filter(IndexDefinition::isBuilding)
                     .toList();
@@ -116,6 +125,26 @@ public final class IndexActivator {
                                     .thenApply(ignored -> BuildProgress.of(
                                             false, "Moving edges to the new order: %d%% done".formatted(percent)));
                 });
+    }
+
+    private CompletableFuture<BuildProgress> finishDrops(Schema schema, byte[] continuation) {
+        return Futures.collectAll(view.getMap().partitions().stream()
+                        .map(partition -> testSettled(partition.id(), schema))
+                        .toList())
+                .thenCompose(settled -> settled.contains(false)
+                        ? loop.delay(POLL_DELAY_NANOS).thenApply(ignored -> false)
+                        : schemas.removeDroppingIndexes(schema))
+                .thenApply(ignored -> new BuildProgress(
+                        false, "Dropping unique indexes: waiting for earlier transactions", List.of(), continuation));
+    }
+
+    /** A partition refuses a scan until it has resolved every transaction of an earlier schema. */
+    private CompletableFuture<Boolean> testSettled(int partitionId, Schema schema) {
+        PostingScan scan = new PostingScan(runtime, view, partitionId, schema.version(), List.of());
+        return scan.readPage(1).handle((page, error) -> {
+            scan.close();
+            return error == null;
+        });
     }
 
     private CompletableFuture<BuildProgress> advanceIfBuilt(

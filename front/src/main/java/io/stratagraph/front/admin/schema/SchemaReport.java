@@ -8,7 +8,7 @@ import java.util.List;
 /** The schema as an operator sees it, with the names of a schema file. */
 public record SchemaReport(long version, List<Index> indexes, List<EdgeOrder> edgeOrder) {
 
-    /** An index; {@code state} is {@code ready} or {@code building}. */
+    /** An index; {@code state} is {@code ready}, {@code building} or {@code dropping}. */
     public record Index(String label, String property, String type, boolean unique, String state) {
         public static final String READY = "ready";
 
@@ -18,7 +18,7 @@ public record SchemaReport(long version, List<Index> indexes, List<EdgeOrder> ed
                     index.property(),
                     index.type().getName(),
                     index.unique(),
-                    index.isBuilding() ? "building" : READY);
+                    index.isBuilding() ? "building" : index.isDropping() ? "dropping" : READY);
         }
     }
 

@@ -28,17 +28,28 @@ public final class SchemaStore {
         return update(schema -> (keepExisting ? spec.addExisting(schema) : spec).applyTo(schema));
     }
 
-    /** Stores the successor that {@code change} returns for the current schema, unless it returns that schema. */
+    /** Removes the dropping indexes of {@code settled}, unless another change has intervened. */
+    CompletableFuture<Boolean> removeDroppingIndexes(Schema settled) {
+        return view.callMetadataLeader(
+                MetadataProtocol.SET_SCHEMA,
+                settled.withIndexes(settled.withoutDroppingIndexes().indexes()));
+    }
+
+    /**
+     * Stores the successor that {@code change} returns for the current schema, unless it returns that schema. It sees no
+     * dropping index, and a unique index that it removes becomes one.
+     */
     CompletableFuture<SchemaChange> update(UnaryOperator<Schema> change) {
         return update(change, 1);
     }
 
     private CompletableFuture<SchemaChange> update(UnaryOperator<Schema> change, int attempt) {
-        return read().thenCompose(before -> {
+        return read().thenCompose(current -> {
+            Schema before = current.withoutDroppingIndexes();
             Schema after = change.apply(before);
             CompletableFuture<Boolean> stored = after.equals(before)
                     ? CompletableFuture.completedFuture(true)
-                    : view.callMetadataLeader(MetadataProtocol.SET_SCHEMA, after);
+                    : view.callMetadataLeader(MetadataProtocol.SET_SCHEMA, after.withDroppingIndexesOf(current));
             return stored.thenCompose(succeeded -> {
                 if (succeeded) {
                     return CompletableFuture.completedFuture(SchemaChange.between(before, after));

@@ -2,8 +2,6 @@ package io.stratagraph.verification.simulator.history;
 
 import io.stratagraph.model.ErrorCode;
 import io.stratagraph.model.Version;
-import io.stratagraph.model.schema.IndexDefinition;
-import io.stratagraph.model.schema.Schema;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -44,9 +42,6 @@ final class SerialReplay {
 
     private final Set<Attempt> lastAttempts;
 
-    /** The newest schema under which a replayed attempt has committed. */
-    private Schema committedSchema = Schema.EMPTY;
-
     SerialReplay(
             List<Attempt> attempts, Predicate<Attempt> isCommitted, Function<Attempt, @Nullable Version> versions) {
         Map<Request, Attempt> lastByRequest = new HashMap<>();
@@ -72,10 +67,6 @@ final class SerialReplay {
         Collection<Candidate> candidates = List.of(new Candidate(new GraphModel(), List.of()));
         for (int index = 0; index < events.size(); index++) {
             Event event = events.get(index);
-            if ((!event.isSnapshot() || unknownVersions.containsKey(event.attempt()))
-                    && event.attempt().getSchema().version() > committedSchema.version()) {
-                committedSchema = event.attempt().getSchema();
-            }
             Collection<Candidate> next = candidates.size() == 1 ? new ArrayList<>() : new LinkedHashSet<>();
             Violation violation = null;
             for (Candidate candidate : candidates) {
@@ -104,9 +95,7 @@ final class SerialReplay {
             }
             return new Candidate(commit(attempt, candidate.state()), candidate.unplaced());
         }
-        if (candidate
-                .state()
-                .hasDuplicate(attempt.getSchema(), index -> index.isReadyAt(event.timestamp()) && !isDropped(index))) {
+        if (candidate.state().hasDuplicate(attempt.getSchema(), index -> index.isReadyAt(event.timestamp()))) {
             throw new Violation("a ready unique index has a duplicate");
         }
         checkRefusal(attempt, attempt.replayAtSnapshot(candidate.state()));
@@ -130,15 +119,9 @@ final class SerialReplay {
         }
     }
 
-    /** An attempt that was prepared before an index was dropped may commit after writes that no longer enforce it. */
-    private boolean isDropped(IndexDefinition index) {
-        return index.id() < committedSchema.nextIndexId()
-                && committedSchema.indexes().stream().noneMatch(other -> other.id() == index.id());
-    }
-
     private GraphModel commit(Attempt attempt, GraphModel state) {
         GraphModel result = attempt.replay(state, Step::atCommit);
-        if (result.hasDuplicate(attempt.getSchema(), index -> !index.isBuilding() && !isDropped(index))) {
+        if (result.hasDuplicate(attempt.getSchema(), index -> !index.isBuilding() && !index.isDropping())) {
             throw new Violation("the commit duplicates a unique value");
         }
         if (result.getRejection() != null) {
