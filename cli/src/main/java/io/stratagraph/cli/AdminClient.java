@@ -35,6 +35,10 @@ public final class AdminClient {
     /** What a load balancer answers when it has lost its front server. */
     private static final Set<Integer> GATEWAY_STATUSES = Set.of(502, 503, 504);
 
+
+    /** Above the longest {@code evaluationTimeout} that a query can set. */
+    private static final Duration QUERY_TIMEOUT = Duration.ofMinutes(61);
+
     private static final String PLAIN_JSON = "application/vnd.gremlin-v3.0+json;types=false";
 
     private final HttpClient http;
@@ -72,7 +76,7 @@ public final class AdminClient {
 
     /** Runs the operator command {@code operation} and returns its response body. */
     public byte[] call(String operation, byte[] body) {
-        return post("/admin/" + operation, "application/octet-stream", body);
+        return post("/admin/" + operation, "application/octet-stream", body, RESPONSE_TIMEOUT);
     }
 
     /** Like {@link #call}, for an idempotent operation: retries it while it fails as retryable or unknown. */
@@ -85,19 +89,26 @@ public final class AdminClient {
         return parse(call(operation, toJson(request)));
     }
 
+    /** Like {@link #callJson}, for an operation whose duration grows with the graph. The server times out each step. */
+    public JsonNode callJsonWithoutTimeout(String operation, Object request) {
+        return parse(post("/admin/" + operation, "application/octet-stream", toJson(request), null));
+    }
+
     /** Runs a gremlin-lang script and returns the array of its results as plain JSON. */
     public JsonNode runQuery(String script) {
-        return parse(post("/gremlin", "application/json", toJson(Map.of("gremlin", script))))
+        return parse(post("/gremlin", "application/json", toJson(Map.of("gremlin", script)), QUERY_TIMEOUT))
                 .path("result")
                 .path("data");
     }
 
-    private byte[] post(String path, String contentType, byte[] body) {
+    private byte[] post(String path, String contentType, byte[] body, @Nullable Duration timeout) {
         HttpRequest.Builder request = HttpRequest.newBuilder(URI.create(scheme + "://" + endpoint + path))
-                .timeout(RESPONSE_TIMEOUT)
                 .header("Content-Type", contentType)
                 .header("Accept", PLAIN_JSON)
                 .POST(HttpRequest.BodyPublishers.ofByteArray(body));
+        if (timeout != null) {
+            request.timeout(timeout);
+        }
         if (authorization != null) {
             request.header("Authorization", authorization);
         }
@@ -112,8 +123,8 @@ public final class AdminClient {
             throw new CommandException(
                     "The TLS handshake with endpoint=%s failed: %s".formatted(endpoint, e.getMessage()), e);
         } catch (IOException e) {
-            throw StratagraphException.unknownOutcome(
-                    "The connection to endpoint=%s failed: %s".formatted(endpoint, e));
+            throw StratagraphException.unknownOutcome("The connection to endpoint=%s failed: %s%s"
+                    .formatted(endpoint, e, scheme.equals("http") ? ". If the server uses TLS, pass --tls-ca." : ""));
         } catch (InterruptedException e) {
             Thread.currentThread().interrupt();
             throw new CommandException("Interrupted while waiting for endpoint=" + endpoint, e);

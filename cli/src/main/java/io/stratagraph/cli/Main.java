@@ -11,7 +11,10 @@ import io.stratagraph.runtime.Futures;
 import io.stratagraph.runtime.NodeAddress;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.file.AccessDeniedException;
+import java.nio.file.NoSuchFileException;
 import java.util.ServiceLoader;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 
@@ -63,10 +66,18 @@ public final class Main {
         switch (cause) {
             case CommandException _, StratagraphException _ ->
                 command.getErr().println(TerminalText.escapeLines(String.valueOf(cause.getMessage())));
-            case UncheckedIOException unchecked -> command.getErr().println(unchecked.getCause());
-            case IOException _ -> command.getErr().println(cause);
+            case UncheckedIOException unchecked -> command.getErr().println(describeFailure(unchecked.getCause()));
+            case IOException failure -> command.getErr().println(describeFailure(failure));
             default -> cause.printStackTrace(command.getErr());
         }
         return CommandLine.ExitCode.SOFTWARE;
+    }
+
+    private static String describeFailure(@Nullable IOException failure) {
+        return switch (failure) {
+            case NoSuchFileException missing -> missing.getFile() + ": no such file or directory";
+            case AccessDeniedException denied -> denied.getFile() + ": permission denied";
+            case null, default -> String.valueOf(failure);
+        };
     }
 }

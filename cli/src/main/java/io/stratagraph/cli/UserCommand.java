@@ -12,31 +12,35 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.stream.Collectors;
 import picocli.CommandLine.Command;
-import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
-import picocli.CommandLine.Spec;
 
 /** Edits a user file. Front servers reload the file when it changes. */
-@Command(name = "user", description = "Edits the file of users that 'node run --users' reads.")
+@Command(name = "user", description = "Edit the file of users that 'node run --users' reads.")
 final class UserCommand {
     private static final int MIN_PASSWORD_LENGTH = 8;
 
-    @Spec
-    @SuppressWarnings("NullAway.Init")
-    private CommandSpec spec;
+    private record UserSummary(String name, String role) {
+        static UserSummary of(User user) {
+            return new UserSummary(user.name(), user.role().name().toLowerCase(Locale.ROOT));
+        }
+    }
 
     @Command(
             name = "add",
-            description = "Adds or replaces a user. Reads the password from the terminal or standard input.")
+            description = "Add or replace a user. Read the password from the terminal or standard input.")
     void addUser(
             @Parameters(paramLabel = "NAME") String name,
             @Option(names = "--users", paramLabel = "FILE", required = true) Path file,
             @Option(names = "--role", paramLabel = "ROLE", required = true, description = "read, write or admin")
-                    Role role)
+                    Role role,
+            @Mixin OutputOptions output)
             throws IOException {
         Map<String, User> users = Files.exists(file) ? UserFile.read(file) : new LinkedHashMap<>();
         try {
@@ -45,27 +49,32 @@ final class UserCommand {
             throw new CommandException("Cannot add user " + name + ": " + e.getMessage(), e);
         }
         UserFile.write(file, users.values());
+        output.printResult(Map.of("added", name), "Added " + name);
     }
 
-    @Command(name = "remove", description = "Removes a user.")
+    @Command(name = "remove", description = "Remove a user.")
     void removeUser(
             @Parameters(paramLabel = "NAME") String name,
-            @Option(names = "--users", paramLabel = "FILE", required = true) Path file)
+            @Option(names = "--users", paramLabel = "FILE", required = true) Path file,
+            @Mixin OutputOptions output)
             throws IOException {
         Map<String, User> users = UserFile.read(file);
         if (users.remove(name) == null) {
             throw new CommandException("User file " + file + " has no user " + name);
         }
         UserFile.write(file, users.values());
+        output.printResult(Map.of("removed", name), "Removed " + name);
     }
 
-    @Command(name = "list", description = "Prints each user's name and role.")
-    void listUsers(@Option(names = "--users", paramLabel = "FILE", required = true) Path file) throws IOException {
-        for (User user : UserFile.read(file).values()) {
-            spec.commandLine()
-                    .getOut()
-                    .println(user.name() + " " + user.role().name().toLowerCase(Locale.ROOT));
-        }
+    @Command(name = "list", description = "Print each user's name and role.")
+    void listUsers(
+            @Option(names = "--users", paramLabel = "FILE", required = true) Path file, @Mixin OutputOptions output)
+            throws IOException {
+        List<UserSummary> users =
+                UserFile.read(file).values().stream().map(UserSummary::of).toList();
+        output.printResult(
+                Map.of("users", users),
+                users.stream().map(user -> user.name() + " " + user.role()).collect(Collectors.joining("\n")));
     }
 
     @SuppressWarnings("SystemConsoleNull") // Since JDK 25 it is null again without a terminal.

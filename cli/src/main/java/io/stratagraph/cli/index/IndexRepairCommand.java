@@ -25,7 +25,7 @@ final class IndexRepairCommand implements Callable<Integer> {
     @Override
     public Integer call() {
         RepairReport report = Json.MAPPER.convertValue(
-                endpoint.createClient().callJson(IndexOperations.REPAIR, Map.of()), RepairReport.class);
+                endpoint.createClient().callJsonWithoutTimeout(IndexOperations.REPAIR, Map.of()), RepairReport.class);
         output.printResult(report, ReportFormatter.format(report));
         return report.verification().clean() ? ExitCode.OK : ExitCode.SOFTWARE;
     }

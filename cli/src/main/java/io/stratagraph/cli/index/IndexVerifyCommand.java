@@ -26,7 +26,8 @@ final class IndexVerifyCommand implements Callable<Integer> {
     @Override
     public Integer call() {
         VerificationReport report = Json.MAPPER.convertValue(
-                endpoint.createClient().callJson(IndexOperations.VERIFY, Map.of()), VerificationReport.class);
+                endpoint.createClient().callJsonWithoutTimeout(IndexOperations.VERIFY, Map.of()),
+                VerificationReport.class);
         output.printResult(report, ReportFormatter.format(report));
         return report.clean() ? ExitCode.OK : ExitCode.SOFTWARE;
     }
