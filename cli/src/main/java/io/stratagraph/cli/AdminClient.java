@@ -35,7 +35,6 @@ public final class AdminClient {
     /** What a load balancer answers when it has lost its front server. */
     private static final Set<Integer> GATEWAY_STATUSES = Set.of(502, 503, 504);
 
-
     /** Above the longest {@code evaluationTimeout} that a query can set. */
     private static final Duration QUERY_TIMEOUT = Duration.ofMinutes(61);
 
