@@ -27,7 +27,7 @@ public final class SimulatedNode {
     private SimulatedVolume volume = new SimulatedVolume();
     private @Nullable SimulatedRuntime process;
     private @Nullable String failureMessage;
-    private boolean isFailureExpected;
+    private @Nullable String expectedFailure;
     private boolean isPoweredOn = true;
     private boolean isDiskFull;
     private long minSyncNanos = 100_000;
@@ -154,12 +154,17 @@ public final class SimulatedNode {
 
     /** Makes {@link NodeRuntime#failNode} kill only this node, where it would otherwise fail the simulation. */
     public void expectFailure() {
-        isFailureExpected = true;
+        expectFailure("");
+    }
+
+    /** Like {@link #expectFailure()}, only for a message that contains {@code messagePart}. */
+    public void expectFailure(String messagePart) {
+        expectedFailure = messagePart;
     }
 
     /** Reverts {@link #expectFailure}. */
     public void forbidFailure() {
-        isFailureExpected = false;
+        expectedFailure = null;
     }
 
     /** Returns the message with which the last process took itself out of service, if it did. */
@@ -175,7 +180,7 @@ public final class SimulatedNode {
     void fail(String message, @Nullable Throwable cause) {
         failureMessage = message;
         kill();
-        if (!isFailureExpected) {
+        if (expectedFailure == null || !message.contains(expectedFailure)) {
             simulation.reportFailure("Node %s failed: %s".formatted(getName(), message), cause);
         }
     }

@@ -83,6 +83,11 @@ public record Operation(
         return !isOk() && outcome != Outcome.CONFLICT && outcome != Outcome.CONSTRAINT_VIOLATION;
     }
 
+    /** Storage answers a read by id, and one by the unique property from its claims. */
+    public boolean isReadWithoutIndex() {
+        return kind == Kind.READ_REGISTER || (kind == Kind.READ_OWNERS && value.equals("email"));
+    }
+
     public boolean mayBeApplied() {
         return outcome != Outcome.RETRYABLE && outcome != Outcome.CONFLICT && outcome != Outcome.CONSTRAINT_VIOLATION;
     }

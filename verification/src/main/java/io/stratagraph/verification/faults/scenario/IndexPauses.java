@@ -11,6 +11,7 @@ import io.stratagraph.verification.faults.history.Promise;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.Predicate;
 
 /** F3: index nodes are paused, and searches and writes must not suffer from the pause or from the catch-up. */
 record IndexPauses(ClusterUnderTest cluster, EventLog log) {
@@ -41,7 +42,11 @@ record IndexPauses(ClusterUnderTest cluster, EventLog log) {
                 probe,
                 faultNanos,
                 faultNanos + PAUSE.plus(MAX_DRAIN_TIME).toNanos());
-        checkNoFailure("searches during the index pause and catch-up", clients, faultNanos, false);
+        checkNoFailure(
+                "searches during the index pause and catch-up",
+                clients,
+                faultNanos,
+                operation -> operation.kind().isSearch());
     }
 
     /** Needs a {@code --rebuild-delay} that is longer than the writing of the backlog takes. */
@@ -76,7 +81,11 @@ record IndexPauses(ClusterUnderTest cluster, EventLog log) {
             endNanos = System.nanoTime();
         }
         checkLatencies("draining the backlog", probe, resumeNanos, endNanos);
-        checkNoFailure("searches during the backlog and its catch-up", clients, faultNanos, false);
+        checkNoFailure(
+                "searches during the backlog and its catch-up",
+                clients,
+                faultNanos,
+                operation -> operation.kind().isSearch());
     }
 
     void pauseAllReplicas(Clients clients) throws Exception {
@@ -86,7 +95,16 @@ record IndexPauses(ClusterUnderTest cluster, EventLog log) {
         long faultNanos = System.nanoTime();
         Thread.sleep(TOTAL_PAUSE);
         List<Operation> history = clients.copyHistory(0);
-        checkNoFailure("writes while all index replicas are paused", clients, faultNanos, true);
+        checkNoFailure(
+                "writes while all index replicas are paused",
+                clients,
+                faultNanos,
+                operation -> operation.kind().isWrite());
+        checkNoFailure(
+                "reads by id or unique value while all index replicas are paused",
+                clients,
+                faultNanos,
+                Operation::isReadWithoutIndex);
         cluster.sendSignal("CONT", nodes);
         List<Operation> searches = history.stream()
                 .filter(operation ->
@@ -115,12 +133,9 @@ record IndexPauses(ClusterUnderTest cluster, EventLog log) {
         }
     }
 
-    private void checkNoFailure(String description, Clients clients, long startNanos, boolean selectsWrites) {
+    private void checkNoFailure(String description, Clients clients, long startNanos, Predicate<Operation> selector) {
         List<Operation> selected = clients.copyHistory(0).stream()
-                .filter(operation -> operation.startNanos() > startNanos
-                        && (selectsWrites
-                                ? operation.kind().isWrite()
-                                : operation.kind().isSearch()))
+                .filter(operation -> operation.startNanos() > startNanos && selector.test(operation))
                 .toList();
         List<String> errors = selected.stream()
                 .filter(Operation::isFailure)

@@ -91,9 +91,11 @@ final class DiskFaults {
 
     private Runnable breakDisk(ClusterNode victim, Runnable repair) {
         budget.reserve(victim);
+        victim.getMachine().expectFailure();
         return () -> {
             repair.run();
             budget.release(victim);
+            victim.getMachine().forbidFailure();
             victim.start();
         };
     }

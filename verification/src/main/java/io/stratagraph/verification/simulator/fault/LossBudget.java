@@ -44,11 +44,9 @@ final class LossBudget {
 
     void reserve(ClusterNode node) {
         reservedNodes.add(node);
-        node.getMachine().expectFailure();
     }
 
     void release(ClusterNode node) {
         reservedNodes.remove(node);
-        node.getMachine().forbidFailure();
     }
 }

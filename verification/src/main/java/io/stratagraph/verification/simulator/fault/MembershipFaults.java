@@ -56,6 +56,7 @@ final class MembershipFaults {
             return null;
         }
         budget.reserve(victim);
+        victim.getMachine().expectFailure("was decommissioned");
         leavingNodes.add(victim);
         failure.run();
         operator.callWithRetries(front -> front.view()

@@ -29,8 +29,8 @@ public final class Attempt {
     private final Schema schema;
     private final @Nullable Attempt predecessor;
     private final List<Step> steps = new ArrayList<>();
+    private final List<ElementId> createdVertexIds = new ArrayList<>();
     private boolean hasReceipt;
-    private boolean createsVertex;
 
     Attempt(int number, Request request, long snapshotTimestamp, Schema schema, @Nullable Attempt predecessor) {
         this.predecessor = predecessor;
@@ -61,8 +61,8 @@ public final class Attempt {
         steps.add(step);
     }
 
-    void markCreatesVertex() {
-        createsVertex = true;
+    void addCreatedVertex(ElementId id) {
+        createdVertexIds.add(id);
     }
 
     /** Replays the steps up to the first write that must be refused, and returns the resulting state. */
@@ -84,6 +84,11 @@ public final class Attempt {
     /** Replays the attempt on its snapshot, after its predecessors. */
     GraphModel replayAtSnapshot(GraphModel snapshot) {
         return replay(predecessor == null ? snapshot : predecessor.replayAtSnapshot(snapshot), Step::atSnapshot);
+    }
+
+    /** Returns whether an earlier attempt of its transaction must be refused, so that this one is not replayed. */
+    boolean followsRejection(GraphModel snapshot) {
+        return predecessor != null && predecessor.replayAtSnapshot(snapshot).getRejection() != null;
     }
 
     /** Returns the first attempt of this one's transaction. */
@@ -117,8 +122,8 @@ public final class Attempt {
         return hasReceipt;
     }
 
-    boolean createsVertex() {
-        return createsVertex;
+    boolean createsSameVertexAs(Attempt other) {
+        return createdVertexIds.stream().anyMatch(other.createdVertexIds::contains);
     }
 
     @Override

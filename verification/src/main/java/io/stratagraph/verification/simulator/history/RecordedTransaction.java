@@ -164,7 +164,7 @@ public final class RecordedTransaction {
     }
 
     public void addVertex(VertexRecord vertex) {
-        attempt.markCreatesVertex();
+        attempt.addCreatedVertex(vertex.id());
         addWrite(vertex.id(), "addVertex", vertex, model -> model.addVertex(vertex));
         transaction.addVertex(vertex, false);
     }

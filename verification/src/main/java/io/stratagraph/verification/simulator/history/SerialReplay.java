@@ -98,7 +98,7 @@ final class SerialReplay {
         if (candidate.state().hasDuplicate(attempt.getSchema(), index -> index.isReadyAt(event.timestamp()))) {
             throw new Violation("a ready unique index has a duplicate");
         }
-        checkRefusal(attempt, attempt.replayAtSnapshot(candidate.state()));
+        checkRefusal(attempt, candidate.state());
         if (!unknownVersions.containsKey(attempt)) {
             return candidate;
         }
@@ -108,15 +108,31 @@ final class SerialReplay {
     }
 
     /** A final refusal needs a cause in the snapshot. Only a vertex id may be found taken later, at validation. */
-    private void checkRefusal(Attempt attempt, GraphModel result) {
+    private void checkRefusal(Attempt attempt, GraphModel snapshot) {
+        GraphModel result = attempt.replayAtSnapshot(snapshot);
         ErrorCode code = attempt.getRequest().getErrorCode();
         boolean isConstraintViolation = code == ErrorCode.CONSTRAINT_VIOLATION;
         if (lastAttempts.contains(attempt) && (isConstraintViolation || code == ErrorCode.INVALID_REQUEST)) {
-            boolean mayBeTaken = attempt.createsVertex() || result.hasDuplicate(attempt.getSchema(), index -> true);
+            if (attempt.followsRejection(snapshot)) {
+                throw new Violation("a request was refused with the invalid request before it in its transaction");
+            }
+            boolean mayBeTaken =
+                    isVertexIdTakenLater(attempt) || result.hasDuplicate(attempt.getSchema(), index -> true);
             if (result.getRejection() == null && !(isConstraintViolation && mayBeTaken)) {
                 throw new Violation("a valid request was refused");
             }
         }
+    }
+
+    private boolean isVertexIdTakenLater(Attempt attempt) {
+        return events.stream()
+                .filter(event -> event.isSnapshot()
+                        ? unknownVersions.containsKey(event.attempt().getFirstOfTransaction())
+                        : event.timestamp() > attempt.getSnapshotTimestamp())
+                .map(Event::attempt)
+                .anyMatch(other -> other.createsSameVertexAs(attempt)
+                        && other.getRequest().getStartNanos()
+                                < attempt.getRequest().getEndNanos());
     }
 
     private GraphModel commit(Attempt attempt, GraphModel state) {
