@@ -12,8 +12,8 @@ import org.jspecify.annotations.Nullable;
  * is local to one replica, and a restart begins it again.
  */
 abstract class BackgroundSweep {
-    /** Lets the requests that began before a schema change finish. */
-    private static final long START_DELAY_NANOS = TimeUnit.SECONDS.toNanos(5);
+    /** Lets the requests that began before a schema change finish; slower ones are retried. `schema apply` waits for it. */
+    private static final long START_DELAY_NANOS = TimeUnit.SECONDS.toNanos(2);
 
     private static final long STEP_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(2);
     private static final int KEYS_PER_STEP = 256;
