@@ -9,6 +9,7 @@ import picocli.CommandLine.Command;
             BenchLoadCommand.class,
             BenchRunCommand.class,
             ShapesCommand.class,
+            FeaturesCommand.class,
             ContentionCommand.HotKey.class,
             ContentionCommand.Counter.class
         })

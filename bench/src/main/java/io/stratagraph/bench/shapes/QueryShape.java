@@ -11,11 +11,16 @@ import java.util.stream.Collectors;
 import org.apache.tinkerpop.gremlin.driver.Client;
 import org.apache.tinkerpop.gremlin.process.traversal.util.TraversalMetrics;
 
-/** One script to run on a {@link ShapeGraph}. */
+/** One named script of a benchmark. */
 public record QueryShape(String name, String script) {
 
     public static List<QueryShape> readAll() {
-        try (InputStream input = Objects.requireNonNull(QueryShape.class.getResourceAsStream("query-shapes.txt"))) {
+        return readResource(QueryShape.class, "query-shapes.txt");
+    }
+
+    /** Reads the {@code NAME | SCRIPT} lines of a resource in the package of {@code owner}. */
+    public static List<QueryShape> readResource(Class<?> owner, String resourceName) {
+        try (InputStream input = Objects.requireNonNull(owner.getResourceAsStream(resourceName))) {
             return new String(input.readAllBytes(), StandardCharsets.UTF_8)
                     .lines()
                     .filter(line -> !line.startsWith("#"))
