@@ -55,7 +55,7 @@ final class RepeatCompiler {
                 isEmitFirst = body == null;
                 emit = step.getArguments().length == 0
                         ? Pipeline.IDENTITY
-                        : compiler.compileReadingChild(StepCursor.getOnlyArgument(step), 1);
+                        : compiler.compileCondition(StepCursor.getOnlyArgument(step));
             }
             default -> {
                 hasEndCondition = true;
@@ -64,7 +64,7 @@ final class RepeatCompiler {
                 if (step.getOperator().equals("times")) {
                     maxLoopCount = Math.clamp(StepCursor.toLong(argument), 0, Integer.MAX_VALUE);
                 } else {
-                    until = compiler.compileReadingChild(argument, 1);
+                    until = compiler.compileCondition(argument);
                 }
             }
         }

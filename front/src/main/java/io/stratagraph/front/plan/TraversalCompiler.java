@@ -67,6 +67,11 @@ final class TraversalCompiler {
         return child;
     }
 
+    /** Compiles a child traversal of which only the existence of a result is used. */
+    Pipeline compileCondition(@Nullable Object argument) {
+        return compileReadingChild(CountLimits.limitFinalCount(castOrDecline(argument, Bytecode.class)), 1);
+    }
+
     /** Compiles the body of a loop. TinkerPop shares a barrier's state between iterations, so there must be none. */
     Pipeline compileLoopBody(Object argument) {
         int previousCount = sharedBarrierCount;
@@ -249,13 +254,13 @@ final class TraversalCompiler {
                 ChildSteps.createFlatMap(compileReadingChild(argument, steps.peekLimit()), steps.peekLimit());
             case "map" -> ChildSteps.createFlatMap(compileReadingChild(argument, 1), 1);
             case "sideEffect" -> ChildSteps.createSideEffect(compileChild(argument, Operator.UNBOUNDED));
-            case "not" -> ChildSteps.createFilter(List.of(compileReadingChild(argument, 1)), 0, 0);
+            case "not" -> ChildSteps.createFilter(List.of(compileCondition(argument)), 0, 0);
             default -> {
                 if (name.equals("where") && argument instanceof P<?> predicate) {
                     yield compileLabelComparison(predicate);
                 }
                 int previousVariableCount = variableCount;
-                Pipeline child = compileReadingChild(argument, 1);
+                Pipeline child = compileCondition(argument);
                 declineUnless(name.equals("filter") || variableCount == previousVariableCount, "where() has variables");
                 yield ChildSteps.createFilter(List.of(child), 1, 1);
             }
@@ -282,7 +287,7 @@ final class TraversalCompiler {
                     switch (name) {
                         case "coalesce" -> compileChild(argument, Operator.UNBOUNDED);
                         case "union" -> compileBranch(argument, steps.peekLimit());
-                        default -> compileReadingChild(argument, 1);
+                        default -> compileCondition(argument);
                     });
         }
         return switch (name) {

@@ -12,7 +12,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * A part of a result that is read on demand. A page may be empty and still have a successor.
  *
- * @param continuation reads the next page, at most once and on the event loop; null on the last page
+ * @param continuation reads the next page, on the event loop; null on the last page. Only that of an adjacency list
+ *     may be called more than once
  */
 public record Page<T>(List<T> items, @Nullable Supplier<CompletableFuture<Page<T>>> continuation) {
     public static <T> Page<T> ofLast(List<T> items) {

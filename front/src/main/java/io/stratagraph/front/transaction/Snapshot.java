@@ -5,6 +5,7 @@ import io.stratagraph.model.ErrorCode;
 import io.stratagraph.model.Slots;
 import io.stratagraph.model.StratagraphException;
 import io.stratagraph.model.graph.ClaimKey;
+import io.stratagraph.model.graph.Direction;
 import io.stratagraph.model.graph.EdgeRecord;
 import io.stratagraph.model.graph.VertexRecord;
 import io.stratagraph.model.query.AdjacencyPage;
@@ -19,6 +20,7 @@ import io.stratagraph.protocol.storage.StorageMethods;
 import io.stratagraph.runtime.Futures;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
@@ -37,6 +39,9 @@ final class Snapshot {
     private static final int MAX_KEYS_PER_PARTITION = 512;
 
     private static final int MIN_BATCH_LIMIT = 2048;
+
+    /** Reading at the source takes a request per target, which costs more than it saves for a large frontier. */
+    private static final int MAX_REVERSED_TARGET_COUNT = 256;
 
     private final ClusterView view;
     private final long timestamp;
@@ -123,6 +128,12 @@ final class Snapshot {
     /** Returns the first page at each of {@code ids}, with the items that {@code itemsOf} selects. */
     <T> CompletableFuture<List<Page<T>>> readAdjacency(
             List<ElementId> ids, AdjacencyQuery query, Function<AdjacencyPage, List<T>> itemsOf) {
+        ElementId source = query.direction() == Direction.IN ? query.neighbor() : null;
+        if (source != null && ids.size() <= MAX_REVERSED_TARGET_COUNT && hasEdgeOrder(query.labels())) {
+            return Futures.collectAll(ids.stream()
+                    .map(target -> readAtSource(source, target, query, itemsOf))
+                    .toList());
+        }
         return readAdjacencyPages(ids, query, null).thenApply(storedPages -> {
             List<Page<T>> pages = new ArrayList<>(storedPages.size());
             for (int index = 0; index < storedPages.size(); index++) {
@@ -135,6 +146,33 @@ final class Snapshot {
     /** Sends one request to the leader of {@code partition}, and fails if the leader refuses it. */
     CompletableFuture<ReadResult> readPartition(int partition, ReadOperation operation) {
         return callLeader(partition, operation).thenApply(Snapshot::requireServed);
+    }
+
+    private boolean hasEdgeOrder(List<String> labels) {
+        return schema.edgeOrders().stream().anyMatch(order -> labels.isEmpty() || labels.contains(order.label()));
+    }
+
+    /** Answers {@code incoming} from the outgoing halves: on an ordered label, only they are indexed by neighbor. */
+    private <T> CompletableFuture<Page<T>> readAtSource(
+            ElementId source, ElementId target, AdjacencyQuery incoming, Function<AdjacencyPage, List<T>> itemsOf) {
+        AdjacencyQuery outgoing = new AdjacencyQuery(
+                Direction.OUT,
+                incoming.labels(),
+                target,
+                incoming.filters(),
+                incoming.order(),
+                incoming.limit(),
+                incoming.output(),
+                incoming.propertyKeys());
+        return readAdjacency(
+                        List.of(source),
+                        outgoing,
+                        page -> itemsOf.apply(new AdjacencyPage(
+                                page.count(),
+                                Collections.nCopies(page.neighbors().size(), source),
+                                page.edges(),
+                                page.cursor())))
+                .thenApply(List::getFirst);
     }
 
     private <T> Page<T> toPage(

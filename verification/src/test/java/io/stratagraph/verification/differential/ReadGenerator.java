@@ -64,7 +64,7 @@ final class ReadGenerator {
 
     /** Appends steps that map vertices to vertices. */
     private GraphTraversal<?, ?> addVertexStep(GraphTraversal<?, ?> traversal, int depth) {
-        return switch (data.nextInt(depth < MAX_DEPTH ? 20 : 9)) {
+        return switch (data.nextInt(depth < MAX_DEPTH ? 21 : 9)) {
             case 0, 1 -> traversal.out(data.nextEdgeLabels());
             case 2 -> traversal.in(data.nextEdgeLabels());
             case 3 -> traversal.both(data.nextEdgeLabels());
@@ -79,7 +79,7 @@ final class ReadGenerator {
             case 10 -> traversal.local(addVertexStep(createChild(depth), depth + 1));
             case 11 -> traversal.where(createChild(depth));
             case 12 -> traversal.not(createChild(depth));
-            case 13 -> traversal.filter(createChild(depth).count().is(P.gte(data.nextInt(4))));
+            case 13 -> traversal.filter(createChild(depth).count().is(nextCountPredicate()));
             case 14 -> traversal.union(createStatelessChild(), createStatelessChild());
             case 15 -> traversal.coalesce(createChild(depth), createChild(depth));
             case 16 -> traversal.repeat(createStatelessChild()).times(1 + data.nextInt(2));
@@ -89,8 +89,19 @@ final class ReadGenerator {
                         : traversal.and(createChild(depth), createChild(depth));
             case 18 ->
                 traversal.local(__.out(data.nextEdgeLabels()).order().by(T.id).limit(data.nextInt(3)));
+            case 19 ->
+                data.nextChance(50)
+                        ? traversal.in(data.nextEdgeLabels()).hasId(data.nextVertexId())
+                        : filterEdges(traversal.bothE(data.nextEdgeLabels()))
+                                .where(__.otherV().hasId(data.nextVertexId()))
+                                .otherV();
             default -> addRanges(traversal.order().by("age", nextOrder()).by(T.id));
         };
+    }
+
+    private P<Integer> nextCountPredicate() {
+        int count = data.nextInt(4);
+        return data.pickOne(P.gte(count), P.gt(count), P.lt(count), P.eq(count), P.neq(count));
     }
 
     private GraphTraversal<?, ?> addRanges(GraphTraversal<?, ?> traversal) {

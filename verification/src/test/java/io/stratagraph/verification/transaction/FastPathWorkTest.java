@@ -35,6 +35,7 @@ class FastPathWorkTest {
                     g.V(0).out().has('value', gte(0)).limit(5).id()                         | 5  | 2 | 257
                     g.V(0).out().in().limit(5).id()                                         | 5  | 2 | 17
                     g.V(0, 1).where(out()).id()                                             | 2  | 2 | 4
+            g.V(0, 2).where(outE().count().is(lt(100))).id()                        | 1  | 2 | 4
                     g.V(0).outE('paid').where(inV().hasId(777)).values('time')              | 1  | 1 | 1
                     g.V(0).out().limit(50).project('a', 'b').by('value').by(inE().count())  | 50 | 3 | 101
                     g.V().has('card', 'value', 7).valueMap()                                | 1  | 2 | 2

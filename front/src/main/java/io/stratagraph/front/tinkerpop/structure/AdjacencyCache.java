@@ -32,6 +32,9 @@ import org.jspecify.annotations.Nullable;
 final class AdjacencyCache {
     private static final int MAX_CACHED_ITEMS = 500_000;
 
+    /** Bounds the items in the pages after the first of each list. */
+    private static final int MAX_LATER_ITEMS = 100_000;
+
     /** The answers to one query: a {@code Long}, or the first {@link CachedPage}. */
     private static final class Answers {
         final Map<ElementId, Object> byVertex = new HashMap<>();
@@ -52,6 +55,7 @@ final class AdjacencyCache {
     private final Map<Range, List<Answers>> answersByRange = new HashMap<>();
 
     private long cachedItemCount;
+    private int laterItemCount;
 
     AdjacencyCache(TransactionGraph graph, TransactionBridge bridge, ElementCache elements) {
         this.graph = graph;
@@ -111,6 +115,7 @@ final class AdjacencyCache {
         answersByQuery.clear();
         answersByRange.clear();
         cachedItemCount = 0;
+        laterItemCount = 0;
     }
 
     /** Reads the edges between each of {@code pairs} in one batch, as {@code mergeE} will ask for them. */
@@ -133,7 +138,12 @@ final class AdjacencyCache {
         Object answer = result;
         if (result instanceof Page<?> page) {
             cachedItemCount += page.items().size();
-            answer = new CachedPage<>(graph, page, (members, item) -> members.add(getNeighbor(item, query)), cohort);
+            answer = new CachedPage<>(
+                    graph,
+                    page,
+                    (members, item) -> members.add(getNeighbor(item, query)),
+                    this::tryReserveLaterItems,
+                    cohort);
         }
         Answers answers = answersByQuery.computeIfAbsent(query, _ -> new Answers());
         answers.byVertex.put(vertex, answer);
@@ -143,6 +153,14 @@ final class AdjacencyCache {
                     .computeIfAbsent(new Range(vertex, query.direction(), query.neighbor()), _ -> new ArrayList<>(1))
                     .add(answers);
         }
+    }
+
+    private boolean tryReserveLaterItems(int itemCount) {
+        if (laterItemCount + itemCount > MAX_LATER_ITEMS) {
+            return false;
+        }
+        laterItemCount += itemCount;
+        return true;
     }
 
     private void evictRange(Range range) {

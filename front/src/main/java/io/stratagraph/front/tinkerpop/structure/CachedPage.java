@@ -4,11 +4,14 @@ import io.stratagraph.front.transaction.Page;
 import java.util.Iterator;
 import java.util.NoSuchElementException;
 import java.util.function.BiConsumer;
+import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One page of a list, linked to its successor once an iterator has asked for that. Any number of iterators share the
- * pages, and a page that no iterator or cache refers to is garbage, so a scan streams.
+ * One page of a list. A page that no iterator or cache refers to is garbage, so a scan streams.
+ *
+ * <p>A cached first page links to as many later pages as its cache has room for, and all iterators share those. Each
+ * iterator reads the rest for itself, so that a supernode's list is never held whole.
  */
 final class CachedPage<T> {
     /** Converts an item, whose vertex is at {@code index} in {@code cohort}. */
@@ -19,13 +22,24 @@ final class CachedPage<T> {
     private final TransactionGraph graph;
     private final Page<T> page;
     private final BiConsumer<Cohort, T> addMembers;
+    private final IntPredicate tryReserveItems;
     private final Cohort cohort;
     private final int firstIndex;
     private final int membersPerItem;
     private @Nullable CachedPage<T> successor;
 
-    /** Wraps {@code page}, whose vertices {@code addMembers} appends to {@code cohort}. */
-    CachedPage(TransactionGraph graph, Page<T> page, BiConsumer<Cohort, T> addMembers, Cohort cohort) {
+    /**
+     * Wraps {@code page}, whose vertices {@code addMembers} appends to {@code cohort}.
+     *
+     * @param tryReserveItems returns whether a later page with that many items may be kept
+     */
+    CachedPage(
+            TransactionGraph graph,
+            Page<T> page,
+            BiConsumer<Cohort, T> addMembers,
+            IntPredicate tryReserveItems,
+            Cohort cohort) {
+        this.tryReserveItems = tryReserveItems;
         this.graph = graph;
         this.page = page;
         this.addMembers = addMembers;
@@ -37,8 +51,9 @@ final class CachedPage<T> {
                 (cohort.size() - firstIndex) / Math.max(1, page.items().size());
     }
 
+    /** Wraps a page that is iterated once. */
     static <T> CachedPage<T> create(TransactionGraph graph, Page<T> page, BiConsumer<Cohort, T> addMembers) {
-        return new CachedPage<>(graph, page, addMembers, new Cohort());
+        return new CachedPage<>(graph, page, addMembers, _ -> false, new Cohort());
     }
 
     <R> Iterator<R> iterate(ItemMapper<T, R> mapper) {
@@ -47,7 +62,11 @@ final class CachedPage<T> {
 
     private CachedPage<T> getSuccessor() {
         if (successor == null) {
-            successor = create(graph, graph.getBridge().read(_ -> page.readNext()), addMembers);
+            Page<T> next = graph.getBridge().read(_ -> page.readNext());
+            if (!tryReserveItems.test(next.items().size())) {
+                return create(graph, next, addMembers);
+            }
+            successor = new CachedPage<>(graph, next, addMembers, tryReserveItems, new Cohort());
         }
         return successor;
     }

@@ -1,0 +1,55 @@
+package io.stratagraph.front.plan;
+
+import io.stratagraph.model.value.GremlinValues;
+import java.util.List;
+import org.apache.tinkerpop.gremlin.process.traversal.Bytecode;
+import org.apache.tinkerpop.gremlin.process.traversal.Bytecode.Instruction;
+import org.apache.tinkerpop.gremlin.process.traversal.Compare;
+import org.apache.tinkerpop.gremlin.process.traversal.P;
+import org.jspecify.annotations.Nullable;
+
+/** Lets a test of a degree, such as {@code where(inE().count().is(lt(100)))}, stop counting at a supernode. */
+final class CountLimits {
+    private CountLimits() {}
+
+    /**
+     * If {@code condition} ends with {@code count().is(comparison with n)}, returns it with {@code limit(n + 1)} before
+     * the count. That changes the count but not whether it passes, so the caller must ignore the result's value.
+     */
+    static Bytecode limitFinalCount(Bytecode condition) {
+        List<Instruction> steps = condition.getStepInstructions();
+        int countIndex = steps.size() - 2;
+        if (countIndex < 1
+                || !condition.getSourceInstructions().isEmpty()
+                || steps.get(countIndex - 1).getOperator().equals("limit")
+                || !steps.get(countIndex).getOperator().equals("count")
+                || steps.get(countIndex).getArguments().length > 0) {
+            return condition;
+        }
+        Long operand = findComparedInteger(steps.getLast());
+        if (operand == null || operand < 0 || operand >= Integer.MAX_VALUE) {
+            return condition;
+        }
+        Bytecode limited = new Bytecode();
+        for (int index = 0; index < steps.size(); index++) {
+            if (index == countIndex) {
+                limited.addStep("limit", operand + 1);
+            }
+            limited.addStep(steps.get(index).getOperator(), steps.get(index).getArguments());
+        }
+        return limited;
+    }
+
+    private static @Nullable Long findComparedInteger(Instruction step) {
+        if (!step.getOperator().equals("is") || step.getArguments().length != 1) {
+            return null;
+        }
+        Object operand = step.getArguments()[0];
+        if (operand instanceof P<?> predicate
+                && predicate.getClass() == P.class
+                && (Object) predicate.getBiPredicate() instanceof Compare) {
+            operand = predicate.getValue();
+        }
+        return GremlinValues.isIntegral(operand) ? StepCursor.toLong(operand) : null;
+    }
+}
