@@ -4,6 +4,7 @@ import io.stratagraph.model.codec.ByteReader;
 import io.stratagraph.model.codec.ByteWriter;
 import io.stratagraph.model.codec.Codec;
 import io.stratagraph.model.codec.MalformedDataException;
+import io.stratagraph.model.codec.UnicodeText;
 import io.stratagraph.model.value.GremlinValues;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
@@ -39,7 +40,7 @@ public final class ElementId implements Comparable<ElementId> {
     }
 
     public static ElementId of(String value) {
-        byte[] utf8 = value.getBytes(StandardCharsets.UTF_8);
+        byte[] utf8 = UnicodeText.requireWellFormed(value).getBytes(StandardCharsets.UTF_8);
         if (utf8.length > MAX_STRING_BYTES) {
             throw StratagraphException.invalidRequest(
                     "An id of byteCount=%d exceeds maxBytes=%d".formatted(utf8.length, MAX_STRING_BYTES));

@@ -1,6 +1,7 @@
 package io.stratagraph.front.transaction;
 
 import io.stratagraph.model.StratagraphException;
+import io.stratagraph.model.codec.UnicodeText;
 import io.stratagraph.model.codec.ValueCodec;
 import java.time.Duration;
 
@@ -34,7 +35,7 @@ public final class TransactionLimits {
             throw StratagraphException.invalidRequest(
                     "A %s has length=%d, outside 1..%d".formatted(kind, name.length(), MAX_NAME_LENGTH));
         }
-        return name.length();
+        return UnicodeText.requireWellFormed(name).length();
     }
 
     /** Checks that {@code value} can be stored, and returns its approximate encoded size. */
@@ -43,7 +44,7 @@ public final class TransactionLimits {
             return Long.BYTES;
         }
         int byteCount = value instanceof String text && text.length() <= MAX_NAME_LENGTH
-                ? text.length()
+                ? UnicodeText.requireWellFormed(text).length()
                 : ValueCodec.INSTANCE.toBytes(value).length;
         if (byteCount > MAX_VALUE_BYTES) {
             throw StratagraphException.invalidRequest("The value of key=%s has byteCount=%d, above maxValueBytes=%d"

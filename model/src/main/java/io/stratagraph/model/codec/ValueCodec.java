@@ -50,7 +50,7 @@ public final class ValueCodec implements Codec<Object> {
 
     private ValueCodec() {}
 
-    /** Throws {@code INVALID_REQUEST} for a type that cannot be stored. */
+    /** Throws {@code INVALID_REQUEST} for a value that cannot be stored. */
     @Override
     public void encode(ByteWriter writer, Object value) {
         write(writer, value, 0);
@@ -85,7 +85,7 @@ public final class ValueCodec implements Codec<Object> {
         switch (value) {
             case null -> writer.writeByte(NULL);
             case Long number -> writeTag(writer, LONG).writeSignedVarLong(number);
-            case String text -> writeTag(writer, STRING).writeString(text);
+            case String text -> writeTag(writer, STRING).writeString(UnicodeText.requireWellFormed(text));
             case Boolean flag -> writer.writeByte(flag ? TRUE : FALSE);
             case Integer number -> writeTag(writer, INT).writeSignedVarLong(number);
             case Double number -> writeTag(writer, DOUBLE).writeDouble(number);

@@ -231,6 +231,26 @@ class ProtocolTest {
                 .startsWith(expectedClass + ": ");
     }
 
+    /** JSON can carry half of a surrogate pair, which UTF-8 cannot store. */
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "g.addV('account').property('email', x)",
+                "g.addV().property('k', [x])",
+                "g.addV().property(x, 1)",
+                "g.addV(x)",
+                "g.addV().property(id, x)",
+                "g.V().has('k', x)"
+            })
+    void refusesAStringThatIsCutInsideACharacter(String script) throws Exception {
+        String body = "{\"gremlin\": \"%s\", \"bindings\": {\"x\": \"%s\"}}";
+        assertThat(http.post("/gremlin", body.formatted(script, "a\\ud83d")).body())
+                .contains("INVALID_REQUEST: ", "unpaired UTF-16 surrogate at index=1");
+        assertThat(http.post("/gremlin", body.formatted(script, "a\\ud83d\\ude00"))
+                        .statusCode())
+                .isEqualTo(200);
+    }
+
     @Test
     void servesTypedAndPlainJson() throws Exception {
         assertThat(http.query("g.V('ann').elementMap('score')").toString())
