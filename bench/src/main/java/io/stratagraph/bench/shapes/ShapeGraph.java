@@ -12,7 +12,8 @@ import org.apache.tinkerpop.gremlin.structure.T;
 
 /** A seeded random graph of accounts and payments, and the bindings with which the query shapes refer to it. */
 public final class ShapeGraph {
-    public static final String SCHEMA = "indexes: [{label: account, property: email, type: string, unique: true}]";
+    public static final String SCHEMA = "indexes: [{label: account, property: email, type: string, unique: true}, "
+            + "{label: account, property: score, type: long}]";
 
     private static final int VERTEX_COUNT = 3_000;
     private static final int OUT_DEGREE = 6;
@@ -52,6 +53,10 @@ public final class ShapeGraph {
                 "emailRows",
                         IntStream.range(0, START_COUNT)
                                 .mapToObj(number -> Map.of(T.label, "account", "email", "e" + number))
+                                .toList(),
+                "scoreRows",
+                        IntStream.range(0, 60)
+                                .mapToObj(score -> Map.of(T.label, "account", "score", score))
                                 .toList(),
                 "edgeRows", edges.subList(0, START_COUNT));
     }

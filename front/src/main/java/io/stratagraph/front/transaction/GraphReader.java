@@ -11,6 +11,7 @@ import io.stratagraph.model.query.AdjacencyQuery;
 import io.stratagraph.model.query.PropertyFilter;
 import io.stratagraph.model.query.PropertyOrder;
 import io.stratagraph.model.query.VertexQuery;
+import io.stratagraph.model.schema.EdgeOrder;
 import io.stratagraph.runtime.Futures;
 import java.util.ArrayList;
 import java.util.List;
@@ -27,6 +28,9 @@ import org.jspecify.annotations.Nullable;
  * value of a claim is always registered. A search registers its hits but no range, so it does not exclude phantoms.
  */
 public final class GraphReader {
+    /** Storage sorts by reading all edges of a vertex once per few hundred results, which is quadratic without a bound. */
+    private static final int MAX_STORAGE_SORT_LIMIT = 2048;
+
     private final Snapshot snapshot;
     private final VertexFinder finder;
     private final @Nullable WriteState state;
@@ -61,8 +65,12 @@ public final class GraphReader {
                 .thenApply(records -> records.stream().map(Objects::nonNull).toList());
     }
 
-    /** Returns the first page of edges at each vertex. The output of {@code query} must be {@code EDGES}. */
-    public CompletableFuture<List<Page<EdgeRecord>>> readEdges(List<ElementId> ids, AdjacencyQuery query) {
+    /**
+     * Returns the first page of edges at each vertex. The output of {@code requested} must be {@code EDGES}. With an
+     * order and a limit above {@link #MAX_STORAGE_SORT_LIMIT}, it may ignore both, so the caller must apply them again.
+     */
+    public CompletableFuture<List<Page<EdgeRecord>>> readEdges(List<ElementId> ids, AdjacencyQuery requested) {
+        AdjacencyQuery query = removeCostlySort(requested);
         if (state == null) {
             return snapshot.readEdges(ids, query);
         }
@@ -167,6 +175,28 @@ public final class GraphReader {
             vertices.forEach(vertex -> readSet.addVertexRead(vertex.id(), search.query));
             return vertices;
         }));
+    }
+
+    private AdjacencyQuery removeCostlySort(AdjacencyQuery query) {
+        PropertyOrder order = query.order();
+        if (order == null || query.limit() <= MAX_STORAGE_SORT_LIMIT) {
+            return query;
+        }
+        boolean isStoredInOrder = !query.labels().isEmpty()
+                && query.labels().stream()
+                        .allMatch(
+                                label -> snapshot.getSchema().edgeOrders().contains(new EdgeOrder(label, order.key())));
+        return isStoredInOrder
+                ? query
+                : new AdjacencyQuery(
+                        query.direction(),
+                        query.labels(),
+                        query.neighbor(),
+                        query.filters(),
+                        null,
+                        AdjacencyQuery.NO_LIMIT,
+                        query.output(),
+                        query.propertyKeys());
     }
 
     /** Returns the key of the edge with {@code clientId}, or an empty list if there certainly is no such edge. */

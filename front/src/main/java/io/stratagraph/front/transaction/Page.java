@@ -1,5 +1,6 @@
 package io.stratagraph.front.transaction;
 
+import io.stratagraph.runtime.Futures;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -18,6 +19,19 @@ import org.jspecify.annotations.Nullable;
 public record Page<T>(List<T> items, @Nullable Supplier<CompletableFuture<Page<T>>> continuation) {
     public static <T> Page<T> ofLast(List<T> items) {
         return new Page<>(items, null);
+    }
+
+    /** Returns the items of {@code firstPages} and of all their successors, in no particular order. */
+    static <T> Page<T> concatenate(List<Page<T>> firstPages) {
+        List<T> items = firstPages.stream().flatMap(page -> page.items.stream()).toList();
+        List<Page<T>> unfinished = firstPages.stream().filter(Page::hasNext).toList();
+        return unfinished.isEmpty()
+                ? ofLast(items)
+                : new Page<>(
+                        items,
+                        () -> Futures.collectAll(
+                                        unfinished.stream().map(Page::readNext).toList())
+                                .thenApply(Page::concatenate));
     }
 
     public boolean hasNext() {

@@ -12,6 +12,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -74,10 +75,12 @@ final class Scan<T> {
 
     private static String describeMissingIndex(VertexQuery query) {
         String property = query.filters().getFirst().key();
-        return query.labels().size() == 1
-                ? "add the index {label: %s, property: %s} with `schema apply`, and use a predicate that it answers"
-                        .formatted(query.labels().getFirst(), property)
-                : "name one label with hasLabel(), and add the index {label: LABEL, property: %s} with `schema apply`"
+        return !query.labels().isEmpty()
+                ? "add the index %s with `schema apply`, and use a predicate that it answers"
+                        .formatted(query.labels().stream()
+                                .map(label -> "{label: %s, property: %s}".formatted(label, property))
+                                .collect(Collectors.joining(" and ")))
+                : "name the label with hasLabel(), and add the index {label: LABEL, property: %s} with `schema apply`"
                         .formatted(property);
     }
 

@@ -16,6 +16,7 @@ import io.stratagraph.model.query.ValuePredicate;
 import io.stratagraph.model.query.VertexQuery;
 import io.stratagraph.model.schema.IndexDefinition;
 import io.stratagraph.model.value.GremlinValues;
+import io.stratagraph.runtime.Futures;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -24,6 +25,7 @@ import java.util.Deque;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -31,8 +33,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * Plans and runs the vertex searches of one transaction: by unique claim if possible, else by index, else by scan.
  *
- * <p>Vertices that the transaction changed before a search starts are evaluated from the write set, and their stored
- * hits are skipped. An interactive transaction outlives its request, so it repeats each search at a new timestamp and
+ * <p>Vertices that earlier writes of the transaction may have added to a result are evaluated from the write set, and
+ * their stored hits are skipped. An interactive transaction outlives its request, so it repeats each search at a new timestamp and
  * fails as retryable if the two results differ: a search never silently returns stale data.
  */
 final class VertexFinder {
@@ -52,6 +54,17 @@ final class VertexFinder {
 
     @Nullable
     VertexSearch planSearch(VertexQuery query, @Nullable PropertyOrder order, boolean isLimited) {
+        if (query.labels().size() > 1 && order == null) {
+            List<VertexSearch> parts = query.labels().stream()
+                    .distinct()
+                    .map(only -> new VertexQuery(
+                            List.of(only), query.filters(), query.returnsRecord(), query.propertyKeys()))
+                    .map(part -> Objects.requireNonNull(planSearch(part, null, isLimited)))
+                    .toList();
+            if (parts.stream().noneMatch(VertexSearch::isScan)) {
+                return new VertexSearch(query, parts);
+            }
+        }
         String label = query.labels().size() == 1 ? query.labels().getFirst() : null;
         if (label != null) {
             for (PropertyFilter filter : query.filters()) {
@@ -76,6 +89,12 @@ final class VertexFinder {
     }
 
     CompletableFuture<Page<VertexRecord>> findVertices(VertexSearch search, int expectedCount) {
+        if (!search.parts.isEmpty()) {
+            return Futures.collectAll(search.parts.stream()
+                            .map(part -> findVertices(part, expectedCount))
+                            .toList())
+                    .thenApply(Page::concatenate);
+        }
         if (state == null) {
             return findStored(snapshot, search, search.query, expectedCount);
         }
@@ -84,8 +103,8 @@ final class VertexFinder {
             return findClaimOwners(writeState, search, search.claims);
         }
         VertexQuery query = search.query;
-        Set<ElementId> changedIds = new LinkedHashSet<>();
-        writeState.writes().getVertexChanges().forEach(change -> changedIds.add(change.id));
+        Set<ElementId> changedIds =
+                writeState.writes().getWrittenValues().findCandidates(query.filters(), search.order);
         return writeState
                 .readVertices(List.copyOf(changedIds), query)
                 .thenCombine(

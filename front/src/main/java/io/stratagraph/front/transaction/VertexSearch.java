@@ -6,6 +6,7 @@ import io.stratagraph.model.graph.VertexRecord;
 import io.stratagraph.model.query.PropertyOrder;
 import io.stratagraph.model.query.VertexQuery;
 import java.util.List;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** A planned search for vertices. It is valid only in the transaction that planned it. */
@@ -19,6 +20,9 @@ public final class VertexSearch {
     /** Null for a search by claims and for a scan. */
     final @Nullable SearchPlan indexPlan;
 
+    /** One search per label, if the query has several and needs no scan; otherwise empty. */
+    final List<VertexSearch> parts;
+
     VertexSearch(
             VertexQuery query,
             @Nullable PropertyOrder order,
@@ -28,6 +32,15 @@ public final class VertexSearch {
         this.order = order;
         this.claims = claims;
         this.indexPlan = indexPlan;
+        this.parts = List.of();
+    }
+
+    VertexSearch(VertexQuery query, List<VertexSearch> parts) {
+        this.query = query;
+        this.order = null;
+        this.claims = null;
+        this.indexPlan = null;
+        this.parts = parts;
     }
 
     public boolean usesClaims() {
@@ -35,11 +48,14 @@ public final class VertexSearch {
     }
 
     public boolean isScan() {
-        return claims == null && indexPlan == null;
+        return claims == null && indexPlan == null && parts.isEmpty();
     }
 
     /** Names the access path for {@code explain()} and {@code profile()}; holds no property value. */
     public String getDescription() {
+        if (!parts.isEmpty()) {
+            return parts.stream().map(VertexSearch::getDescription).collect(Collectors.joining(" and "));
+        }
         if (indexPlan != null) {
             return "index " + String.join(" or ", indexPlan.getIndexNames());
         }

@@ -30,6 +30,7 @@ final class WriteSet {
 
     private final Schema schema;
     private final Map<ElementId, VertexChange> vertices = new LinkedHashMap<>();
+    private final WrittenValueIndex writtenValues = new WrittenValueIndex(vertices.values());
     private final List<EdgeChange> edges = new ArrayList<>();
     private final List<Mutation> explicitClaims = new ArrayList<>();
 
@@ -76,13 +77,12 @@ final class WriteSet {
     }
 
     private void putProperty(VertexChange change, String key, List<PropertyValue> values) {
-        long size = TransactionLimits.measureName("property key", key);
-        for (PropertyValue value : values) {
-            size += TransactionLimits.measureValue(key, value.value()) + measureProperties(value.metaProperties());
-        }
-        // An overwritten list is not counted twice, so that appending n values costs n and not n squared bytes.
-        List<PropertyValue> previous = change.properties.get(key);
-        chargeBytes(previous == null || previous.size() < 2 ? size : size / Math.max(1, values.size()));
+        // Only growth counts, so that appending n values costs n and not n squared bytes.
+        List<PropertyValue> previous = change.properties.getOrDefault(key, List.of());
+        int nameSize = TransactionLimits.measureName("property key", key);
+        long growth = measureUnsharedValues(key, values, previous) - measureUnsharedValues(key, previous, values);
+        chargeBytes(Math.max(0, growth) + (previous.isEmpty() ? nameSize : 0));
+        writtenValues.recordWrite(change.id, key, values);
         if (values.isEmpty() && change.createdLabel != null) {
             change.properties.remove(key);
         } else {
@@ -195,6 +195,10 @@ final class WriteSet {
         return vertices.get(vertex);
     }
 
+    WrittenValueIndex getWrittenValues() {
+        return writtenValues;
+    }
+
     List<ElementId> getClaimCandidates(ClaimKey key) {
         return claimCandidates.getOrDefault(key, List.of());
     }
@@ -271,6 +275,19 @@ final class WriteSet {
                         .add(change);
             }
         }
+    }
+
+    /** Measures the {@code values} that {@code others} does not hold at the same index. */
+    @SuppressWarnings("ReferenceEquality")
+    private static long measureUnsharedValues(String key, List<PropertyValue> values, List<PropertyValue> others) {
+        long size = 0;
+        for (int index = 0; index < values.size(); index++) {
+            PropertyValue value = values.get(index);
+            if (index >= others.size() || others.get(index) != value) {
+                size += TransactionLimits.measureValue(key, value.value()) + measureProperties(value.metaProperties());
+            }
+        }
+        return size;
     }
 
     private static long measureProperties(Map<String, Object> properties) {

@@ -17,7 +17,7 @@ import org.apache.tinkerpop.gremlin.process.traversal.TextP;
  * Draws ids, labels, keys, values and predicates from small domains, so that collisions and matches are frequent.
  *
  * <p>{@link #SCHEMA} covers the vertex label {@code account} and the edge label {@code paid}. The other labels have the
- * same keys without an index or an edge order, so one run exercises both access paths.
+ * same keys without an edge order or, but for one, an index, so one run exercises both access paths.
  */
 final class RandomData {
     static final String SCHEMA = """
@@ -31,6 +31,7 @@ final class RandomData {
               - {label: account, property: tag, type: string}
               - {label: account, property: ip, type: ip}
               - {label: account, property: street, type: text}
+              - {label: guest, property: name, type: string}
             edge_order:
               - {label: paid, property: time}
             """;

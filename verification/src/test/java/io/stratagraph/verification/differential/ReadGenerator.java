@@ -39,13 +39,14 @@ final class ReadGenerator {
 
     private GraphTraversal<?, ?> startOnVertices(GraphTraversalSource g) {
         String key = data.nextVertexKey();
-        return switch (data.nextInt(9)) {
+        return switch (data.nextInt(10)) {
             case 0 -> g.V();
             case 1 -> g.V().hasLabel(data.nextVertexLabel());
             case 2 -> g.V().has(data.nextVertexLabel(), key, data.nextPredicate(key));
             case 3 -> addHas(g.V().has(data.nextVertexLabel(), key, data.nextValue(key)));
             case 4 -> addHas(g.V());
             case 5 -> g.V(data.nextVertexId(), data.nextVertexId(), data.nextVertexId());
+            case 6 -> g.V().hasLabel("account", "guest").has("name", data.nextPredicate("name"));
             default -> g.V(data.nextVertexId());
         };
     }

@@ -1,8 +1,10 @@
 package io.stratagraph.verification.differential;
 
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import org.apache.tinkerpop.gremlin.process.traversal.Merge;
+import org.apache.tinkerpop.gremlin.process.traversal.P;
 import org.apache.tinkerpop.gremlin.process.traversal.dsl.graph.GraphTraversal;
 import org.apache.tinkerpop.gremlin.process.traversal.dsl.graph.GraphTraversalSource;
 import org.apache.tinkerpop.gremlin.process.traversal.dsl.graph.__;
@@ -33,7 +35,7 @@ final class WriteGenerator {
             return readVertexBack(upsertVertex(g));
         } else if (choice < 84) {
             return upsertEdge(g);
-        } else if (choice < 91) {
+        } else if (choice < 89) {
             return updateEdges(g);
         } else if (choice < 95) {
             return searchOwnWrite(g);
@@ -164,12 +166,24 @@ final class WriteGenerator {
     }
 
     private GraphTraversal<?, ?> searchOwnWrite(GraphTraversalSource g) {
-        String key = data.pickOne("age", "name", "flagged");
-        return g.V(data.nextVertexId())
-                .property(key, data.nextValue(key))
-                .V()
-                .has(data.nextVertexLabel(), key, data.nextPredicate(key))
-                .id();
+        GraphTraversal<?, ?> traversal = g.inject(0);
+        // The second search sees writes from before and after the first.
+        for (int searchIndex = 0; searchIndex < 2; searchIndex++) {
+            String writtenKey = data.pickOne("age", "name", "mixed");
+            String key = data.nextChance(70) ? writtenKey : "name";
+            Object value = data.nextValue(writtenKey);
+            traversal
+                    .V(data.nextVertexId())
+                    .property(writtenKey, value)
+                    .fold()
+                    .V()
+                    .hasLabel(data.nextVertexLabel(), data.nextVertexLabel())
+                    .has(key, data.nextChance(40) ? P.within(List.of(value)) : data.nextPredicate(key))
+                    .id()
+                    .order()
+                    .fold();
+        }
+        return traversal;
     }
 
     private GraphTraversal<?, ?> dropElement(GraphTraversalSource g) {

@@ -52,6 +52,9 @@ class ReadYourWritesTest {
             g.union(V().has('account', 'email', 'z'), V().has('account', 'email', 'a')).id() | g.V(1).property('email', 'y').V(2).property('email', 'z') | [2]
             g.V().count() | g.inject([(label): 'account', email: 'n'], [(label): 'account', email: 'n'], [(label): 'account', email: 'a']).mergeV() | [4]
             g.E().count() | g.inject([(label): 'e', (from): 3, (to): 1], [(label): 'e', (from): 3, (to): 1], [(label): 'e', (from): 1, (to): 2]).mergeE() | [4]
+            g.V().count() | g.inject('n', 'a', 'n', 'm').mergeV(project('email').merge([(label): 'account'])) | [5]
+            g.V().count() | g.inject([(label): 'account', score: 1], [(label): 'account', score: 2], [(label): 'account', score: 1L]).mergeV() | [5]
+            g.V().values('email').order() | g.inject('a', 'z', 'b').mergeV(project('email').merge([(label): 'account'])).where(hasId(1)).property('email', 'z') | ["b","c","z"]
             g.V().count() | g.V().addV() | [6]
             g.V(1).values('k') | g.V(1).property(list, 'k', 1).property(list, 'k', 1).property(list, 'k', 2).properties('k').limit(1).drop() | [1,2]
             """)

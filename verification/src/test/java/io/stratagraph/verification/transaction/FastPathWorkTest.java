@@ -69,6 +69,14 @@ class FastPathWorkTest {
     }
 
     @Test
+    void readsEdgesOnceForASortWithALargeLimit() {
+        Outcome outcome = runner.runScript("g.V(0).outE().order().by('time').limit(10000).values('time')");
+        assertThat(outcome.results())
+                .isEqualTo(LongStream.range(2, 10_002).boxed().toList());
+        assertThat(outcome.roundTripCount()).isLessThan(10);
+    }
+
+    @Test
     void declinesPastItsRowBudget() {
         assertThatThrownBy(() -> runner.runScript("g.V(0).out().in().out().id()"))
                 .matches(QueryPlan::isDeclined);

@@ -6,9 +6,12 @@ import io.stratagraph.front.tinkerpop.structure.TransactionGraph;
 import io.stratagraph.model.ElementId;
 import io.stratagraph.model.query.PropertyFilter;
 import io.stratagraph.model.query.VertexQuery;
+import io.stratagraph.model.value.GremlinValues;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
+import java.util.Collections;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import org.apache.tinkerpop.gremlin.process.traversal.Step;
@@ -33,6 +36,9 @@ final class LiteralLookups {
     private final List<VertexQuery> vertexSearches = new ArrayList<>();
     private final List<EdgeLookup> edgeLookups = new ArrayList<>();
     private final List<@Nullable Object> literals = new ArrayList<>();
+    /** The strings and integers of one literal list, or those under one key of the maps in it. */
+    private final List<List<Object>> columns = new ArrayList<>();
+
     private boolean merges;
 
     void inspectStep(Step<?, ?> step) {
@@ -57,6 +63,7 @@ final class LiteralLookups {
             root.getSideEffects().forEach((_, value) -> literals.add(value));
         }
         inspectValue(literals);
+        columns.forEach(graph.getSearch()::expectValues);
         if (vertexIds.size() > 1) {
             graph.getSearch().expectVertices(vertexIds);
         }
@@ -73,10 +80,27 @@ final class LiteralLookups {
             vertexIds.add(value);
         } else if (value instanceof Collection<?> items) {
             items.forEach(this::inspectValue);
+            if (merges) {
+                collectColumns(items);
+            }
         } else if (merges && value instanceof Map<?, ?> map) {
             inspectMergeMap(map);
             map.values().forEach(this::inspectValue);
         }
+    }
+
+    /** An upsert whose map is computed from a row probably searches for one of these columns. */
+    private void collectColumns(Collection<?> rows) {
+        Map<Object, List<Object>> columnsByKey = new LinkedHashMap<>();
+        for (Object row : rows) {
+            Map<?, ?> cells = row instanceof Map<?, ?> map ? map : Collections.singletonMap("", row);
+            cells.forEach((key, cell) -> {
+                if (key instanceof String && (cell instanceof String || GremlinValues.isIntegral(cell))) {
+                    columnsByKey.computeIfAbsent(key, _ -> new ArrayList<>()).add(cell);
+                }
+            });
+        }
+        columns.addAll(columnsByKey.values());
     }
 
     private void inspectMergeMap(Map<?, ?> map) {

@@ -36,7 +36,7 @@ public final class ElementSearch {
     /** The searches that ended within their first page since the last write. A mid-traversal V() repeats its search. */
     private Map<SearchKey, PlannedPage> completeResults = new HashMap<>();
 
-    private final UniqueValueCache uniqueValues = new UniqueValueCache();
+    private final ValueOwnerCache valueOwners = new ValueOwnerCache();
     private final TransactionGraph graph;
     private final TransactionBridge bridge;
     private final ElementCache elements;
@@ -92,7 +92,8 @@ public final class ElementSearch {
      * @param expectedCount how many the caller will probably take
      */
     public Hits findVertices(VertexQuery query, @Nullable PropertyOrder order, int expectedCount) {
-        Page<VertexRecord> candidates = uniqueValues.findCandidates(query);
+        valueOwners.readAhead(bridge, query);
+        Page<VertexRecord> candidates = valueOwners.findCandidates(query);
         if (candidates != null) {
             return new Hits(iterateVertices(candidates), false);
         }
@@ -109,7 +110,7 @@ public final class ElementSearch {
 
     /** Evicts the results that may change because a vertex is dropped or gets {@code writtenProperties}. */
     void handleVertexWrite(Map<String, List<PropertyValue>> writtenProperties) {
-        writtenProperties.forEach(uniqueValues::evictValues);
+        writtenProperties.forEach(valueOwners::evictValues);
         if (!completeResults.isEmpty()) {
             completeResults = new HashMap<>();
         }
@@ -117,7 +118,12 @@ public final class ElementSearch {
 
     /** Reads, in one batch, what those of {@code queries} that test a unique value will find. */
     public void loadClaims(List<VertexQuery> queries) {
-        uniqueValues.loadOwners(bridge, queries);
+        valueOwners.loadOwners(bridge, queries);
+    }
+
+    /** Announces that searches may test one property for each of {@code values} in turn. */
+    public void expectValues(List<Object> values) {
+        valueOwners.expectValues(values);
     }
 
     private PlannedPage readFirstPage(VertexQuery query, @Nullable PropertyOrder order, int expectedCount) {

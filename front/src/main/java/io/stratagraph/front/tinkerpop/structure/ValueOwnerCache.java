@@ -12,18 +12,20 @@ import io.stratagraph.model.query.VertexQuery;
 import io.stratagraph.runtime.Futures;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The owners of unique values, read in batches before a series of upserts asks for them one by one.
+ * The vertices that have given values of an indexed property, read in batches before a series of upserts asks for them one by one.
  *
  * <p>Invariant: an entry holds every vertex with its label that has its value now, and maybe one that has lost it. So
  * writing a value evicts its entry, and nothing else has to.
  */
-final class UniqueValueCache {
+final class ValueOwnerCache {
     /** A property key and a value, in a form for which Gremlin's equality is Java's. */
     private record Key(String property, Object value) {
         static @Nullable Key tryCreate(String property, Object value) {
@@ -42,7 +44,65 @@ final class UniqueValueCache {
 
     private record Entry(Key key, List<String> labels, Page<VertexRecord> owners) {}
 
+    private static final int READ_AHEAD_VALUE_COUNT = 256;
+
+    /** A read-ahead that finds more vertices is discarded, since the values are not selective. */
+    private static final int MAX_READ_AHEAD_HIT_COUNT = 8 * READ_AHEAD_VALUE_COUNT;
+
     private final Map<Key, Entry> entries = new HashMap<>();
+
+    /** Maps a literal of the query to itself and the literals that follow it in its column. */
+    private final Map<Object, List<Object>> upcomingValues = new HashMap<>();
+
+    private final Set<Key> readAheadKeys = new HashSet<>();
+
+    /** Makes a search for one of {@code column} also read the owners of the next ones. */
+    void expectValues(List<Object> column) {
+        for (int index = 0; index < column.size() - 1; index++) {
+            upcomingValues.putIfAbsent(
+                    column.get(index), column.subList(index, Math.min(column.size(), index + READ_AHEAD_VALUE_COUNT)));
+        }
+    }
+
+    /** Reads the owners of the upcoming values, if {@code query} tests for an expected value for the first time. */
+    void readAhead(TransactionBridge bridge, VertexQuery query) {
+        for (PropertyFilter filter : upcomingValues.isEmpty() ? List.<PropertyFilter>of() : query.filters()) {
+            Key key = Key.tryCreate(filter);
+            List<Object> values =
+                    upcomingValues.get(filter.predicates().getFirst().operand());
+            if (key != null && values != null && !readAheadKeys.contains(key) && findCandidates(query) == null) {
+                values.forEach(value -> readAheadKeys.add(Key.tryCreate(filter.key(), value)));
+                bridge.read(reader -> readColumn(reader, query, filter.key(), values))
+                        .forEach(entry -> entries.put(entry.key(), entry));
+            }
+        }
+    }
+
+    private static CompletableFuture<List<Entry>> readColumn(
+            GraphReader reader, VertexQuery query, String property, List<Object> values) {
+        VertexSearch search = reader.planSearch(new VertexQuery(
+                query.labels(), List.of(PropertyFilter.of(property, Operator.WITHIN, values)), true, null));
+        if (search.isScan() || search.usesClaims() != reader.planSearch(query).usesClaims()) {
+            return CompletableFuture.completedFuture(List.of());
+        }
+        return reader.findVertices(search, MAX_READ_AHEAD_HIT_COUNT)
+                .thenCompose(page -> page.collectItems(MAX_READ_AHEAD_HIT_COUNT))
+                .thenApply(hits -> {
+                    List<Entry> found = new ArrayList<>();
+                    for (Object value : hits.size() < MAX_READ_AHEAD_HIT_COUNT ? values : List.of()) {
+                        Key key = Key.tryCreate(property, value);
+                        PropertyFilter filter = PropertyFilter.of(property, Operator.EQ, value);
+                        if (key != null) {
+                            found.add(new Entry(
+                                    key,
+                                    query.labels(),
+                                    Page.ofLast(
+                                            hits.stream().filter(filter::test).toList())));
+                        }
+                    }
+                    return found;
+                });
+    }
 
     /** Reads the owners of the unique values that {@code queries} test for. */
     void loadOwners(TransactionBridge bridge, List<VertexQuery> queries) {
