@@ -75,7 +75,7 @@ public final class AdminClient {
 
     /** Runs the operator command {@code operation} and returns its response body. */
     public byte[] call(String operation, byte[] body) {
-        return post("/admin/" + operation, "application/octet-stream", body, RESPONSE_TIMEOUT);
+        return postRequest("/admin/" + operation, "application/octet-stream", body, RESPONSE_TIMEOUT);
     }
 
     /** Like {@link #call}, for an idempotent operation: retries it while it fails as retryable or unknown. */
@@ -85,22 +85,22 @@ public final class AdminClient {
 
     /** Sends {@code request} as JSON and parses the response as JSON. */
     public JsonNode callJson(String operation, Object request) {
-        return parse(call(operation, toJson(request)));
+        return parseJson(call(operation, toJson(request)));
     }
 
     /** Like {@link #callJson}, for an operation whose duration grows with the graph. The server times out each step. */
     public JsonNode callJsonWithoutTimeout(String operation, Object request) {
-        return parse(post("/admin/" + operation, "application/octet-stream", toJson(request), null));
+        return parseJson(postRequest("/admin/" + operation, "application/octet-stream", toJson(request), null));
     }
 
     /** Runs a gremlin-lang script and returns the array of its results as plain JSON. */
     public JsonNode runQuery(String script) {
-        return parse(post("/gremlin", "application/json", toJson(Map.of("gremlin", script)), QUERY_TIMEOUT))
+        return parseJson(postRequest("/gremlin", "application/json", toJson(Map.of("gremlin", script)), QUERY_TIMEOUT))
                 .path("result")
                 .path("data");
     }
 
-    private byte[] post(String path, String contentType, byte[] body, @Nullable Duration timeout) {
+    private byte[] postRequest(String path, String contentType, byte[] body, @Nullable Duration timeout) {
         HttpRequest.Builder request = HttpRequest.newBuilder(URI.create(scheme + "://" + endpoint + path))
                 .header("Content-Type", contentType)
                 .header("Accept", PLAIN_JSON)
@@ -138,7 +138,7 @@ public final class AdminClient {
         boolean isJson =
                 response.headers().firstValue("Content-Type").orElse("").contains("json");
         String message = isJson
-                ? parse(response.body()).path("message").asText()
+                ? parseJson(response.body()).path("message").asText()
                 : new String(response.body(), StandardCharsets.UTF_8);
         if (ACCESS_STATUSES.contains(response.statusCode()) && message.startsWith(ErrorCode.INVALID_REQUEST + ": ")) {
             return new CommandException(message);
@@ -163,7 +163,7 @@ public final class AdminClient {
         }
     }
 
-    private JsonNode parse(byte[] body) {
+    private JsonNode parseJson(byte[] body) {
         try {
             return Json.MAPPER.readTree(body);
         } catch (IOException e) {

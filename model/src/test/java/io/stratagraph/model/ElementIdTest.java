@@ -14,14 +14,14 @@ import org.junit.jupiter.api.Test;
 
 class ElementIdTest {
     @Provide
-    Arbitrary<ElementId> ids() {
+    Arbitrary<ElementId> generateIds() {
         return Arbitraries.oneOf(
                 Arbitraries.longs().map(ElementId::of),
                 Arbitraries.strings().ofMaxLength(200).map(ElementId::of));
     }
 
     @Property(seed = "1")
-    void decodesAndSkipsWhatItEncoded(@ForAll("ids") ElementId id) {
+    void decodesAndSkipsWhatItEncoded(@ForAll("generateIds") ElementId id) {
         byte[] bytes = ElementId.CODEC.toBytes(id);
         ByteReader reader = new ByteReader(bytes);
         ElementId.skip(reader);
@@ -31,7 +31,7 @@ class ElementIdTest {
     }
 
     @Property(seed = "2")
-    void ordersLikeItsEncoding(@ForAll("ids") ElementId left, @ForAll("ids") ElementId right) {
+    void ordersLikeItsEncoding(@ForAll("generateIds") ElementId left, @ForAll("generateIds") ElementId right) {
         int byteOrder = Arrays.compareUnsigned(ElementId.CODEC.toBytes(left), ElementId.CODEC.toBytes(right));
 
         assertThat(Integer.signum(left.compareTo(right))).isEqualTo(Integer.signum(byteOrder));

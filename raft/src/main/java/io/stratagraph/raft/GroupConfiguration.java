@@ -23,7 +23,7 @@ public record GroupConfiguration(List<String> voters, List<String> learners) {
 
     /** Returns the voters, followed by the learners. */
     public List<String> getMembers() {
-        return concat(voters, learners);
+        return concatNames(voters, learners);
     }
 
     /** Returns the number of voters that form a majority. */
@@ -32,24 +32,24 @@ public record GroupConfiguration(List<String> voters, List<String> learners) {
     }
 
     public GroupConfiguration withLearner(String nodeName) {
-        return isMember(nodeName) ? this : new GroupConfiguration(voters, concat(learners, List.of(nodeName)));
+        return isMember(nodeName) ? this : new GroupConfiguration(voters, concatNames(learners, List.of(nodeName)));
     }
 
     public GroupConfiguration withVoter(String nodeName) {
         return isVoter(nodeName)
                 ? this
-                : new GroupConfiguration(concat(voters, List.of(nodeName)), remove(learners, nodeName));
+                : new GroupConfiguration(concatNames(voters, List.of(nodeName)), removeName(learners, nodeName));
     }
 
     public GroupConfiguration withoutMember(String nodeName) {
-        return new GroupConfiguration(remove(voters, nodeName), remove(learners, nodeName));
+        return new GroupConfiguration(removeName(voters, nodeName), removeName(learners, nodeName));
     }
 
-    private static List<String> concat(List<String> first, List<String> second) {
+    private static List<String> concatNames(List<String> first, List<String> second) {
         return Stream.concat(first.stream(), second.stream()).toList();
     }
 
-    private static List<String> remove(List<String> names, String nodeName) {
+    private static List<String> removeName(List<String> names, String nodeName) {
         return names.stream().filter(name -> !name.equals(nodeName)).toList();
     }
 }

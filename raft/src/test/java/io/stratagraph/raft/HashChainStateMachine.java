@@ -63,10 +63,11 @@ final class HashChainStateMachine implements StateMachine {
 
     @Override
     public void apply(long index, long term, byte[] command) {
-        require(index == appliedIndex + 1, "applied index=" + index + " after " + appliedIndex);
+        requireInvariant(index == appliedIndex + 1, "applied index=" + index + " after " + appliedIndex);
         appliedIndex = index;
         hash = (hash * 1_000_003 + term) * 1_000_003 + Arrays.hashCode(command);
-        require(history.hashesByIndex.computeIfAbsent(index, ignored -> hash) == hash, "diverged at index=" + index);
+        requireInvariant(
+                history.hashesByIndex.computeIfAbsent(index, ignored -> hash) == hash, "diverged at index=" + index);
     }
 
     @Override
@@ -78,14 +79,14 @@ final class HashChainStateMachine implements StateMachine {
 
     @Override
     public void onLeaderReady(long term) {
-        require(!isLeading, "became leader twice");
-        require(history.leadersByTerm.put(term, nodeName) == null, "is the second leader of term=" + term);
+        requireInvariant(!isLeading, "became leader twice");
+        requireInvariant(history.leadersByTerm.put(term, nodeName) == null, "is the second leader of term=" + term);
         isLeading = true;
     }
 
     @Override
     public void onStepDown() {
-        require(isLeading, "stepped down without leading");
+        requireInvariant(isLeading, "stepped down without leading");
         isLeading = false;
     }
 
@@ -96,12 +97,12 @@ final class HashChainStateMachine implements StateMachine {
 
     @Override
     public SnapshotSink installSnapshot(long index) {
-        require(!isLeading, "installs a snapshot while leading");
+        requireInvariant(!isLeading, "installs a snapshot while leading");
         installGeneration++;
         SnapshotSink sink = snapshots.openSink(() -> {
             loadState();
             history.installCount++;
-            require(appliedIndex == index, "installed index=" + appliedIndex + " instead of " + index);
+            requireInvariant(appliedIndex == index, "installed index=" + appliedIndex + " instead of " + index);
         });
         loadState();
         return sink;
@@ -115,7 +116,7 @@ final class HashChainStateMachine implements StateMachine {
         durableAppliedIndex = appliedIndex;
     }
 
-    private void require(boolean condition, String violation) {
+    private void requireInvariant(boolean condition, String violation) {
         if (!condition) {
             throw new IllegalStateException("Node " + nodeName + " " + violation);
         }

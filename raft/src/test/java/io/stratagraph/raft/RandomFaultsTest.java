@@ -72,7 +72,7 @@ class RandomFaultsTest {
                     injectFault(pickMember());
                 }
                 if (random.nextInt(6) == 0) {
-                    repair(pickMember());
+                    repairMember(pickMember());
                 }
                 if (random.nextInt(50) == 0) {
                     simulation.getNetwork().heal();
@@ -81,7 +81,7 @@ class RandomFaultsTest {
             }
             simulation.getNetwork().heal();
             simulation.getNetwork().setConditions(NetworkConditions.RELIABLE);
-            cluster.members.forEach(this::repair);
+            cluster.members.forEach(this::repairMember);
             for (int groupId = 0; groupId < GROUP_COUNT; groupId++) {
                 cluster.waitUntilConverged(groupId);
                 assertThat(cluster.waitForLeader(groupId).stateMachines[groupId].getAppliedIndex())
@@ -166,7 +166,7 @@ class RandomFaultsTest {
             }
         }
 
-        private void repair(Member member) {
+        private void repairMember(Member member) {
             member.node.resume();
             if (!member.node.isRunning()) {
                 member.start();

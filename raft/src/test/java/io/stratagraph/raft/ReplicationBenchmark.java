@@ -60,11 +60,11 @@ public final class ReplicationBenchmark {
                 });
             }
             Thread.sleep(WARM_UP);
-            measure(process);
+            measureReplication(process);
         }
     }
 
-    private static void measure(ProcessRuntime process) throws InterruptedException {
+    private static void measureReplication(ProcessRuntime process) throws InterruptedException {
         LATENCY_MICROS.reset();
         double syncCount = -countSyncs(process);
         long cpuNanos = -getCpuNanos();

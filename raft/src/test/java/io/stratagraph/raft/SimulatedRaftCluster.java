@@ -38,7 +38,8 @@ final class SimulatedRaftCluster {
         void start() {
             runtime = node.start();
             store = runtime.openStore("state");
-            host = RaftHost.open(runtime, getName(), node.getAddress(), SimulatedRaftCluster.this::resolve, options);
+            host = RaftHost.open(
+                    runtime, getName(), node.getAddress(), SimulatedRaftCluster.this::resolveAddress, options);
             IntStream.range(0, histories.size()).forEach(this::openGroup);
         }
 
@@ -135,7 +136,7 @@ final class SimulatedRaftCluster {
                                         == leader.getStatus().lastIndex());
     }
 
-    private NodeAddress resolve(String name) {
+    private NodeAddress resolveAddress(String name) {
         return getMember(name).node.getAddress();
     }
 }

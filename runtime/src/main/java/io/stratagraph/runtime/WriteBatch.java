@@ -43,7 +43,7 @@ public final class WriteBatch {
     }
 
     public WriteBatch put(byte[] key, int keyOffset, int keyLength, byte[] value, int valueOffset, int valueLength) {
-        begin(TYPE_PUT, key, keyOffset, keyLength);
+        beginOperation(TYPE_PUT, key, keyOffset, keyLength);
         writer.writeVarInt(valueLength);
         writer.writeRaw(value, valueOffset, valueLength);
         return this;
@@ -54,14 +54,14 @@ public final class WriteBatch {
     }
 
     public WriteBatch delete(byte[] key, int offset, int length) {
-        begin(TYPE_DELETE, key, offset, length);
+        beginOperation(TYPE_DELETE, key, offset, length);
         return this;
     }
 
     /** Range deletions slow down reads until they are compacted: use them for large, rare ranges. */
     public WriteBatch deleteRange(byte[] fromKey, byte[] toKey) {
         if (Arrays.compareUnsigned(fromKey, toKey) < 0) {
-            begin(TYPE_DELETE_RANGE, fromKey, 0, fromKey.length);
+            beginOperation(TYPE_DELETE_RANGE, fromKey, 0, fromKey.length);
             writer.writeBytes(toKey);
         }
         return this;
@@ -102,7 +102,7 @@ public final class WriteBatch {
         operationCount = 0;
     }
 
-    private void begin(int type, byte[] key, int offset, int length) {
+    private void beginOperation(int type, byte[] key, int offset, int length) {
         operationCount++;
         writer.writeByte(type);
         writer.writeVarInt(length);

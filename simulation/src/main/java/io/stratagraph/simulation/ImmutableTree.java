@@ -33,7 +33,7 @@ final class ImmutableTree implements KeyValueSnapshot {
         Node node = root;
         for (WriteBatch.Operation operation : batch.getOperations()) {
             node = switch (operation) {
-                case WriteBatch.Put(byte[] key, byte[] value) -> insert(node, key, value);
+                case WriteBatch.Put(byte[] key, byte[] value) -> insertEntry(node, key, value);
                 case WriteBatch.Delete(byte[] key) -> removeRange(node, key, Arrays.copyOf(key, key.length + 1));
                 case WriteBatch.DeleteRange(byte[] fromKey, byte[] toKey) -> removeRange(node, fromKey, toKey);
             };
@@ -67,7 +67,7 @@ final class ImmutableTree implements KeyValueSnapshot {
     @Override
     public void close() {}
 
-    private static Node insert(@Nullable Node node, byte[] key, byte[] value) {
+    private static Node insertEntry(@Nullable Node node, byte[] key, byte[] value) {
         if (node == null) {
             int priority = (int) ((Arrays.hashCode(key) * 0x9E3779B97F4A7C15L) >>> 32);
             return new Node(key, value, priority, null, null);
@@ -77,12 +77,12 @@ final class ImmutableTree implements KeyValueSnapshot {
             return new Node(key, value, node.priority, node.left, node.right);
         }
         if (order < 0) {
-            Node child = insert(node.left, key, value);
+            Node child = insertEntry(node.left, key, value);
             return child.priority > node.priority
                     ? child.withChildren(child.left, node.withChildren(child.right, node.right))
                     : node.withChildren(child, node.right);
         }
-        Node child = insert(node.right, key, value);
+        Node child = insertEntry(node.right, key, value);
         return child.priority > node.priority
                 ? child.withChildren(node.withChildren(node.left, child.left), child.right)
                 : node.withChildren(node.left, child);
@@ -98,16 +98,16 @@ final class ImmutableTree implements KeyValueSnapshot {
         if (Arrays.compareUnsigned(node.key, toKey) >= 0) {
             return node.withChildren(removeRange(node.left, fromKey, toKey), node.right);
         }
-        return merge(removeRange(node.left, fromKey, toKey), removeRange(node.right, fromKey, toKey));
+        return mergeSubtrees(removeRange(node.left, fromKey, toKey), removeRange(node.right, fromKey, toKey));
     }
 
-    private static @Nullable Node merge(@Nullable Node lower, @Nullable Node upper) {
+    private static @Nullable Node mergeSubtrees(@Nullable Node lower, @Nullable Node upper) {
         if (lower == null || upper == null) {
             return lower == null ? upper : lower;
         }
         return lower.priority > upper.priority
-                ? lower.withChildren(lower.left, merge(lower.right, upper))
-                : upper.withChildren(merge(lower, upper.left), upper.right);
+                ? lower.withChildren(lower.left, mergeSubtrees(lower.right, upper))
+                : upper.withChildren(mergeSubtrees(lower, upper.left), upper.right);
     }
 
     /** Keeps on a stack the ancestors that the traversal has not yet returned. */
@@ -122,7 +122,7 @@ final class ImmutableTree implements KeyValueSnapshot {
             this.fromKey = fromKey.clone();
             this.toKey = toKey.clone();
             this.isReverse = isReverse;
-            descend(root, isReverse ? toKey : fromKey);
+            descendTo(root, isReverse ? toKey : fromKey);
         }
 
         @Override
@@ -132,7 +132,7 @@ final class ImmutableTree implements KeyValueSnapshot {
                 current = null;
                 return false;
             }
-            descend(isReverse ? node.left : node.right, node.key);
+            descendTo(isReverse ? node.left : node.right, node.key);
             boolean isBelowEnd = Arrays.compareUnsigned(node.key, toKey) < 0;
             if (isReverse && !isBelowEnd) {
                 return next();
@@ -149,7 +149,7 @@ final class ImmutableTree implements KeyValueSnapshot {
         @Override
         public void seek(byte[] key) {
             stack.clear();
-            descend(root, key);
+            descendTo(root, key);
         }
 
         @Override
@@ -168,7 +168,7 @@ final class ImmutableTree implements KeyValueSnapshot {
             current = null;
         }
 
-        private void descend(@Nullable Node subtree, byte[] startKey) {
+        private void descendTo(@Nullable Node subtree, byte[] startKey) {
             Node node = subtree;
             while (node != null) {
                 int order = Arrays.compareUnsigned(node.key, startKey);

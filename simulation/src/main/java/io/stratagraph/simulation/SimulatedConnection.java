@@ -31,7 +31,7 @@ final class SimulatedConnection implements RpcPeer {
             this.sender = sender;
         }
 
-        private void add(SimulatedMessage message) {
+        private void addMessage(SimulatedMessage message) {
             if (frame.isEmpty()) {
                 sender.flushLater(this);
             }
@@ -94,7 +94,7 @@ final class SimulatedConnection implements RpcPeer {
     <Q, R> void send(RpcMethod<Q, R> method, Q request, @Nullable CompletableFuture<R> future) {
         byte[] payload = method.requestCodec().toBytes(request);
         Runnable delivery = () -> receiveRequest(method, payload, future);
-        requests.add(new SimulatedMessage(client.getNode(), target, method, true, payload, payload, delivery));
+        requests.addMessage(new SimulatedMessage(client.getNode(), target, method, true, payload, payload, delivery));
     }
 
     /** Closes both ends; each end learns of it unless its link is blocked. */
@@ -106,7 +106,7 @@ final class SimulatedConnection implements RpcPeer {
 
     private <R> void receiveRequest(RpcMethod<?, R> method, byte[] payload, @Nullable CompletableFuture<R> future) {
         if (server == null && !isRefused) {
-            bind();
+            bindEndpoint();
         }
         SimulatedRpc bound = server;
         if (bound == null || bound.getLoop().isStopped() || isClosedAtServer) {
@@ -119,14 +119,14 @@ final class SimulatedConnection implements RpcPeer {
         bound.getLoop().execute(() -> {
             CompletableFuture<R> result = bound.invokeHandler(this, method, payload);
             if (future != null && result != null) {
-                result.whenComplete((response, error) -> respond(bound, method, payload, future, response, error));
+                result.whenComplete((response, error) -> sendResponse(bound, method, payload, future, response, error));
             } else if (future != null) {
-                respond(bound, method, payload, future, null, RpcException.createNoHandler(method.id()));
+                sendResponse(bound, method, payload, future, null, RpcException.createNoHandler(method.id()));
             }
         });
     }
 
-    private void bind() {
+    private void bindEndpoint() {
         SimulatedRuntime process = target.getProcess();
         if (process != null) {
             server = process.getRpc();
@@ -135,7 +135,7 @@ final class SimulatedConnection implements RpcPeer {
         }
     }
 
-    private <R> void respond(
+    private <R> void sendResponse(
             SimulatedRpc sender,
             RpcMethod<?, R> method,
             byte[] requestPayload,
@@ -157,7 +157,8 @@ final class SimulatedConnection implements RpcPeer {
             }
         };
         Objects.requireNonNull(responses)
-                .add(new SimulatedMessage(target, client.getNode(), method, false, requestPayload, payload, delivery));
+                .addMessage(new SimulatedMessage(
+                        target, client.getNode(), method, false, requestPayload, payload, delivery));
     }
 
     /** Keeps only what the wire format carries: the code and the message, but not the subclass. */

@@ -40,11 +40,11 @@ final class SimulatedInode {
     }
 
     void write(long position, byte[] data) {
-        add(new Change(position, data));
+        addChange(new Change(position, data));
     }
 
     void setSize(long size) {
-        add(new Change(size, null));
+        addChange(new Change(size, null));
     }
 
     /** Extends the file on the device without syncing its data. */
@@ -110,7 +110,7 @@ final class SimulatedInode {
         return copy;
     }
 
-    private void add(Change change) {
+    private void addChange(Change change) {
         change.applyTo(cached);
         unsyncedChanges.add(change);
         changeCount++;

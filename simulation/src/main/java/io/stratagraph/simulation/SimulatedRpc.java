@@ -46,7 +46,7 @@ final class SimulatedRpc implements Rpc {
 
     @Override
     public <Q, R> CompletableFuture<R> call(NodeAddress address, RpcMethod<Q, R> method, Q request, long timeoutNanos) {
-        SimulatedConnection connection = connect(address);
+        SimulatedConnection connection = openConnection(address);
         if (connection != null) {
             return connection.call(method, request, timeoutNanos);
         }
@@ -58,7 +58,7 @@ final class SimulatedRpc implements Rpc {
 
     @Override
     public <Q> void send(NodeAddress address, RpcMethod<Q, ?> method, Q request) {
-        SimulatedConnection connection = connect(address);
+        SimulatedConnection connection = openConnection(address);
         if (connection != null) {
             connection.send(method, request, null);
         }
@@ -144,7 +144,7 @@ final class SimulatedRpc implements Rpc {
         outboundCloseListeners.forEach(listener -> listener.accept(address));
     }
 
-    private @Nullable SimulatedConnection connect(NodeAddress address) {
+    private @Nullable SimulatedConnection openConnection(NodeAddress address) {
         SimulatedConnection connection = outbound.get(address);
         if (connection == null) {
             SimulatedNode target = simulation.getNetwork().findNode(address);

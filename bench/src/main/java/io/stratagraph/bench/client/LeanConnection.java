@@ -67,7 +67,7 @@ final class LeanConnection {
         this.servers = servers;
         this.loop = loop;
         this.endpoint = endpoint;
-        loop.execute(this::connect);
+        loop.execute(this::openChannel);
     }
 
     CompletableFuture<Void> getFirstAttemptFuture() {
@@ -108,7 +108,7 @@ final class LeanConnection {
         }
     }
 
-    private void connect() {
+    private void openChannel() {
         if (isClosed) {
             return;
         }
@@ -168,7 +168,7 @@ final class LeanConnection {
         RequestFailure failure = new RequestFailure(ErrorCode.UNKNOWN_OUTCOME, "The connection closed");
         lostRequests.forEach(request -> request.future().completeExceptionally(failure));
         if (!isClosed) {
-            loop.schedule(this::connect, RECONNECT_DELAY_MILLIS, TimeUnit.MILLISECONDS);
+            loop.schedule(this::openChannel, RECONNECT_DELAY_MILLIS, TimeUnit.MILLISECONDS);
         }
     }
 

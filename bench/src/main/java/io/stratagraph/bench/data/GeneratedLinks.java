@@ -83,7 +83,7 @@ public final class GeneratedLinks {
             }
             for (long draw = (long) account * DRAWS_PER_ACCOUNT; size < end; draw += 2) {
                 int identifier = drawIdentifier(range, draw);
-                if (!contains(identifiers, size, identifier)) {
+                if (!containsValue(identifiers, size, identifier)) {
                     identifiers[size++] = identifier;
                 }
             }
@@ -93,7 +93,7 @@ public final class GeneratedLinks {
 
     public boolean hasLink(int account, int identifier) {
         int[] identifiers = new int[MAX_LINKS_PER_ACCOUNT];
-        return contains(identifiers, getIdentifiers(account, identifiers), identifier);
+        return containsValue(identifiers, getIdentifiers(account, identifiers), identifier);
     }
 
     private static int drawIdentifier(IdentifierRange range, long draw) {
@@ -104,7 +104,7 @@ public final class GeneratedLinks {
                         : range.hash().getInt(draw + 1, range.count()));
     }
 
-    private static boolean contains(int[] values, int size, int value) {
+    private static boolean containsValue(int[] values, int size, int value) {
         for (int index = 0; index < size; index++) {
             if (values[index] == value) {
                 return true;

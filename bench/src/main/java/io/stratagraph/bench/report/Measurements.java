@@ -45,12 +45,12 @@ public final class Measurements {
 
     /** Records an answer to a request that was due in {@code second}, which is negative during the warm-up. */
     public void recordSuccess(Operation operation, int second, long latencyMicros) {
-        record(operation, second, latencyMicros, false);
+        recordOutcome(operation, second, latencyMicros, false);
     }
 
     /** Records a refusal or a timeout. It counts in the percentiles with the latency {@code timeoutMicros}. */
     public void recordFailure(Operation operation, int second, long timeoutMicros, String cause) {
-        record(operation, second, timeoutMicros, true);
+        recordOutcome(operation, second, timeoutMicros, true);
         if (second >= 0) {
             String prefix = cause.substring(0, Math.min(cause.length(), MAX_CAUSE_LENGTH));
             addFailureCause(NUMBER.matcher(prefix).replaceAll("N"), 1);
@@ -70,7 +70,7 @@ public final class Measurements {
         retryCount++;
     }
 
-    private void record(Operation operation, int second, long latencyMicros, boolean isFailure) {
+    private void recordOutcome(Operation operation, int second, long latencyMicros, boolean isFailure) {
         if (second < 0) {
             return;
         }

@@ -70,7 +70,7 @@ public final class BenchmarkRecords {
     }
 
     void write(Kind kind, int runNumber, int generatorIndex, byte[] content) {
-        String text = Base64.getEncoder().encodeToString(deflate(content));
+        String text = Base64.getEncoder().encodeToString(deflateBytes(content));
         int chunkCount = Math.ceilDiv(text.length(), CHUNK_LENGTH);
         if (chunkCount > MAX_CHUNK_COUNT) {
             throw new IllegalStateException("A record of kind=%s needs chunkCount=%d; the limit is %d"
@@ -111,7 +111,7 @@ public final class BenchmarkRecords {
             }
             text.append(value, LAST_PREFIX.length(), value.length());
             if (value.startsWith(LAST_PREFIX)) {
-                return inflate(Base64.getDecoder().decode(text.toString()));
+                return inflateBytes(Base64.getDecoder().decode(text.toString()));
             }
         }
     }
@@ -121,7 +121,7 @@ public final class BenchmarkRecords {
         return FIRST_ID + (recordNumber * MAX_CHUNK_COUNT + chunk) * 256;
     }
 
-    private static byte[] deflate(byte[] bytes) {
+    private static byte[] deflateBytes(byte[] bytes) {
         ByteArrayOutputStream compressed = new ByteArrayOutputStream();
         try (OutputStream output = new DeflaterOutputStream(compressed)) {
             output.write(bytes);
@@ -131,7 +131,7 @@ public final class BenchmarkRecords {
         return compressed.toByteArray();
     }
 
-    private static byte[] inflate(byte[] bytes) {
+    private static byte[] inflateBytes(byte[] bytes) {
         try (InputStream input = new InflaterInputStream(new ByteArrayInputStream(bytes))) {
             return input.readAllBytes();
         } catch (IOException exception) {

@@ -81,7 +81,7 @@ final class SendLoop {
 
     /** Starts sending. The future completes when every call has an answer or has failed. */
     CompletableFuture<Measurements> start() {
-        loop.execute(() -> runGuarded(this::tick));
+        loop.execute(() -> runGuarded(this::runTick));
         return result;
     }
 
@@ -93,7 +93,7 @@ final class SendLoop {
         }
     }
 
-    private void tick() {
+    private void runTick() {
         Schedule schedule = writes.getLastSchedule();
         long nowMicros = EpochClock.getMicros();
         int sentCount = 0;
@@ -110,7 +110,7 @@ final class SendLoop {
             long delayMicros = sentCount == MAX_REQUESTS_PER_TICK
                     ? 1
                     : Math.clamp(schedule.getSendMicros(nextIndex) - nowMicros, MIN_TICK_MICROS, MAX_TICK_MICROS);
-            loop.schedule(() -> runGuarded(this::tick), delayMicros, TimeUnit.MICROSECONDS);
+            loop.schedule(() -> runGuarded(this::runTick), delayMicros, TimeUnit.MICROSECONDS);
         }
     }
 

@@ -98,7 +98,7 @@ public final class GraphStoreBenchmark {
         });
         loadVertices();
         loadEdges();
-        commit();
+        commitMutations();
         stateStore.flush().join();
         while (stateStore.getProperty("compaction-pending") + stateStore.getProperty("num-running-compactions") > 0) {
             LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(100));
@@ -120,12 +120,12 @@ public final class GraphStoreBenchmark {
             Map<String, Object> values = dataset.getProperties(vertex);
             Map<String, List<PropertyValue>> properties = new LinkedHashMap<>();
             values.forEach((key, value) -> properties.put(key, List.of(PropertyValue.of(value))));
-            add(new Mutation.CreateVertex(
+            addMutation(new Mutation.CreateVertex(
                     new VertexRecord(getId(vertex), dataset.getKind(vertex).getLabel(), properties)));
             Object unique = values.getOrDefault(PropertyKeys.EMAIL, values.get(PropertyKeys.FINGERPRINT));
             if (unique != null) {
                 ClaimKey key = ClaimKey.forUniqueValue(0, IndexType.STRING.encodeKey(unique));
-                add(new Mutation.PutClaim(key, ElementId.CODEC.toBytes(getId(vertex)), 0));
+                addMutation(new Mutation.PutClaim(key, ElementId.CODEC.toBytes(getId(vertex)), 0));
             }
         }
     }
@@ -151,18 +151,18 @@ public final class GraphStoreBenchmark {
 
     private void addEdge(int source, String label, int target, long localId, Map<String, Object> properties) {
         EdgeKey key = new EdgeKey(getId(source), label, getId(target), ElementId.of(localId), false);
-        add(new Mutation.AddEdge(Direction.OUT, new EdgeRecord(key, properties)));
-        add(new Mutation.AddEdge(Direction.IN, new EdgeRecord(key, properties)));
+        addMutation(new Mutation.AddEdge(Direction.OUT, new EdgeRecord(key, properties)));
+        addMutation(new Mutation.AddEdge(Direction.IN, new EdgeRecord(key, properties)));
     }
 
-    private void add(Mutation mutation) {
+    private void addMutation(Mutation mutation) {
         pendingMutations.add(mutation);
         if (pendingMutations.size() == MUTATIONS_PER_COMMIT) {
-            commit();
+            commitMutations();
         }
     }
 
-    private void commit() {
+    private void commitMutations() {
         DirtyState state = runtime.callAndWait(() -> {
             long startNanos = getThreadNanos();
             graph.apply(new Version(++timestamp, 1), pendingMutations, intent -> {});

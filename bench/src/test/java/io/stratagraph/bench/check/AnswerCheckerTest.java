@@ -57,7 +57,7 @@ class AnswerCheckerTest {
 
     @Test
     void acceptsEveryAnswerOfTheReference() {
-        assertThat(runTraffic((request, _) -> execute(request))).isEmpty();
+        assertThat(runTraffic((request, _) -> executeRequest(request))).isEmpty();
         assertThat(runFinalChecks()).isEmpty();
     }
 
@@ -65,10 +65,10 @@ class AnswerCheckerTest {
     void acceptsUnacknowledgedWritesWhetherOrNotTheyApply() {
         assertThat(runTraffic((request, index) -> {
                     if (!request.isWrite() || index % 3 == 0) {
-                        return execute(request);
+                        return executeRequest(request);
                     }
                     if (index % 3 == 1) {
-                        execute(request);
+                        executeRequest(request);
                     }
                     return null;
                 }))
@@ -78,8 +78,8 @@ class AnswerCheckerTest {
 
     @Test
     void detectsLostWrites() {
-        assertThat(runTraffic(
-                        (request, index) -> request.isWrite() && index % 2 == 0 ? WRITE_RESULT : execute(request)))
+        assertThat(runTraffic((request, index) ->
+                        request.isWrite() && index % 2 == 0 ? WRITE_RESULT : executeRequest(request)))
                 .contains(
                         Operation.ONE_HOP,
                         Operation.TWO_HOP_COUNT,
@@ -93,7 +93,7 @@ class AnswerCheckerTest {
     @Test
     void detectsWritesThatApplyDespiteRejection() {
         runTraffic((request, index) -> {
-            List<?> results = execute(request);
+            List<?> results = executeRequest(request);
             if (request.isWrite() && index % 2 == 0) {
                 outcomes.markRejected(request.key());
                 return null;
@@ -107,7 +107,7 @@ class AnswerCheckerTest {
     @Test
     void detectsMissingResults() {
         Set<Operation> failed = runTraffic((request, _) -> {
-            List<?> results = execute(request);
+            List<?> results = executeRequest(request);
             return request.isWrite() || results.isEmpty() ? results : results.subList(1, results.size());
         });
         assertThat(failed).containsAll(EnumSet.range(Operation.ONE_HOP, Operation.SEARCH_AFTER_FLAG));
@@ -116,7 +116,7 @@ class AnswerCheckerTest {
     @Test
     void detectsAnswersForAnotherKey() {
         int accountCount = DATASET.getCount(VertexKind.ACCOUNT);
-        Set<Operation> failed = runTraffic((request, _) -> execute(
+        Set<Operation> failed = runTraffic((request, _) -> executeRequest(
                 request.isWrite()
                         ? request
                         : new Request(
@@ -127,7 +127,7 @@ class AnswerCheckerTest {
         assertThat(failed).containsAll(EnumSet.range(Operation.ONE_HOP, Operation.BY_PHONE));
     }
 
-    private List<?> execute(Request request) {
+    private List<?> executeRequest(Request request) {
         return queries.buildQuery(request).buildTraversal(graph.traversal()).toList();
     }
 
@@ -165,7 +165,7 @@ class AnswerCheckerTest {
         for (int index = 0; index < 2_000; index++) {
             Request request = checker.toExactRequest(sampler.getRead(index, SCHEDULE.getSendMicros(4_000) / 1000));
             try {
-                checker.checkAfterRun(request, execute(request));
+                checker.checkAfterRun(request, executeRequest(request));
             } catch (WrongAnswerException exception) {
                 failed.add(request.operation());
             }

@@ -53,10 +53,10 @@ class LeanSenderTest {
             GraphTraversalSource g =
                     AnonymousTraversalSource.traversal().with(DriverRemoteConnection.using(cluster, "g"));
             Queries queries = new Queries(writes);
-            LeanSender sender = connect(server);
+            LeanSender sender = connectSender(server);
             for (int index = 0; index < 500; index++) {
                 Query query = queries.buildQuery(sampler.getRequest(index));
-                send(sender, query);
+                sendQuery(sender, query);
                 byte[] leanFrame = eraseRequestId(server.frames.getLast());
                 assertThat(query.buildTraversal(g).toList()).isEmpty();
                 assertThat(leanFrame).isEqualTo(eraseRequestId(server.frames.getLast()));
@@ -76,7 +76,7 @@ class LeanSenderTest {
                 ResponseMessage.build(request)
                         .result(List.of(new DefaultRemoteTraverser<>("b", 1)))
                         .create()))) {
-            assertThat(send(connect(server), ANY_QUERY)).containsExactly("a", "a", "b");
+            assertThat(sendQuery(connectSender(server), ANY_QUERY)).containsExactly("a", "a", "b");
         }
     }
 
@@ -86,18 +86,19 @@ class LeanSenderTest {
                 .code(ResponseStatusCode.SERVER_ERROR)
                 .statusMessage("Backend failed")
                 .create()))) {
-            LeanSender sender = connect(server);
-            assertThatThrownBy(() -> send(sender, ANY_QUERY)).hasRootCauseMessage("UNKNOWN_OUTCOME: Backend failed");
+            LeanSender sender = connectSender(server);
+            assertThatThrownBy(() -> sendQuery(sender, ANY_QUERY))
+                    .hasRootCauseMessage("UNKNOWN_OUTCOME: Backend failed");
         }
     }
 
-    private LeanSender connect(RecordingServer server) {
+    private LeanSender connectSender(RecordingServer server) {
         LeanSender sender = new LeanSender(loop, new Servers(List.of(server.address)), 1);
         sender.getConnectedFuture().join();
         return sender;
     }
 
-    private List<Object> send(LeanSender sender, Query query) {
+    private List<Object> sendQuery(LeanSender sender, Query query) {
         return CompletableFuture.supplyAsync(
                         () -> {
                             CompletableFuture<List<Object>> results = sender.send(0, query);

@@ -40,14 +40,14 @@ record ClusterFile(
                 throw new CommandException("%s has format_version=%d; this release reads format_version=%d"
                         .formatted(path, formatVersion, FORMAT_VERSION));
             }
-            return Json.MAPPER.readValue(path.toFile(), ClusterFile.class).relocate(directory.toRealPath());
+            return Json.MAPPER.readValue(path.toFile(), ClusterFile.class).relocateNodes(directory.toRealPath());
         } catch (IOException e) {
             throw new CommandException("Cannot read %s: %s".formatted(path, e.getMessage()), e);
         }
     }
 
     /** A cluster directory that was moved or copied uses the data in it, not that at its old path. */
-    private ClusterFile relocate(Path directory) {
+    private ClusterFile relocateNodes(Path directory) {
         return new ClusterFile(
                 formatVersion,
                 shape,

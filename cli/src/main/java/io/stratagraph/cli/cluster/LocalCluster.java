@@ -105,7 +105,7 @@ public final class LocalCluster implements AutoCloseable {
 
     /** Starts the nodes that are down and returns when all nodes serve. */
     public LocalCluster start() throws IOException, InterruptedException {
-        launch(node -> true);
+        launchNodes(node -> true);
         ReadinessWaiter.waitUntilReady(directory, getNodes());
         return this;
     }
@@ -119,7 +119,7 @@ public final class LocalCluster implements AutoCloseable {
     /** Starts the process of one node if it is down, without waiting for it. */
     public void launchNode(String name) throws IOException {
         LocalNode target = getNode(name);
-        launch(node -> node.name().equals(target.name()));
+        launchNodes(node -> node.name().equals(target.name()));
     }
 
     /** Adds a node on the next two ports and returns it when it serves. */
@@ -153,7 +153,8 @@ public final class LocalCluster implements AutoCloseable {
 
     /** Stops a decommissioned node, if it is still listed, and removes it from the list. Its files stay. */
     public void retireNode(String name) throws IOException, InterruptedException {
-        terminate(getNodes().stream().filter(node -> node.name().equals(name)).toList(), false);
+        terminateNodes(
+                getNodes().stream().filter(node -> node.name().equals(name)).toList(), false);
         forgetNode(name);
     }
 
@@ -166,26 +167,26 @@ public final class LocalCluster implements AutoCloseable {
 
     /** Sends SIGKILL to the node and returns when its process has ended. */
     public void killNode(String name) throws InterruptedException {
-        terminate(List.of(getNode(name)), true);
+        terminateNodes(List.of(getNode(name)), true);
     }
 
     /** Sends SIGTERM to the node and returns when its process has ended. */
     public void stopNode(String name) throws InterruptedException {
-        terminate(List.of(getNode(name)), false);
+        terminateNodes(List.of(getNode(name)), false);
     }
 
     /** Stops all nodes and keeps their data. */
     public void stop() throws InterruptedException {
-        terminate(getNodes(), false);
+        terminateNodes(getNodes(), false);
     }
 
     /** Kills all nodes at once and keeps their data. */
     @Override
     public void close() throws InterruptedException {
-        terminate(getNodes(), true);
+        terminateNodes(getNodes(), true);
     }
 
-    private void launch(Predicate<LocalNode> selector) throws IOException {
+    private void launchNodes(Predicate<LocalNode> selector) throws IOException {
         Files.createDirectories(directory.resolve("logs"));
         List<IOException> failures = new ArrayList<>();
         updateNodes(cluster -> {
@@ -227,7 +228,7 @@ public final class LocalCluster implements AutoCloseable {
         }
     }
 
-    private static void terminate(List<LocalNode> nodes, boolean force) throws InterruptedException {
+    private static void terminateNodes(List<LocalNode> nodes, boolean force) throws InterruptedException {
         List<ProcessHandle> processes =
                 nodes.stream().flatMap(node -> node.findProcess().stream()).toList();
         processes.forEach(force ? ProcessHandle::destroyForcibly : ProcessHandle::destroy);

@@ -73,10 +73,11 @@ final class NodeDecommissionCommand implements Callable<Integer> {
                         "%s is down and is declared lost. Acknowledged writes are lost only where a majority of a partition's replicas were lost or have old disks."
                                 .formatted(name));
             }
-            if (progress.hasNonNull("obstacle")) {
+            if (progress.hasNonNull("blocking_reason")) {
                 throw new CommandException(
                         "The replicas of node=%s cannot be rebuilt yet. %s The rebuild then starts by itself."
-                                .formatted(name, progress.path("obstacle").asText()));
+                                .formatted(
+                                        name, progress.path("blocking_reason").asText()));
             }
             printChangedProgress("%d replicas of %s remain to be replaced"
                     .formatted(progress.path("remaining_replica_count").asInt(), name));

@@ -26,7 +26,7 @@ public final class SchemaClient {
     }
 
     public SchemaReport show() {
-        return call(SchemaOperations.SHOW, Map.of(), SchemaReport.class);
+        return callOperation(SchemaOperations.SHOW, Map.of(), SchemaReport.class);
     }
 
     /**
@@ -80,10 +80,10 @@ public final class SchemaClient {
 
     /** Every schema operation is idempotent, so an unknown outcome is retried too. */
     private <R> R callWithRetries(String operation, Object request, Class<R> responseType) {
-        return Retries.callWithRetries(() -> call(operation, request, responseType));
+        return Retries.callWithRetries(() -> callOperation(operation, request, responseType));
     }
 
-    private <R> R call(String operation, Object request, Class<R> responseType) {
+    private <R> R callOperation(String operation, Object request, Class<R> responseType) {
         return Json.MAPPER.convertValue(client.callJson(operation, request), responseType);
     }
 }

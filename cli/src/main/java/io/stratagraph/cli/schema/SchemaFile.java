@@ -80,20 +80,21 @@ public final class SchemaFile {
         for (SchemaReport.Index index : schema.indexes()) {
             text.append("  - {label: %s, property: %s, type: %s%s}%s\n"
                     .formatted(
-                            quote(index.label()),
-                            quote(index.property()),
+                            quoteName(index.label()),
+                            quoteName(index.property()),
                             index.type(),
                             index.unique() ? ", unique: true" : "",
                             index.state().equals(SchemaReport.Index.READY) ? "" : "    # " + index.state()));
         }
         text.append(EDGE_ORDER).append(schema.edgeOrder().isEmpty() ? ": []\n" : ":\n");
         for (EdgeOrder order : schema.edgeOrder()) {
-            text.append("  - {label: %s, property: %s}\n".formatted(quote(order.label()), quote(order.property())));
+            text.append(
+                    "  - {label: %s, property: %s}\n".formatted(quoteName(order.label()), quoteName(order.property())));
         }
         return text.toString();
     }
 
-    private static String quote(String name) {
+    private static String quoteName(String name) {
         return PLAIN_NAME.matcher(name).matches()
                 ? name
                 : TextNode.valueOf(name).toString();

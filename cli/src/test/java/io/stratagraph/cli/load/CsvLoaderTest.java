@@ -68,13 +68,13 @@ class CsvLoaderTest {
                 "~id,~label,name,age:Int\nv1,person,Zoë,29\n~id,~label,name,age:Int\nv2,person,,3\n"
             })
     void readsEverySpellingAsTheSameGraph(String text) throws Exception {
-        assertThat(load(text.getBytes(UTF_8)).badRows()).isEmpty();
+        assertThat(loadFiles(text.getBytes(UTF_8)).badRows()).isEmpty();
         assertThat(loadedRows).isEqualTo(PLAIN_ROWS);
     }
 
     @Test
     void readsGzipAndUtf16() throws Exception {
-        load(compress(PLAIN.getBytes(UTF_16)));
+        loadFiles(compressBytes(PLAIN.getBytes(UTF_16)));
         assertThat(loadedRows).isEqualTo(PLAIN_ROWS);
     }
 
@@ -84,7 +84,7 @@ class CsvLoaderTest {
         try (OutputStream output = new BZip2CompressorOutputStream(compressed)) {
             output.write(PLAIN.getBytes(UTF_8));
         }
-        load(compressed.toByteArray());
+        loadFiles(compressed.toByteArray());
         assertThat(loadedRows).isEqualTo(PLAIN_ROWS);
     }
 
@@ -95,7 +95,7 @@ class CsvLoaderTest {
         Files.writeString(nodes.resolve("part-00001.csv"), "");
         Files.writeString(nodes.resolve(".part-00000.swp"), PLAIN);
         Files.writeString(directory.resolve("README"), "An export");
-        load();
+        loadFiles();
         assertThat(loadedRows).isEqualTo(PLAIN_ROWS);
         assertThat(notices)
                 .satisfiesExactly(
@@ -106,32 +106,32 @@ class CsvLoaderTest {
     @Test
     void keepsEmptyStringsUnderAQuotedHeaderOnRequest() throws Exception {
         options = new CsvOptions(UTF_8, true);
-        load("\"~id\",\"a\",\"b\"\n\"v\",\"\",\n".getBytes(UTF_8));
+        loadFiles("\"~id\",\"a\",\"b\"\n\"v\",\"\",\n".getBytes(UTF_8));
         assertThat(((VertexRow) loadedRows.getFirst()).properties()).containsExactly(createSet("a", ""));
     }
 
     @Test
     void warnsThatPropertyNamesOfAnUpperCaseHeaderKeepTheirCase() throws Exception {
-        load("~ID,NAME:STRING\nv,a\n".getBytes(UTF_8));
+        loadFiles("~ID,NAME:STRING\nv,a\n".getBytes(UTF_8));
         assertThat(notices).singleElement().asString().endsWith("keep their letter case: [NAME]");
     }
 
     @Test
     void readsOtherSpellingsThatHaveOneMeaning() throws Exception {
-        load("~id,a:Int,b:Date\nv,41.0,2024/01/02 08:30\n".getBytes(UTF_8));
+        loadFiles("~id,a:Int,b:Date\nv,41.0,2024/01/02 08:30\n".getBytes(UTF_8));
         assertThat(((VertexRow) loadedRows.getFirst()).properties())
                 .containsExactly(createSet("a", 41), createSet("b", OffsetDateTime.parse("2024-01-02T08:30Z")));
     }
 
     @Test
     void printsABadValueWithoutItsControlCharacters() throws Exception {
-        load("~id,a:Int\nv,\"1\n\033[2J\"\n".getBytes(UTF_8));
+        loadFiles("~id,a:Int\nv,\"1\n\033[2J\"\n".getBytes(UTF_8));
         assertThat(errorOutput.toString()).hasLineCount(1).contains("\"1\\u000A\\u001B[2J\"");
     }
 
     @Test
     void readsAllTypesAndCardinalities() throws Exception {
-        load("""
+        loadFiles("""
                 ~id,a:Bool,b:Byte,c:Short,d:Long(single),e:Float,f:Double[],g:Date[],h\\:i:String[],j,k
                 v,TRUE,-128,7,9000000000,1.5,NaN;-Infinity;1e3,2024-01-31;2024-01-31T08:30+02:00,"x\\;y; z","","a,""b""\nc"
                 """.getBytes(UTF_8));
@@ -154,7 +154,7 @@ class CsvLoaderTest {
 
     @Test
     void loadsVerticesBeforeEdges() throws Exception {
-        load("~id,~from,~to,weight:Double\ne1,v1,v2,0.4\n".getBytes(UTF_8), PLAIN.getBytes(UTF_8));
+        loadFiles("~id,~from,~to,weight:Double\ne1,v1,v2,0.4\n".getBytes(UTF_8), PLAIN.getBytes(UTF_8));
         EdgeKey key = new EdgeKey(ElementId.of("v1"), "edge", ElementId.of("v2"), ElementId.of("e1"), true);
         assertThat(loadedRows)
                 .startsWith(PLAIN_ROWS.getFirst())
@@ -179,9 +179,8 @@ class CsvLoaderTest {
                 "~label   | v,a;b           | has several labels"
             })
     void reportsBadRowWithFileLineAndCause(String column, String row, String expectedCause) throws Exception {
-        List<BadRow> badRows = load("Title\n~id,%s\n\n%s\nw,\n"
-                        .formatted(column, row)
-                        .getBytes(UTF_8))
+        List<BadRow> badRows = loadFiles(
+                        "Title\n~id,%s\n\n%s\nw,\n".formatted(column, row).getBytes(UTF_8))
                 .badRows();
         assertThat(badRows).hasSize(1);
         assertThat(badRows.getFirst().location()).endsWith("0.csv:4");
@@ -204,7 +203,7 @@ class CsvLoaderTest {
                 "~id,~from,~to,x:Int[]  | an edge property has one value"
             })
     void refusesBadHeaderBeforeLoadingAnything(String header, String expectedCause) {
-        assertThatThrownBy(() -> load(PLAIN.getBytes(UTF_8), header.getBytes(UTF_8)))
+        assertThatThrownBy(() -> loadFiles(PLAIN.getBytes(UTF_8), header.getBytes(UTF_8)))
                 .isInstanceOf(CommandException.class)
                 .hasMessageContainingAll("1.csv:1: ", expectedCause);
         assertThat(loadedRows).isEmpty();
@@ -212,10 +211,10 @@ class CsvLoaderTest {
 
     @Test
     void refusesUnreadableFiles() {
-        assertThatThrownBy(() -> load(PLAIN.getBytes(ISO_8859_1))).hasMessageContaining("--encoding");
-        assertThatThrownBy(() -> load("~id,x\na,b\nv,\"open\nw,y\n".getBytes(UTF_8)))
+        assertThatThrownBy(() -> loadFiles(PLAIN.getBytes(ISO_8859_1))).hasMessageContaining("--encoding");
+        assertThatThrownBy(() -> loadFiles("~id,x\na,b\nv,\"open\nw,y\n".getBytes(UTF_8)))
                 .hasMessageContaining("0.csv:3: the row is not valid CSV");
-        assertThatThrownBy(() -> load(Arrays.copyOf(compress(PLAIN.getBytes(UTF_8)), 50)))
+        assertThatThrownBy(() -> loadFiles(Arrays.copyOf(compressBytes(PLAIN.getBytes(UTF_8)), 50)))
                 .hasMessageContaining("cannot be read");
     }
 
@@ -227,7 +226,7 @@ class CsvLoaderTest {
                 throw StratagraphException.constraintViolation("The value is taken");
             }
         };
-        BulkLoader.Summary summary = load(createNumberedRows(200));
+        BulkLoader.Summary summary = loadFiles(createNumberedRows(200));
         assertThat(summary.badRows().stream().map(row -> row.location().replaceAll(".*:", "")))
                 .containsExactly("79", "179");
         assertThat(loadedRows).hasSize(198).doesNotHaveDuplicates();
@@ -238,7 +237,7 @@ class CsvLoaderTest {
         validator = _ -> {
             throw StratagraphException.invalidRequest("No vertex has this id");
         };
-        BulkLoader.Summary summary = load(createNumberedRows(10_000));
+        BulkLoader.Summary summary = loadFiles(createNumberedRows(10_000));
         assertThat(summary.stopped()).isTrue();
         assertThat(summary.badRows()).hasSize(10);
     }
@@ -252,11 +251,11 @@ class CsvLoaderTest {
                 throw failures.removeFirst();
             }
         };
-        assertThat(load(PLAIN.getBytes(UTF_8)).resendCount()).isEqualTo(2);
+        assertThat(loadFiles(PLAIN.getBytes(UTF_8)).resendCount()).isEqualTo(2);
         assertThat(loadedRows).isEqualTo(PLAIN_ROWS);
     }
 
-    private BulkLoader.Summary load(byte[]... files) throws IOException, InterruptedException {
+    private BulkLoader.Summary loadFiles(byte[]... files) throws IOException, InterruptedException {
         for (int index = 0; index < files.length; index++) {
             Files.write(directory.resolve(index + ".csv"), files[index]);
         }
@@ -278,7 +277,7 @@ class CsvLoaderTest {
         return new Property(key, List.of(values), false);
     }
 
-    private static byte[] compress(byte[] bytes) throws IOException {
+    private static byte[] compressBytes(byte[] bytes) throws IOException {
         ByteArrayOutputStream compressed = new ByteArrayOutputStream();
         try (OutputStream output = new GZIPOutputStream(compressed)) {
             output.write(bytes);

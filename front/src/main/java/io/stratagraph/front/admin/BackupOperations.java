@@ -50,9 +50,10 @@ public final class BackupOperations {
                 new AdminOperation(
                         BackupMethods.READ_OPERATION,
                         Role.ADMIN,
-                        body -> operations.readPage(decode(BackupMethods.READ_PAGE.requestCodec(), body))),
+                        body -> operations.readPage(decodeRequest(BackupMethods.READ_PAGE.requestCodec(), body))),
                 new AdminOperation(BackupMethods.END_OPERATION, Role.ADMIN, body -> {
-                    operations.unpin(decode(BackupMethods.SESSION_CODEC, body).backupId());
+                    operations.unpinSnapshots(
+                            decodeRequest(BackupMethods.SESSION_CODEC, body).backupId());
                     return CompletableFuture.completedFuture(new byte[0]);
                 }));
     }
@@ -79,7 +80,7 @@ public final class BackupOperations {
                 .thenApply(names -> new Session(backupId, timestamp, getReadySchema(map.schema(), timestamp), names))
                 .whenComplete((_, error) -> {
                     if (error != null) {
-                        unpin(backupId);
+                        unpinSnapshots(backupId);
                     }
                 });
     }
@@ -110,13 +111,13 @@ public final class BackupOperations {
     }
 
     /** Tells every storage node, because a pin whose response was lost is on a node that the session does not name. */
-    private void unpin(long backupId) {
+    private void unpinSnapshots(long backupId) {
         for (NodeInfo node : view.getMap().getNodes(NodeRole.STORAGE)) {
             runtime.getRpc().send(node.address(), BackupMethods.UNPIN, backupId);
         }
     }
 
-    private static <T> T decode(Codec<T> codec, byte[] body) {
+    private static <T> T decodeRequest(Codec<T> codec, byte[] body) {
         try {
             return codec.fromBytes(body);
         } catch (MalformedDataException e) {

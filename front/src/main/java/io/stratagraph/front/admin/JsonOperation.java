@@ -32,7 +32,7 @@ public final class JsonOperation {
     /** Creates a command whose request must have every component of {@code requestType}. */
     public static <Q> AdminOperation of(
             String name, Role requiredRole, Class<Q> requestType, Function<Q, CompletableFuture<?>> handler) {
-        return ofRawRequest(name, requiredRole, request -> handler.apply(parse(name, request, requestType)));
+        return ofRawRequest(name, requiredRole, request -> handler.apply(parseRequest(name, request, requestType)));
     }
 
     /** Creates a command of which only the response is JSON. */
@@ -41,7 +41,7 @@ public final class JsonOperation {
                 name, requiredRole, request -> handler.apply(request).thenApply(JsonOperation::toJson));
     }
 
-    private static <Q> Q parse(String name, byte[] request, Class<Q> requestType) {
+    private static <Q> Q parseRequest(String name, byte[] request, Class<Q> requestType) {
         Q value;
         try {
             value = Json.MAPPER.readValue(request, requestType);

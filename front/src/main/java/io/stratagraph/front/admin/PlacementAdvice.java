@@ -15,7 +15,7 @@ final class PlacementAdvice {
     private final ClusterMap map;
     private final Set<String> upNodes;
     private final Set<String> configuredVoters;
-    private final List<String> sentences = new ArrayList<>();
+    private final List<String> notices = new ArrayList<>();
 
     PlacementAdvice(ClusterMap map, Set<String> upNodes, Set<String> configuredVoters) {
         this.configuredVoters = configuredVoters;
@@ -23,10 +23,10 @@ final class PlacementAdvice {
         this.upNodes = upNodes;
     }
 
-    List<String> listSentences() {
+    List<String> listNotices() {
         for (Decommission decommission : map.decommissions()) {
             if (decommission.state() != Decommission.State.REMOVED) {
-                sentences.add("%s is being decommissioned; %d of its replicas are not yet replaced."
+                notices.add("%s is being decommissioned; %d of its replicas are not yet replaced."
                         .formatted(
                                 decommission.nodeName(),
                                 map.findPlacements(decommission.nodeName()).size()));
@@ -39,7 +39,7 @@ final class PlacementAdvice {
         describeShortage(NodeRole.INDEX, map.indexReplicaCount());
         describeZones();
         describeMetadataOption();
-        return sentences;
+        return notices;
     }
 
     private void describeMoves(String kind, List<? extends Placement> placements) {
@@ -49,7 +49,7 @@ final class PlacementAdvice {
                 List<String> awaited = placement.listTargets().stream()
                         .filter(target -> !upNodes.contains(target))
                         .toList();
-                sentences.add("%s is moving from %s to be on %s; %s."
+                notices.add("%s is moving from %s to be on %s; %s."
                         .formatted(
                                 name,
                                 placement.retiring(),
@@ -62,7 +62,7 @@ final class PlacementAdvice {
     private void describeShortage(NodeRole role, int replicaCount) {
         long usableCount = listUsableNodes(role).count();
         if (usableCount < replicaCount) {
-            sentences.add(
+            notices.add(
                     "Only %d %s nodes can hold the %d intended replicas, so missing ones cannot be rebuilt. Restart or add a node."
                             .formatted(usableCount, role, replicaCount));
         }
@@ -72,7 +72,7 @@ final class PlacementAdvice {
         long zoneCount =
                 listUsableNodes(NodeRole.STORAGE).map(NodeInfo::zone).distinct().count();
         if (zoneCount == 2 && map.replicaCount() > 1) {
-            sentences.add(
+            notices.add(
                     "The running storage nodes are in 2 zones, so the loss of one zone can stop partitions. Use at least 3 zones.");
         }
     }
@@ -82,7 +82,7 @@ final class PlacementAdvice {
                 .filter(name -> map.findDecommissionState(name) != null)
                 .toList();
         if (stale.size() > configuredVoters.size() / 2) {
-            sentences.add(
+            notices.add(
                     "This front server's --metadata option names the decommissioned nodes %s. Before the next restart, list %s instead on every node."
                             .formatted(stale, map.metadata().listTargets()));
         }

@@ -78,7 +78,7 @@ record StatusReport(
             }
         }
         Partition metadata = describePartition(map.metadata(), liveStatuses, new ArrayList<>());
-        attention.addAll(new PlacementAdvice(map, liveStatuses.keySet(), configuredVoters).listSentences());
+        attention.addAll(new PlacementAdvice(map, liveStatuses.keySet(), configuredVoters).listNotices());
         return new StatusReport(status.metadataLeader(), nodes, metadata, partitions, map.shards(), attention);
     }
 

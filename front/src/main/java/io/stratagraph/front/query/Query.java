@@ -136,15 +136,15 @@ public final class Query {
     private record NormalizingEvaluator(StatementEvaluator delegate) implements StatementEvaluator {
         @Override
         public @Nullable Object evaluateArgument(Statement statement) {
-            return delegate.evaluateArgument(normalize(statement));
+            return delegate.evaluateArgument(normalizeStatement(statement));
         }
 
         @Override
         public void evaluateStatement(Statement statement, boolean last) {
-            delegate.evaluateStatement(normalize(statement), last);
+            delegate.evaluateStatement(normalizeStatement(statement), last);
         }
 
-        private static Statement normalize(Statement statement) {
+        private static Statement normalizeStatement(Statement statement) {
             return statement.withBytecode(new BytecodeNormalizer().normalizeRoot(statement.bytecode()));
         }
     }

@@ -25,17 +25,17 @@ final class ScriptConstants {
 
     static {
         for (GType type : GType.values()) {
-            add("GType", type.name(), type);
-            add("GType", type.name().toLowerCase(Locale.ROOT), type);
+            addConstant("GType", type.name(), type);
+            addConstant("GType", type.name().toLowerCase(Locale.ROOT), type);
         }
-        add("GType", "bigDecimal", GType.BIGDECIMAL);
-        add("GType", "bigInt", GType.BIGINT);
+        addConstant("GType", "bigDecimal", GType.BIGDECIMAL);
+        addConstant("GType", "bigInt", GType.BIGINT);
         // Later entries take over the unqualified names: "list" and "set" are cardinalities.
         addEnums(T.values(), Scope.values(), Order.values(), Direction.values(), Column.values(), Pop.values());
         addEnums(Operator.values(), Pick.values(), DT.values(), Merge.values());
         addEnums(SackFunctions.Barrier.values(), VertexProperty.Cardinality.values());
-        add("Direction", "from", Direction.OUT);
-        add("Direction", "to", Direction.IN);
+        addConstant("Direction", "from", Direction.OUT);
+        addConstant("Direction", "to", Direction.IN);
         CONSTANTS.putAll(Map.of("true", true, "false", false, "NaN", Double.NaN, "Infinity", Double.POSITIVE_INFINITY));
         Map.<String, Object>of(
                         "tokens", WithOptions.tokens,
@@ -60,12 +60,12 @@ final class ScriptConstants {
     private static void addEnums(Enum<?>[]... enums) {
         for (Enum<?>[] constants : enums) {
             for (Enum<?> constant : constants) {
-                add(constant.getDeclaringClass().getSimpleName(), constant.name(), constant);
+                addConstant(constant.getDeclaringClass().getSimpleName(), constant.name(), constant);
             }
         }
     }
 
-    private static void add(String qualifier, String name, Object value) {
+    private static void addConstant(String qualifier, String name, Object value) {
         CONSTANTS.put(name, value);
         CONSTANTS.put(qualifier + "." + name, value);
     }

@@ -103,7 +103,7 @@ final class ScriptScanner {
                 end++;
             } else if (next == quote) {
                 String content = text.substring(position + 1, end);
-                String value = escaped ? unescape(content) : content;
+                String value = escaped ? unescapeString(content) : content;
                 position = end + 1;
                 return value;
             }
@@ -111,7 +111,7 @@ final class ScriptScanner {
         throw newSyntaxError("the string has no closing quote");
     }
 
-    private String unescape(String content) {
+    private String unescapeString(String content) {
         try {
             return StringEscapeUtils.unescapeJava(content);
         } catch (IllegalArgumentException e) {

@@ -68,17 +68,17 @@ final class CandidateSource {
 
     /** Returns the next {@code count} postings, or fewer at the end. One call may be in progress at a time. */
     CompletableFuture<List<byte[]>> take(int count) {
-        return fill(new ArrayList<>(), count);
+        return fillPostings(new ArrayList<>(), count);
     }
 
-    private CompletableFuture<List<byte[]>> fill(List<byte[]> postings, int count) {
+    private CompletableFuture<List<byte[]>> fillPostings(List<byte[]> postings, int count) {
         while (postings.size() < count) {
             ShardStream stream = mergeOrder == null ? findFirstUnfinished() : findNextInOrder(mergeOrder);
             if (stream == null) {
                 break;
             }
             if (stream.needsPage()) {
-                return fetchPages(count - postings.size()).thenCompose(ignored -> fill(postings, count));
+                return fetchPages(count - postings.size()).thenCompose(ignored -> fillPostings(postings, count));
             }
             postings.add(stream.remove());
         }

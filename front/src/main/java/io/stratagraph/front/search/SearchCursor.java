@@ -48,7 +48,7 @@ public final class SearchCursor {
             sources.add(sourceFactory.apply(scan, sources.isEmpty() ? getPlanOrder() : Order.NONE));
         }
         if (sources.size() == 1 || plan.getScans().getFirst().shape() == IndexScan.Shape.UNIQUE_VALUES) {
-            select(0);
+            selectSource(0);
         }
     }
 
@@ -108,11 +108,11 @@ public final class SearchCursor {
                             smallest = i;
                         }
                     }
-                    select(smallest);
+                    selectSource(smallest);
                 });
     }
 
-    private void select(int sourceIndex) {
+    private void selectSource(int sourceIndex) {
         CandidateSource source = sources.get(sourceIndex);
         CandidateVerifier verifier = new CandidateVerifier(
                 reader,

@@ -78,10 +78,11 @@ public final class SearchPlanner {
             return null;
         }
         // Different values of one vertex may satisfy different filters, with none of them in the intersection.
-        return new IndexScan(index, filterCount > 1 ? ranges.union(MULTI_VALUED) : ranges, classify(index, predicates));
+        return new IndexScan(
+                index, filterCount > 1 ? ranges.union(MULTI_VALUED) : ranges, classifyPredicates(index, predicates));
     }
 
-    private static Shape classify(IndexDefinition index, List<ValuePredicate> predicates) {
+    private static Shape classifyPredicates(IndexDefinition index, List<ValuePredicate> predicates) {
         boolean hasLowerBound = false;
         boolean hasUpperBound = false;
         for (ValuePredicate predicate : predicates) {

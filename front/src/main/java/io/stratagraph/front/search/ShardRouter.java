@@ -115,8 +115,8 @@ final class ShardRouter {
             }
             askNext();
             for (Replica replica : probes) {
-                avoid(replica);
-                send(replica);
+                avoidReplica(replica);
+                sendRequest(replica);
             }
         }
 
@@ -138,14 +138,14 @@ final class ShardRouter {
             } else if (untried.isEmpty()) {
                 timer = loop.schedule(RETRY_DELAY_NANOS, this::startRound);
             } else {
-                send(untried.remove());
+                sendRequest(untried.remove());
                 long hedgeDelayNanos = Math.clamp(
                         HEDGE_LATENCY_MULTIPLE * meanLatencyNanos, MIN_HEDGE_DELAY_NANOS, MAX_HEDGE_DELAY_NANOS);
                 timer = loop.schedule(hedgeDelayNanos, this::askNext);
             }
         }
 
-        private void send(Replica replica) {
+        private void sendRequest(Replica replica) {
             long sendNanos = loop.getNanos();
             awaited.add(replica);
             runtime.getRpc()
@@ -171,7 +171,7 @@ final class ShardRouter {
             }
             cancelTimer();
             meanLatencyNanos += (latencyNanos - meanLatencyNanos) / LATENCY_SMOOTHING_COUNT;
-            awaited.subList(0, awaited.indexOf(replica)).forEach(this::avoid);
+            awaited.subList(0, awaited.indexOf(replica)).forEach(this::avoidReplica);
             result.complete(page);
         }
 
@@ -185,7 +185,7 @@ final class ShardRouter {
 
         private void onFailure(Replica replica, Throwable error) {
             awaited.remove(replica);
-            avoid(replica);
+            avoidReplica(replica);
             if (result.isDone()) {
                 return;
             }
@@ -199,7 +199,7 @@ final class ShardRouter {
             }
         }
 
-        private void avoid(Replica replica) {
+        private void avoidReplica(Replica replica) {
             nextProbeNanosOfAvoided.put(replica, loop.getNanos() + PROBE_INTERVAL_NANOS);
         }
 

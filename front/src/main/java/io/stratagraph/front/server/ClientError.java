@@ -29,14 +29,15 @@ record ClientError(
     /** Stays below the 64 KiB frame limit of older drivers, even if a message quotes a large value. */
     private static final int MAX_MESSAGE_LENGTH = 8_000;
 
-    static final ClientError UNAUTHENTICATED = create(
+    static final ClientError UNAUTHENTICATED = createError(
             ErrorCode.INVALID_REQUEST,
             "the user name or password is missing or wrong",
             ResponseStatusCode.UNAUTHORIZED,
             HttpResponseStatus.UNAUTHORIZED);
 
     static ClientError forbidden(String detail) {
-        return create(ErrorCode.INVALID_REQUEST, detail, ResponseStatusCode.FORBIDDEN, HttpResponseStatus.FORBIDDEN);
+        return createError(
+                ErrorCode.INVALID_REQUEST, detail, ResponseStatusCode.FORBIDDEN, HttpResponseStatus.FORBIDDEN);
     }
 
     static ClientError missingRole(Role actual, Role required) {
@@ -46,7 +47,7 @@ record ClientError(
     }
 
     static ClientError invalidHttpRequest(HttpResponseStatus httpStatus, String detail) {
-        return create(
+        return createError(
                 ErrorCode.INVALID_REQUEST, detail, ResponseStatusCode.REQUEST_ERROR_MALFORMED_REQUEST, httpStatus);
     }
 
@@ -72,7 +73,7 @@ record ClientError(
                         ? ResponseStatusCode.REQUEST_ERROR_MALFORMED_REQUEST
                         : ResponseStatusCode.REQUEST_ERROR_INVALID_REQUEST_ARGUMENTS;
         };
-        return create(error.getCode(), error.getDetail(), status, getHttpStatus(error.getCode()));
+        return createError(error.getCode(), error.getDetail(), status, getHttpStatus(error.getCode()));
     }
 
     private static HttpResponseStatus getHttpStatus(ErrorCode code) {
@@ -92,7 +93,7 @@ record ClientError(
         return of(StratagraphException.unknownOutcome("internal error: " + cause));
     }
 
-    private static ClientError create(
+    private static ClientError createError(
             ErrorCode code, String detail, ResponseStatusCode status, HttpResponseStatus httpStatus) {
         return new ClientError(code, formatMessage(code, detail), status, httpStatus, Map.of());
     }

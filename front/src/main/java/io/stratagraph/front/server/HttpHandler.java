@@ -109,33 +109,33 @@ final class HttpHandler extends ChannelInboundHandlerAdapter {
                     browserGuard.findViolation(headers.get(HttpHeaderNames.HOST), headers.get(HttpHeaderNames.ORIGIN));
             if (request.decoderResult().isFailure()) {
                 HttpUtil.setKeepAlive(request, false);
-                fail(ClientError.invalidHttpRequest(HttpResponseStatus.BAD_REQUEST, "malformed HTTP request"));
+                sendFailure(ClientError.invalidHttpRequest(HttpResponseStatus.BAD_REQUEST, "malformed HTTP request"));
             } else if (violation != null) {
-                fail(ClientError.forbidden(violation));
+                sendFailure(ClientError.forbidden(violation));
             } else {
                 Credentials credentials = Credentials.fromBasicHeader(headers.get(HttpHeaderNames.AUTHORIZATION));
                 connection
                         .authenticate(credentials)
-                        .thenAccept(login -> route(login, credentials != null))
+                        .thenAccept(login -> routeRequest(login, credentials != null))
                         .exceptionally(failure -> {
-                            fail(ClientError.of(failure));
+                            sendFailure(ClientError.of(failure));
                             return null;
                         });
             }
         }
 
-        private void route(Optional<Login> login, boolean hasCredentials) {
+        private void routeRequest(Optional<Login> login, boolean hasCredentials) {
             boolean gremlinPath = path.equals("/gremlin") || path.equals("/");
             boolean upgrade = gremlinPath
                     && request.headers().containsValue(HttpHeaderNames.UPGRADE, HttpHeaderValues.WEBSOCKET, true);
             if (upgrade && (login.isPresent() || !hasCredentials)) {
                 WebSocketHandler.upgrade(context, request, connection, login.orElse(null));
             } else if (login.isEmpty()) {
-                fail(ClientError.UNAUTHENTICATED);
+                sendFailure(ClientError.UNAUTHENTICATED);
             } else if (!gremlinPath && !path.startsWith(ADMIN_PREFIX)) {
-                fail(ClientError.invalidHttpRequest(HttpResponseStatus.NOT_FOUND, "unknown path; use /gremlin"));
+                sendFailure(ClientError.invalidHttpRequest(HttpResponseStatus.NOT_FOUND, "unknown path; use /gremlin"));
             } else if (!request.method().equals(HttpMethod.POST)) {
-                fail(ClientError.invalidHttpRequest(
+                sendFailure(ClientError.invalidHttpRequest(
                         HttpResponseStatus.METHOD_NOT_ALLOWED,
                         "method " + request.method() + " is not supported; use POST"));
             } else if (gremlinPath) {
@@ -148,9 +148,9 @@ final class HttpHandler extends ChannelInboundHandlerAdapter {
         private void runAdminOperation(Role role, String name) {
             AdminOperation operation = connection.getLane().adminOperations().get(name);
             if (operation == null) {
-                fail(ClientError.invalidHttpRequest(HttpResponseStatus.NOT_FOUND, "unknown operation " + name));
+                sendFailure(ClientError.invalidHttpRequest(HttpResponseStatus.NOT_FOUND, "unknown operation " + name));
             } else if (!role.includes(operation.requiredRole())) {
-                fail(ClientError.missingRole(role, operation.requiredRole()));
+                sendFailure(ClientError.missingRole(role, operation.requiredRole()));
             } else {
                 ByteBuf body = request.content();
                 operation
@@ -158,9 +158,9 @@ final class HttpHandler extends ChannelInboundHandlerAdapter {
                         .apply(body.isReadable() ? body.array() : new byte[0])
                         .whenComplete((result, failure) -> {
                             if (failure != null) {
-                                fail(ClientError.of(failure));
+                                sendFailure(ClientError.of(failure));
                             } else {
-                                respond(HttpResponses.create(
+                                sendResponse(HttpResponses.create(
                                         HttpResponseStatus.OK,
                                         "application/octet-stream",
                                         Unpooled.wrappedBuffer(result)));
@@ -175,7 +175,7 @@ final class HttpHandler extends ChannelInboundHandlerAdapter {
             }
             WireFormat format = negotiateFormat(request.headers().get(HttpHeaderNames.ACCEPT));
             if (format == null) {
-                fail(ClientError.invalidHttpRequest(
+                sendFailure(ClientError.invalidHttpRequest(
                         HttpResponseStatus.NOT_ACCEPTABLE,
                         "no type in the Accept header is supported; use GraphSON 3 or GraphBinary 1"));
                 return;
@@ -209,14 +209,14 @@ final class HttpHandler extends ChannelInboundHandlerAdapter {
                     request.content().readableBytes());
         }
 
-        private void fail(ClientError error) {
-            respond(
+        private void sendFailure(ClientError error) {
+            sendResponse(
                     path.startsWith(ADMIN_PREFIX)
                             ? HttpResponses.createTextError(error)
                             : HttpResponses.createJsonError(error));
         }
 
-        private void respond(FullHttpResponse response) {
+        private void sendResponse(FullHttpResponse response) {
             boolean keepAlive = HttpUtil.isKeepAlive(request);
             HttpUtil.setKeepAlive(response.headers(), request.protocolVersion(), keepAlive);
             connection.writeAndTrack(response).thenRun(keepAlive ? this::startNextExchange : context::close);
@@ -248,12 +248,12 @@ final class HttpHandler extends ChannelInboundHandlerAdapter {
 
             @Override
             void send(ByteBuf message) {
-                respond(HttpResponses.create(HttpResponseStatus.OK, getMimeType(), message));
+                sendResponse(HttpResponses.create(HttpResponseStatus.OK, getMimeType(), message));
             }
 
             @Override
             void sendError(ClientError error) {
-                fail(error);
+                sendFailure(error);
             }
         }
     }

@@ -62,12 +62,12 @@ public final class RequestDispatcher {
         }
         QueryRequest request = tryPrepareRequest(connection, role, message, responder, startNanos);
         if (request == null) {
-            release(byteCount);
+            releaseAdmission(byteCount);
             return;
         }
         Object sessionId = message.arguments().get(Tokens.ARGS_SESSION);
         Futures.callSafely(() -> startRequest(request, sessionId)).whenComplete((_, failure) -> {
-            release(byteCount);
+            releaseAdmission(byteCount);
             ClientError error = failure == null ? null : ClientError.of(failure);
             if (error != null) {
                 sendError(responder, error);
@@ -87,7 +87,7 @@ public final class RequestDispatcher {
         return drained;
     }
 
-    private void release(int byteCount) {
+    private void releaseAdmission(int byteCount) {
         admission.release(byteCount);
         checkDrained();
     }

@@ -66,25 +66,25 @@ abstract class Responder {
     /** Encodes one message of results. Thread-safe. */
     final ByteBuf encodeResults(List<?> results, boolean last) {
         if (last && results.isEmpty() && isStreaming()) {
-            return encode(WireResponse.ofStatus(requestId, ResponseStatusCode.NO_CONTENT, ""));
+            return encodeResponse(WireResponse.ofStatus(requestId, ResponseStatusCode.NO_CONTENT, ""));
         }
         ResponseStatusCode status = last ? ResponseStatusCode.SUCCESS : ResponseStatusCode.PARTIAL_CONTENT;
-        return encode(WireResponse.ofResults(requestId, status, results, asTraversers));
+        return encodeResponse(WireResponse.ofResults(requestId, status, results, asTraversers));
     }
 
     final ByteBuf encodeError(ClientError error) {
-        return encode(error.toResponse(requestId));
+        return encodeResponse(error.toResponse(requestId));
     }
 
     final ByteBuf encodeStatus(ResponseStatusCode status) {
-        return encode(WireResponse.ofStatus(requestId, status, ""));
+        return encodeResponse(WireResponse.ofStatus(requestId, status, ""));
     }
 
     final String getMimeType() {
         return format.getMimeType();
     }
 
-    private ByteBuf encode(WireResponse response) {
+    private ByteBuf encodeResponse(WireResponse response) {
         // A heap buffer costs less than a pooled one, and needs no release if the attempt is abandoned.
         ByteBuf message =
                 new UnpooledHeapByteBuf(UnpooledByteBufAllocator.DEFAULT, INITIAL_MESSAGE_BYTES, MAX_MESSAGE_BYTES);

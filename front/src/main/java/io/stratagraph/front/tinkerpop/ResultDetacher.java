@@ -73,25 +73,25 @@ final class ResultDetacher {
     }
 
     @SuppressWarnings({"unchecked", "rawtypes"})
-    private @Nullable Object detach(@Nullable Object value) {
+    private @Nullable Object detachValue(@Nullable Object value) {
         return switch (value) {
             case null -> null;
             case String _, Number _ -> value;
-            case Traverser<?> traverser -> new DefaultRemoteTraverser<>(detach(traverser.get()), traverser.bulk());
+            case Traverser<?> traverser -> new DefaultRemoteTraverser<>(detachValue(traverser.get()), traverser.bulk());
             case Path path -> detachPath(path);
             case Attachable<?> _ -> value;
             case Element _, Property<?> _ ->
                 withProperties ? DetachedFactory.<Object>detach(value, true) : ReferenceFactory.<Object>detach(value);
             case Map<?, ?> map -> {
                 Map copy = map instanceof Tree ? new Tree<>() : LinkedHashMap.newLinkedHashMap(map.size());
-                map.forEach((key, member) -> copy.put(detach(key), detach(member)));
+                map.forEach((key, member) -> copy.put(detachValue(key), detachValue(member)));
                 yield copy;
             }
             case Map.Entry<?, ?> entry ->
-                new AbstractMap.SimpleEntry<>(detach(entry.getKey()), detach(entry.getValue()));
+                new AbstractMap.SimpleEntry<>(detachValue(entry.getKey()), detachValue(entry.getValue()));
             case BulkSet<?> counted -> {
                 BulkSet<Object> copy = new BulkSet<>();
-                counted.asBulk().forEach((item, bulk) -> copy.add(detach(item), bulk));
+                counted.asBulk().forEach((item, bulk) -> copy.add(detachValue(item), bulk));
                 yield copy;
             }
             case Set<?> items -> detachItems(items, new LinkedHashSet<>());
@@ -102,12 +102,12 @@ final class ResultDetacher {
 
     private Path detachPath(Path path) {
         Path copy = MutablePath.make();
-        path.forEach((object, labels) -> copy.extend(detach(object), labels));
+        path.forEach((object, labels) -> copy.extend(detachValue(object), labels));
         return copy;
     }
 
     private Collection<?> detachItems(Collection<?> items, Collection<@Nullable Object> copy) {
-        items.forEach(item -> copy.add(detach(item)));
+        items.forEach(item -> copy.add(detachValue(item)));
         return copy;
     }
 }

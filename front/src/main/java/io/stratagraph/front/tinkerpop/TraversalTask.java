@@ -29,7 +29,7 @@ public final class TraversalTask {
         long seed = loop.getRandom().nextLong();
         this.thread = Thread.ofVirtual().unstarted(() -> {
             Throwable failure = runQuery(query, consumer, seed);
-            loop.execute(() -> finish(failure));
+            loop.execute(() -> completeTask(failure));
         });
     }
 
@@ -94,7 +94,7 @@ public final class TraversalTask {
                 : new StratagraphException(ErrorCode.INVALID_REQUEST, message, failure);
     }
 
-    private void finish(@Nullable Throwable failure) {
+    private void completeTask(@Nullable Throwable failure) {
         if (completion.isDone()) {
             return;
         }

@@ -233,20 +233,20 @@ final class ContendedWrites {
                             .thenApply(_ -> completion))
                     .whenComplete((completion, error) -> {
                         if (error != null) {
-                            abandon(transaction, Futures.unwrap(error));
+                            abandonBatch(transaction, Futures.unwrap(error));
                             return;
                         }
                         completions.add(completion);
                         if (completions.size() < entries.size() && loop.getNanos() - startNanos < MAX_BATCH_NANOS) {
                             runNextRequest(transaction);
                         } else {
-                            commit(transaction);
+                            commitBatch(transaction);
                         }
                     });
         }
 
         /** Only the first request's error is its own. A later one saw uncommitted writes, so it runs again alone. */
-        private void abandon(GraphTransaction transaction, Throwable error) {
+        private void abandonBatch(GraphTransaction transaction, Throwable error) {
             manager.rollBack(transaction);
             int failedIndex = completions.size();
             Request failed = entries.get(failedIndex).request;
@@ -261,7 +261,7 @@ final class ContendedWrites {
         }
 
         /** The lock is released behind the prepare: the next holder's read then waits for this commit at the leader. */
-        private void commit(GraphTransaction transaction) {
+        private void commitBatch(GraphTransaction transaction) {
             List<Entry> included = entries.subList(0, completions.size());
             CompletableFuture<Void> committed = manager.commit(transaction);
             queue.requeue(entries.subList(completions.size(), entries.size()));

@@ -53,7 +53,7 @@ class ScriptParserTest {
     private static String describeWithAntlr(Script script) {
         try {
             var visitor = new GremlinAntlrToJava(G, new VariableResolver.DirectVariableResolver(script.bindings()));
-            return describe((Traversal<?, ?>) GremlinQueryParser.parse(script.text(), visitor));
+            return describeTraversal((Traversal<?, ?>) GremlinQueryParser.parse(script.text(), visitor));
         } catch (RuntimeException invalidOnPurpose) {
             return null;
         }
@@ -73,14 +73,14 @@ class ScriptParserTest {
                     parsed.add(statement.bytecode());
                 }
             });
-            return describe(JavaTranslator.of(G).translate(parsed.getLast()));
+            return describeTraversal(JavaTranslator.of(G).translate(parsed.getLast()));
         } catch (RuntimeException e) {
             return e.toString();
         }
     }
 
     /** Sorts the characters, because sets and maps print in no fixed order. */
-    private static String describe(Traversal<?, ?> traversal) {
+    private static String describeTraversal(Traversal<?, ?> traversal) {
         TraversalHelper.applyTraversalRecursively(GValueReductionStrategy.instance()::apply, traversal.asAdmin());
         String text = traversal.toString().replaceAll("@\\p{XDigit}+", "");
         return text.contains("{") || text.contains("Inject") || text.contains("Constant")
@@ -93,7 +93,7 @@ class ScriptParserTest {
 
     @Test
     void keepsTheTypesOfLiterals() {
-        Object[] values = parse(
+        Object[] values = parseScript(
                         "g.inject(1, 3000000000, 1b, 1s, 1L, 1n, 1.5, 1.5f, 1e3, 0x1F, -017, 1_000, 'a\\'\\n', 1..3)")
                 .getStepInstructions()
                 .getFirst()
@@ -127,7 +127,7 @@ class ScriptParserTest {
             g.with('batchSize', 1).V() => g.V()
             """)
     void rewritesToOneDialect(String script, String expected) {
-        assertThat(parse(script)).isEqualTo(parse(expected));
+        assertThat(parseScript(script)).isEqualTo(parseScript(expected));
     }
 
     @ParameterizedTest
@@ -146,16 +146,18 @@ class ScriptParserTest {
             g.tx().commit(); g.V() => the last
             """)
     void refusesWithReason(String script, String expectedReason) {
-        assertThatThrownBy(() -> parse(script))
+        assertThatThrownBy(() -> parseScript(script))
                 .hasMessageStartingWith("INVALID_REQUEST: ")
                 .hasMessageContaining(expectedReason);
     }
 
     @Test
     void refusesDeepNestingAndLongChains() {
-        assertThatThrownBy(() -> parse("g.inject(" + "[".repeat(100_000))).hasMessageContaining("nesting levels");
-        assertThatThrownBy(() -> parse("g.V()" + ".not(out()".repeat(100_000))).hasMessageContaining("nesting levels");
-        assertThatThrownBy(() -> parse("g.V()" + ".out()".repeat(100_000))).hasMessageContaining("steps");
+        assertThatThrownBy(() -> parseScript("g.inject(" + "[".repeat(100_000))).hasMessageContaining("nesting levels");
+        assertThatThrownBy(() -> parseScript("g.V()" + ".not(out()".repeat(100_000)))
+                .hasMessageContaining("nesting levels");
+        assertThatThrownBy(() -> parseScript("g.V()" + ".out()".repeat(100_000)))
+                .hasMessageContaining("steps");
     }
 
     @Test
@@ -193,7 +195,7 @@ class ScriptParserTest {
         }
     }
 
-    private static Bytecode parse(String script) {
+    private static Bytecode parseScript(String script) {
         return Query.fromScript(script, Map.of()).getPlainTraversal();
     }
 }

@@ -72,7 +72,7 @@ class ValueRangesTest {
                 for (int i = 0; i < storable.size(); i++) {
                     Object value = storable.get(i);
                     if (!ranges.contains(keys.get(i)) && operator.test(value, operand)) {
-                        missed.add(describe(value) + " " + operator + " " + describe(operand));
+                        missed.add(describeValue(value) + " " + operator + " " + describeValue(operand));
                     }
                 }
             }
@@ -95,7 +95,7 @@ class ValueRangesTest {
                 .contains(type.encodeKey(value));
     }
 
-    private static String describe(Object value) {
+    private static String describeValue(Object value) {
         return value.getClass().getSimpleName() + ":" + value;
     }
 }

@@ -17,7 +17,7 @@ class AdmissionControlTest {
                 .count();
     }
 
-    private void release(int count) {
+    private void releaseRequests(int count) {
         IntStream.range(0, count).forEach(_ -> admission.release(100));
     }
 
@@ -39,9 +39,9 @@ class AdmissionControlTest {
     void shedsASustainedBacklogUntilRefusalsHaveStopped() {
         admitUpTo(2 * SUSTAINED_LIMIT, 0);
         assertThat(admitUpTo(1, BURST_NANOS + 1)).isZero();
-        release(2 * SUSTAINED_LIMIT);
+        releaseRequests(2 * SUSTAINED_LIMIT);
         assertThat(admitUpTo(2 * SUSTAINED_LIMIT, BURST_NANOS + 2)).isEqualTo(SUSTAINED_LIMIT);
-        release(SUSTAINED_LIMIT);
+        releaseRequests(SUSTAINED_LIMIT);
         assertThat(admitUpTo(2 * SUSTAINED_LIMIT, 3 * BURST_NANOS)).isEqualTo(2 * SUSTAINED_LIMIT);
     }
 }

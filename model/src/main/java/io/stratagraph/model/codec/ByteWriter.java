@@ -26,7 +26,7 @@ public final class ByteWriter {
     }
 
     public void writeByte(int value) {
-        reserve(1);
+        ensureCapacity(1);
         buffer[size++] = (byte) value;
     }
 
@@ -35,7 +35,7 @@ public final class ByteWriter {
     }
 
     public void writeInt(int value) {
-        reserve(Integer.BYTES);
+        ensureCapacity(Integer.BYTES);
         INT.set(buffer, size, value);
         size += Integer.BYTES;
     }
@@ -46,7 +46,7 @@ public final class ByteWriter {
     }
 
     public void writeLong(long value) {
-        reserve(Long.BYTES);
+        ensureCapacity(Long.BYTES);
         LONG.set(buffer, size, value);
         size += Long.BYTES;
     }
@@ -62,7 +62,7 @@ public final class ByteWriter {
 
     /** Writes any long; a negative one takes ten bytes. */
     public void writeVarLong(long value) {
-        reserve(MAX_VAR_LONG_BYTES);
+        ensureCapacity(MAX_VAR_LONG_BYTES);
         while ((value & ~0x7FL) != 0) {
             buffer[size++] = (byte) (value | 0x80);
             value >>>= 7;
@@ -91,7 +91,7 @@ public final class ByteWriter {
     }
 
     public void writeRaw(byte[] bytes, int offset, int length) {
-        reserve(length);
+        ensureCapacity(length);
         System.arraycopy(bytes, offset, buffer, size, length);
         size += length;
     }
@@ -121,7 +121,7 @@ public final class ByteWriter {
         return Arrays.copyOf(buffer, size);
     }
 
-    private void reserve(int byteCount) {
+    private void ensureCapacity(int byteCount) {
         if (byteCount > buffer.length - size) {
             buffer = Arrays.copyOf(buffer, Math.max(Math.addExact(size, byteCount), buffer.length * 2));
         }

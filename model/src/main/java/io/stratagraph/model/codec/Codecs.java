@@ -54,7 +54,7 @@ public final class Codecs {
         if (codec == null) {
             codec = findDeclaredCodec(type);
         }
-        return codec == null ? derive(type) : (Codec<T>) codec;
+        return codec == null ? deriveCodec(type) : (Codec<T>) codec;
     }
 
     public static <T> Codec<List<T>> forList(Codec<T> elementCodec) {
@@ -115,7 +115,7 @@ public final class Codecs {
         return null;
     }
 
-    private static <T> Codec<T> derive(Class<T> type) {
+    private static <T> Codec<T> deriveCodec(Class<T> type) {
         if (type.isRecord()) {
             return new RecordCodec<>(type);
         }

@@ -53,12 +53,12 @@ public final class ValueCodec implements Codec<Object> {
     /** Throws {@code INVALID_REQUEST} for a value that cannot be stored. */
     @Override
     public void encode(ByteWriter writer, Object value) {
-        write(writer, value, 0);
+        writeValue(writer, value, 0);
     }
 
     @Override
     public Object decode(ByteReader reader) {
-        Object value = read(reader, 0);
+        Object value = readValue(reader, 0);
         if (value == null) {
             throw new MalformedDataException("Null value at position=" + reader.getPosition());
         }
@@ -78,7 +78,7 @@ public final class ValueCodec implements Codec<Object> {
     }
 
     @SuppressWarnings("JavaUtilDate") // 3.7 drivers send Date and expect it back.
-    private static void write(ByteWriter writer, @Nullable Object value, int depth) {
+    private static void writeValue(ByteWriter writer, @Nullable Object value, int depth) {
         if (depth > MAX_NESTING_DEPTH) {
             throw StratagraphException.invalidRequest("A value is nested deeper than maxDepth=" + MAX_NESTING_DEPTH);
         }
@@ -119,13 +119,13 @@ public final class ValueCodec implements Codec<Object> {
             }
             case Collection<?> elements -> {
                 writeTag(writer, elements instanceof Set ? SET : LIST).writeVarInt(elements.size());
-                elements.forEach(element -> write(writer, element, depth + 1));
+                elements.forEach(element -> writeValue(writer, element, depth + 1));
             }
             case Map<?, ?> map -> {
                 writeTag(writer, MAP).writeVarInt(map.size());
                 map.forEach((key, element) -> {
-                    write(writer, key, depth + 1);
-                    write(writer, element, depth + 1);
+                    writeValue(writer, key, depth + 1);
+                    writeValue(writer, element, depth + 1);
                 });
             }
             default ->
@@ -139,7 +139,7 @@ public final class ValueCodec implements Codec<Object> {
         return writer;
     }
 
-    private static @Nullable Object read(ByteReader reader, int depth) {
+    private static @Nullable Object readValue(ByteReader reader, int depth) {
         if (depth > MAX_NESTING_DEPTH) {
             throw new MalformedDataException("A value is nested deeper than maxDepth=" + MAX_NESTING_DEPTH);
         }
@@ -172,7 +172,7 @@ public final class ValueCodec implements Codec<Object> {
             case MAP -> {
                 Map<@Nullable Object, @Nullable Object> map = new LinkedHashMap<>();
                 for (int remaining = reader.readCount(); remaining > 0; remaining--) {
-                    map.put(read(reader, depth + 1), read(reader, depth + 1));
+                    map.put(readValue(reader, depth + 1), readValue(reader, depth + 1));
                 }
                 yield map;
             }
@@ -183,7 +183,7 @@ public final class ValueCodec implements Codec<Object> {
 
     private static Object readElements(ByteReader reader, Collection<@Nullable Object> elements, int depth) {
         for (int remaining = reader.readCount(); remaining > 0; remaining--) {
-            elements.add(read(reader, depth + 1));
+            elements.add(readValue(reader, depth + 1));
         }
         return elements;
     }

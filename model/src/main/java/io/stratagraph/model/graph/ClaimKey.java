@@ -28,7 +28,7 @@ public final class ClaimKey {
 
     /** The claim's value is the encoded id of the vertex. Equal values must have equal {@code encodedValue}. */
     public static ClaimKey forUniqueValue(int indexId, byte[] encodedValue) {
-        return create(UNIQUE_VALUE, writer -> {
+        return createKey(UNIQUE_VALUE, writer -> {
             writer.writeVarInt(indexId);
             writer.writeRaw(encodedValue);
         });
@@ -36,15 +36,15 @@ public final class ClaimKey {
 
     /** The claim's value is the encoded {@link EdgeKey}. */
     public static ClaimKey forEdgeId(ElementId suppliedId) {
-        return create(EDGE_ID, suppliedId::writeTo);
+        return createKey(EDGE_ID, suppliedId::writeTo);
     }
 
     /** The claim's value is the result of the request that used the key first. */
     public static ClaimKey forIdempotencyKey(String key) {
-        return create(IDEMPOTENCY_KEY, writer -> writer.writeString(key));
+        return createKey(IDEMPOTENCY_KEY, writer -> writer.writeString(key));
     }
 
-    private static ClaimKey create(int kind, Consumer<ByteWriter> suffixWriter) {
+    private static ClaimKey createKey(int kind, Consumer<ByteWriter> suffixWriter) {
         ByteWriter writer = new ByteWriter();
         writer.writeByte(kind);
         suffixWriter.accept(writer);

@@ -17,13 +17,14 @@ public record PropertyValue(Object value, @Nullable Object id, Map<String, Objec
     private static final int HAS_META_PROPERTIES = 2;
 
     /** A flags byte, the value, and then the id and the meta-properties where the flags say so. */
-    public static final Codec<PropertyValue> CODEC = Codec.of(PropertyValue::write, PropertyValue::read);
+    public static final Codec<PropertyValue> CODEC =
+            Codec.of(PropertyValue::writeProperty, PropertyValue::readProperty);
 
     public static PropertyValue of(Object value) {
         return new PropertyValue(value, null, Map.of());
     }
 
-    private static void write(ByteWriter writer, PropertyValue property) {
+    private static void writeProperty(ByteWriter writer, PropertyValue property) {
         boolean hasMetaProperties = !property.metaProperties.isEmpty();
         writer.writeByte((property.id == null ? 0 : HAS_ID) | (hasMetaProperties ? HAS_META_PROPERTIES : 0));
         ValueCodec.INSTANCE.encode(writer, property.value);
@@ -35,7 +36,7 @@ public record PropertyValue(Object value, @Nullable Object id, Map<String, Objec
         }
     }
 
-    private static PropertyValue read(ByteReader reader) {
+    private static PropertyValue readProperty(ByteReader reader) {
         int flags = reader.readByte();
         return new PropertyValue(
                 ValueCodec.INSTANCE.decode(reader),

@@ -32,7 +32,7 @@ class CodecsTest {
     private static final Codec<Mutation> MUTATION_CODEC = Codecs.forType(Mutation.class);
 
     @Provide
-    Arbitrary<Object> values() {
+    Arbitrary<Object> generateValues() {
         Arbitrary<Object> scalars = Arbitraries.oneOf(
                 Arbitraries.of(true, false),
                 Arbitraries.bytes(),
@@ -58,7 +58,7 @@ class CodecsTest {
     }
 
     @Property(seed = "1")
-    void keepsEachValueAndItsType(@ForAll("values") Object value) {
+    void keepsEachValueAndItsType(@ForAll("generateValues") Object value) {
         byte[] bytes = ValueCodec.INSTANCE.toBytes(value);
         ByteReader reader = new ByteReader(bytes);
         ValueCodec.skipValue(reader);
@@ -68,7 +68,7 @@ class CodecsTest {
     }
 
     @Property(seed = "2", tries = 200)
-    void rejectsEveryTruncatedMutation(@ForAll("values") Object value) {
+    void rejectsEveryTruncatedMutation(@ForAll("generateValues") Object value) {
         Mutation mutation = new Mutation.SetProperty(
                 ElementId.of("a"), "key", List.of(new PropertyValue(value, 7L, Map.of("meta", value))));
         byte[] bytes = MUTATION_CODEC.toBytes(mutation);

@@ -23,7 +23,7 @@ class IndexKeysTest {
     private static final ElementId VERTEX = ElementId.of(1);
 
     @Provide
-    Arbitrary<String> strings() {
+    Arbitrary<String> generateStrings() {
         return Arbitraries.of(0, 1, 0x7E, 0x7F, 0x80, 0x1FFF, 0x2000, 0xD83D, 0xDE00, 0xFFFF)
                 .map(unit -> String.valueOf((char) unit.intValue()))
                 .list()
@@ -32,14 +32,14 @@ class IndexKeysTest {
     }
 
     @Provide
-    Arbitrary<Double> doubles() {
+    Arbitrary<Double> generateDoubles() {
         return Arbitraries.oneOf(
                 Arbitraries.longs().map(Double::longBitsToDouble),
                 Arbitraries.of(0.0, -0.0, Double.NaN, Double.POSITIVE_INFINITY, Double.NEGATIVE_INFINITY));
     }
 
     @Property(seed = "1")
-    void ordersStringsByCodeUnit(@ForAll("strings") String left, @ForAll("strings") String right) {
+    void ordersStringsByCodeUnit(@ForAll("generateStrings") String left, @ForAll("generateStrings") String right) {
         assertSameOrder(IndexType.STRING, left, right);
         byte[] key = IndexType.STRING.encodeKey(left);
         byte[] prefix = IndexKeys.encodeStringPrefix(IndexKeys.STRING, right);
@@ -53,7 +53,7 @@ class IndexKeysTest {
     }
 
     @Property(seed = "1")
-    void ordersDoubles(@ForAll("doubles") double left, @ForAll("doubles") double right) {
+    void ordersDoubles(@ForAll("generateDoubles") double left, @ForAll("generateDoubles") double right) {
         assertSameOrder(IndexType.DOUBLE, left, right);
     }
 

@@ -35,12 +35,12 @@ public final class MetadataProtocol {
     /**
      * How far a decommission is.
      *
-     * @param obstacle what the operator must do before it can finish, or null
+     * @param blockingReason what the operator must do before it can finish, or null
      */
     public record DecommissionProgress(
             Decommission.State state,
             int remainingReplicaCount,
-            @Nullable String obstacle) {}
+            @Nullable String blockingReason) {}
 
     /** Asks for a timestamp above {@code floor}, and for the map if it is newer than {@code mapVersion}. */
     public record TimestampRequest(long floor, long mapVersion) {}

@@ -195,7 +195,7 @@ public final class PartitionRouter {
                 reportSuccess(partition, nodeName);
                 complete(response);
             } else {
-                retry(nodeName, redirect.leaderHint());
+                retryCall(nodeName, redirect.leaderHint());
             }
         }
 
@@ -207,10 +207,10 @@ public final class PartitionRouter {
             if (failure.getKind() == RpcException.Kind.TIMEOUT) {
                 attemptTimeoutNanos *= 2;
             }
-            retry(nodeName, null);
+            retryCall(nodeName, null);
         }
 
-        private void retry(String nodeName, @Nullable String leaderHint) {
+        private void retryCall(String nodeName, @Nullable String leaderHint) {
             reportFailure(partition, nodeName, leaderHint);
             runtime.getLoop().schedule(getRetryDelayNanos(++failedAttemptCount), this::send);
         }

@@ -138,7 +138,7 @@ final class TimestampClient {
                 }
             }
             if (unansweredCount == 0) {
-                retry();
+                retryRound();
             }
         }
 
@@ -153,7 +153,7 @@ final class TimestampClient {
                 for (Answer answer : answers) {
                     Grant grant = answer.response.grant();
                     if (grant != null && isConfirmed(grant, answer.response.term())) {
-                        accept(answer.nodeName, grant);
+                        acceptGrant(answer.nodeName, grant);
                         return;
                     }
                 }
@@ -163,7 +163,7 @@ final class TimestampClient {
                 }
             }
             if (unansweredCount == 0) {
-                retry();
+                retryRound();
             }
         }
 
@@ -179,7 +179,7 @@ final class TimestampClient {
             return confirmationCount > grant.voters().size() / 2;
         }
 
-        private void accept(String nodeName, Grant grant) {
+        private void acceptGrant(String nodeName, Grant grant) {
             accepted = true;
             if (batch.failedRoundCount > 0 && leaderName != null && !leaderName.equals(nodeName)) {
                 // The previous leader has failed, and so has probably lost its other partitions too.
@@ -200,7 +200,7 @@ final class TimestampClient {
             }
         }
 
-        private void retry() {
+        private void retryRound() {
             batch.failedRoundCount++;
             if (loop.getNanos() - batch.deadlineNanos < 0) {
                 loop.schedule(batch.backOff(MIN_RETRY_DELAY_NANOS, MAX_RETRY_DELAY_NANOS), new Round(batch)::start);

@@ -64,13 +64,13 @@ public final class CommitCoordinator {
             return CompletableFuture.completedFuture(new CommitResult.Committed(request.startTimestamp(), NO_INTENTS));
         }
         if (request.deadlineNanos() - loop.getNanos() <= 0) {
-            return refuse("The deadline passed before the commit began");
+            return refuseCommit("The deadline passed before the commit began");
         }
         Map<Integer, Share> shares = groupByPartition(request);
         for (int partition : shares.keySet()) {
             // A prepare record that cannot be decided would block the readers of the healthy participants.
             if (shares.size() > 1 && router.isKnownLeaderless(partition)) {
-                return refuse("Partition=%d has no leader".formatted(partition));
+                return refuseCommit("Partition=%d has no leader".formatted(partition));
             }
         }
         Attempt attempt = new Attempt(request, shares.size());
@@ -78,7 +78,7 @@ public final class CommitCoordinator {
         return attempt.result;
     }
 
-    private static CompletableFuture<CommitResult> refuse(String message) {
+    private static CompletableFuture<CommitResult> refuseCommit(String message) {
         return CompletableFuture.completedFuture(new CommitResult.Aborted(AbortReason.UNAVAILABLE, message, null));
     }
 
@@ -159,13 +159,13 @@ public final class CommitCoordinator {
                             if (error == null) {
                                 onAnswer(partition, status);
                             } else {
-                                fence(partition);
+                                fenceParticipant(partition);
                             }
                         });
             });
         }
 
-        private void fence(int partition) {
+        private void fenceParticipant(int partition) {
             recovery.fence(partition, key, request.deadlineNanos()).whenComplete((status, error) -> {
                 if (error != null) {
                     unknownCause = "partition=%d did not answer: %s"

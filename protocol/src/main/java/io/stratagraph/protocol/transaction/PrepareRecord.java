@@ -23,7 +23,7 @@ public record PrepareRecord(
         int[] participants,
         byte[] encodedMutations,
         byte[] encodedConditions) {
-    public static final Codec<PrepareRecord> CODEC = Codec.of(PrepareRecord::write, PrepareRecord::read);
+    public static final Codec<PrepareRecord> CODEC = Codec.of(PrepareRecord::writeRecord, PrepareRecord::readRecord);
     public static final Codec<List<Mutation>> MUTATIONS_CODEC = Codecs.forList(Codecs.forType(Mutation.class));
     public static final Codec<List<ReadCondition>> CONDITIONS_CODEC =
             Codecs.forList(Codecs.forType(ReadCondition.class));
@@ -45,7 +45,7 @@ public record PrepareRecord(
         return encodedMutations.length + encodedConditions.length;
     }
 
-    private static void write(ByteWriter writer, PrepareRecord record) {
+    private static void writeRecord(ByteWriter writer, PrepareRecord record) {
         TransactionKey.CODEC.encode(writer, record.key);
         writer.writeVarLong(record.key.attemptTimestamp() - record.startTimestamp);
         writer.writeVarLong(record.schemaVersion);
@@ -58,7 +58,7 @@ public record PrepareRecord(
         writer.writeBytes(record.encodedConditions);
     }
 
-    private static PrepareRecord read(ByteReader reader) {
+    private static PrepareRecord readRecord(ByteReader reader) {
         TransactionKey key = TransactionKey.CODEC.decode(reader);
         long startTimestamp = key.attemptTimestamp() - reader.readVarLong();
         long schemaVersion = reader.readVarLong();

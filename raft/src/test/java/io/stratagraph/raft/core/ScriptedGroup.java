@@ -27,7 +27,7 @@ final class ScriptedGroup {
 
     /** Starts the voters and lets the first one win the first election. */
     ScriptedGroup(String names) {
-        voters = split(names);
+        voters = splitNames(names);
         voters.forEach(name -> restart(name, new MemoryLog()));
         run(names);
         assertThat(findLeaders(names)).containsExactly(voters.getFirst());
@@ -57,7 +57,7 @@ final class ScriptedGroup {
     }
 
     List<String> findLeaders(String names) {
-        return split(names).stream()
+        return splitNames(names).stream()
                 .filter(name -> getReplica(name).getLeader() != null)
                 .toList();
     }
@@ -65,7 +65,7 @@ final class ScriptedGroup {
     /** Lets ten seconds pass for {@code names}, which reach only each other. The other replicas are paused. */
     void run(String names) {
         for (int tick = 0; tick < 200; tick++) {
-            split(names).forEach(this::tick);
+            splitNames(names).forEach(this::tick);
             deliverAmong(names);
         }
     }
@@ -124,7 +124,7 @@ final class ScriptedGroup {
         }
     }
 
-    private static List<String> split(String names) {
+    private static List<String> splitNames(String names) {
         return names.chars().mapToObj(Character::toString).toList();
     }
 

@@ -43,7 +43,7 @@ final class ChannelFile implements DiskFile {
         return disk.run("read", path, () -> {
             int total = 0;
             while (total < length) {
-                int count = channel.read(slice(target, offset + total, length - total), position + total);
+                int count = channel.read(sliceArray(target, offset + total, length - total), position + total);
                 if (count < 0) {
                     break;
                 }
@@ -58,7 +58,7 @@ final class ChannelFile implements DiskFile {
         disk.run("write", path, () -> {
             int total = 0;
             while (total < length) {
-                total += channel.write(slice(source, offset + total, length - total), position + total);
+                total += channel.write(sliceArray(source, offset + total, length - total), position + total);
             }
             return total;
         });
@@ -66,7 +66,7 @@ final class ChannelFile implements DiskFile {
 
     @Override
     public CompletableFuture<Void> preallocate(long size) {
-        return enqueue("preallocate", () -> {
+        return enqueueOperation("preallocate", () -> {
             long syncedSize = channel.size();
             for (long position = syncedSize; position < size; ) {
                 position += channel.write(ZEROS.slice(0, (int) Math.min(ZEROS.capacity(), size - position)), position);
@@ -75,7 +75,7 @@ final class ChannelFile implements DiskFile {
                     syncedSize = position;
                 }
             }
-            force();
+            forceContent();
         });
     }
 
@@ -86,7 +86,7 @@ final class ChannelFile implements DiskFile {
 
     @Override
     public CompletableFuture<Void> sync() {
-        return enqueue("sync", this::force);
+        return enqueueOperation("sync", this::forceContent);
     }
 
     @Override
@@ -94,7 +94,7 @@ final class ChannelFile implements DiskFile {
         lastOperation.whenComplete((ignored, error) -> disk.runBlocking("close", path, channel::close));
     }
 
-    private void force() throws IOException {
+    private void forceContent() throws IOException {
         channel.force(false);
         if (!isDirectoryEntrySynced) {
             disk.syncEntries();
@@ -102,12 +102,12 @@ final class ChannelFile implements DiskFile {
         }
     }
 
-    private CompletableFuture<Void> enqueue(String operation, FileDisk.IoAction action) {
+    private CompletableFuture<Void> enqueueOperation(String operation, FileDisk.IoAction action) {
         lastOperation = lastOperation.thenCompose(ignored -> disk.runBlocking(operation, path, action));
         return lastOperation.copy();
     }
 
-    private static ByteBuffer slice(byte[] array, int offset, int length) {
+    private static ByteBuffer sliceArray(byte[] array, int offset, int length) {
         return ByteBuffer.wrap(array, offset, Math.min(length, MAX_TRANSFER_BYTES));
     }
 }

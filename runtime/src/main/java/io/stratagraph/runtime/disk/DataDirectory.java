@@ -37,7 +37,7 @@ public final class DataDirectory implements AutoCloseable {
             Files.createDirectories(root.resolve("stores"));
             DurableFiles.syncPath(root);
             DurableFiles.syncPath(root.resolve(".."));
-            this.lockFile = lock(root.resolve("lock"));
+            this.lockFile = acquireLock(root.resolve("lock"));
         } catch (IOException e) {
             throw new UncheckedIOException("Cannot use the data directory %s: %s".formatted(root, e), e);
         }
@@ -75,7 +75,7 @@ public final class DataDirectory implements AutoCloseable {
                 .register(registry);
     }
 
-    private static FileChannel lock(Path path) throws IOException {
+    private static FileChannel acquireLock(Path path) throws IOException {
         FileChannel channel = FileChannel.open(path, StandardOpenOption.CREATE, StandardOpenOption.WRITE);
         try {
             if (channel.tryLock() == null) {

@@ -40,7 +40,7 @@ public final class FileDisk implements Disk {
 
     @Override
     public DiskFile open(String name) {
-        Path path = resolve(name);
+        Path path = resolvePath(name);
         return new ChannelFile(this, path, run("open", path, () -> openChannel(path)));
     }
 
@@ -55,14 +55,14 @@ public final class FileDisk implements Disk {
 
     @Override
     public CompletableFuture<Void> rename(String source, String target) {
-        Path path = resolve(source);
-        run("rename", path, () -> Files.move(path, resolve(target), StandardCopyOption.ATOMIC_MOVE));
+        Path path = resolvePath(source);
+        run("rename", path, () -> Files.move(path, resolvePath(target), StandardCopyOption.ATOMIC_MOVE));
         return runBlocking("sync", directory, this::syncEntries);
     }
 
     @Override
     public CompletableFuture<Void> delete(String name) {
-        Path path = resolve(name);
+        Path path = resolvePath(name);
         // The last close frees the blocks, which is slow; holding a handle moves that off the loop.
         FileChannel handle = run("open", path, () -> openChannel(path));
         run("delete", path, () -> Files.deleteIfExists(path));
@@ -100,7 +100,7 @@ public final class FileDisk implements Disk {
         });
     }
 
-    private Path resolve(String name) {
+    private Path resolvePath(String name) {
         return directory.resolve(checkName(name));
     }
 

@@ -126,9 +126,9 @@ final class RocksReader implements KeyValueSnapshot {
                 return false;
             }
             if (hasStarted) {
-                step();
+                advanceIterator();
             } else {
-                position();
+                seekStart();
             }
             hasStarted = true;
             isValid = iterator.isValid();
@@ -172,7 +172,7 @@ final class RocksReader implements KeyValueSnapshot {
             }
         }
 
-        private void position() {
+        private void seekStart() {
             if (seekKey == null) {
                 iterator.seekToLast();
             } else if (isReverse) {
@@ -182,7 +182,7 @@ final class RocksReader implements KeyValueSnapshot {
             }
         }
 
-        private void step() {
+        private void advanceIterator() {
             if (isReverse) {
                 iterator.prev();
             } else {

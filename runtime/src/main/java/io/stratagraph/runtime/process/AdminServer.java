@@ -112,7 +112,7 @@ final class AdminServer implements AutoCloseable {
         return registry.scrape();
     }
 
-    private static void respond(Channel channel, HttpResponseStatus status, String text) {
+    private static void sendResponse(Channel channel, HttpResponseStatus status, String text) {
         ByteBuf body = Unpooled.copiedBuffer(text, StandardCharsets.UTF_8);
         FullHttpResponse response = new DefaultFullHttpResponse(HttpVersion.HTTP_1_1, status, body);
         response.headers()
@@ -131,18 +131,19 @@ final class AdminServer implements AutoCloseable {
             Channel channel = context.channel();
             String path = request.uri().replaceFirst("\\?.*", "");
             if (request.decoderResult().isFailure()) {
-                respond(channel, HttpResponseStatus.BAD_REQUEST, "Malformed HTTP request\n");
+                sendResponse(channel, HttpResponseStatus.BAD_REQUEST, "Malformed HTTP request\n");
             } else if (!isAllowedHost(channel, request.headers().get(HttpHeaderNames.HOST, host))) {
-                respond(channel, HttpResponseStatus.FORBIDDEN, "The Host header must be localhost or an IP address\n");
+                sendResponse(
+                        channel, HttpResponseStatus.FORBIDDEN, "The Host header must be localhost or an IP address\n");
             } else if (!request.method().equals(HttpMethod.GET)
                     && !request.method().equals(HttpMethod.HEAD)) {
-                respond(channel, HttpResponseStatus.METHOD_NOT_ALLOWED, "The method must be GET\n");
+                sendResponse(channel, HttpResponseStatus.METHOD_NOT_ALLOWED, "The method must be GET\n");
             } else if (path.equals("/metrics")) {
-                respond(channel, HttpResponseStatus.OK, scrapeMetrics());
+                sendResponse(channel, HttpResponseStatus.OK, scrapeMetrics());
             } else if (path.equals("/health")) {
                 respondWithHealth(channel);
             } else {
-                respond(channel, HttpResponseStatus.NOT_FOUND, "The path must be /health or /metrics\n");
+                sendResponse(channel, HttpResponseStatus.NOT_FOUND, "The path must be /health or /metrics\n");
             }
         }
 
@@ -156,7 +157,7 @@ final class AdminServer implements AutoCloseable {
                     .get()
                     .orTimeout(HEALTH_TIMEOUT_SECONDS, TimeUnit.SECONDS)
                     .exceptionally(error -> Optional.of("not responding: " + Futures.unwrap(error)))
-                    .thenAccept(problem -> respond(
+                    .thenAccept(problem -> sendResponse(
                             channel,
                             problem.isEmpty() ? HttpResponseStatus.OK : HttpResponseStatus.SERVICE_UNAVAILABLE,
                             problem.orElse("ready") + "\n"));

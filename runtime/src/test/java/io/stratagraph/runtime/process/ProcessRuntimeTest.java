@@ -104,20 +104,20 @@ class ProcessRuntimeTest {
             AtomicBoolean isReady = new AtomicBoolean();
             NodeAddress admin =
                     process.startAdminServer(new NodeAddress("127.0.0.1", 0), runtime.getLoop(), isReady::get);
-            assertThat(get(admin, "/health", "localhost")).startsWith("HTTP/1.1 503");
+            assertThat(sendGet(admin, "/health", "localhost")).startsWith("HTTP/1.1 503");
             isReady.set(true);
-            assertThat(get(admin, "/health", admin.toString())).startsWith("HTTP/1.1 200");
-            assertThat(get(admin, "/metrics", "[::1]:80"))
+            assertThat(sendGet(admin, "/health", admin.toString())).startsWith("HTTP/1.1 200");
+            assertThat(sendGet(admin, "/metrics", "[::1]:80"))
                     .contains("stratagraph_store_level0_files{store=\"state\"} 0", "jvm_memory_used_bytes");
-            assertThat(get(admin, "/metrics", "rebound.example:80")).startsWith("HTTP/1.1 403");
+            assertThat(sendGet(admin, "/metrics", "rebound.example:80")).startsWith("HTTP/1.1 403");
             runtime.failNode("disk is full", null);
-            assertThat(get(admin, "/health", "localhost"))
+            assertThat(sendGet(admin, "/health", "localhost"))
                     .startsWith("HTTP/1.1 503")
                     .contains("disk is full");
         }
     }
 
-    private static String get(NodeAddress address, String path, String host) throws IOException {
+    private static String sendGet(NodeAddress address, String path, String host) throws IOException {
         try (Socket socket = new Socket(InetAddress.getLoopbackAddress(), address.port())) {
             String request = "GET %s HTTP/1.1\r\nHost: %s\r\n\r\n".formatted(path, host);
             socket.getOutputStream().write(request.getBytes(StandardCharsets.UTF_8));

@@ -52,8 +52,8 @@ class RpcTest {
 
     @Test
     void matchesResponsesOfAllSizesToTheirCalls() {
-        NodeAddress server = startEcho(start("secret", null));
-        NettyRuntime client = start("secret", null);
+        NodeAddress server = startEcho(startRuntime("secret", null));
+        NettyRuntime client = startRuntime("secret", null);
         SplittableRandom random = new SplittableRandom(1);
         List<byte[]> requests = new ArrayList<>();
         for (int i = 0; i < 5000; i++) {
@@ -72,9 +72,9 @@ class RpcTest {
 
     @Test
     void sendsTheMessagesOfOneIterationInOneFrame() {
-        NodeAddress server = startEcho(start("secret", null));
-        NettyRuntime client = start("secret", null);
-        call(client, server, TIMEOUT_NANOS).join();
+        NodeAddress server = startEcho(startRuntime("secret", null));
+        NettyRuntime client = startRuntime("secret", null);
+        callServer(client, server, TIMEOUT_NANOS).join();
         CompletableFuture<byte[]> last = new CompletableFuture<>();
         client.getLoop().execute(() -> {
             client.getRpc().send(server, ECHO, new byte[1]);
@@ -93,13 +93,15 @@ class RpcTest {
 
     @Test
     void passesErrorCodesToTheCaller() {
-        NettyRuntime server = start("secret", null);
+        NettyRuntime server = startRuntime("secret", null);
         server.getRpc().register(ECHO, (peer, request) -> {
             throw StratagraphException.constraintViolation("duplicate");
         });
         assertThatThrownBy(
-                        call(start("secret", null), server.getRpc().listen(ANY_PORT, ioThreadCount), TIMEOUT_NANOS)
-                                ::join)
+                        callServer(
+                                startRuntime("secret", null),
+                                server.getRpc().listen(ANY_PORT, ioThreadCount),
+                                TIMEOUT_NANOS)::join)
                 .cause()
                 .isInstanceOf(StratagraphException.class)
                 .hasMessage("CONSTRAINT_VIOLATION: duplicate");
@@ -107,25 +109,25 @@ class RpcTest {
 
     @Test
     void reportsWhatTheCallerMayConclude() {
-        NettyRuntime server = start("secret", null);
-        NettyRuntime client = start("secret", null);
+        NettyRuntime server = startRuntime("secret", null);
+        NettyRuntime client = startRuntime("secret", null);
         NodeAddress address = server.getRpc().listen(ANY_PORT, ioThreadCount);
         CompletableFuture<NodeAddress> closed = new CompletableFuture<>();
         client.getRpc().addOutboundCloseListener(closed::complete);
-        assertFailsAs(RpcException.Kind.NOT_SENT, call(client, address, TIMEOUT_NANOS));
+        assertFailsAs(RpcException.Kind.NOT_SENT, callServer(client, address, TIMEOUT_NANOS));
         server.getRpc().register(ECHO, (peer, request) -> new CompletableFuture<>());
-        CompletableFuture<byte[]> unanswered = call(client, address, TIMEOUT_NANOS);
-        assertFailsAs(RpcException.Kind.TIMEOUT, call(client, address, 1));
+        CompletableFuture<byte[]> unanswered = callServer(client, address, TIMEOUT_NANOS);
+        assertFailsAs(RpcException.Kind.TIMEOUT, callServer(client, address, 1));
         server.failNode("disk is full", null);
         assertFailsAs(RpcException.Kind.CONNECTION_LOST, unanswered);
         assertThat(closed.join()).isEqualTo(address);
-        assertFailsAs(RpcException.Kind.NOT_SENT, call(client, address, TIMEOUT_NANOS));
+        assertFailsAs(RpcException.Kind.NOT_SENT, callServer(client, address, TIMEOUT_NANOS));
     }
 
     @Test
     void refusesAWrongSecret() {
-        NodeAddress server = startEcho(start("secret", null));
-        CompletableFuture<byte[]> call = call(start("other secret", null), server, TIMEOUT_NANOS);
+        NodeAddress server = startEcho(startRuntime("secret", null));
+        CompletableFuture<byte[]> call = callServer(startRuntime("other secret", null), server, TIMEOUT_NANOS);
         assertFailsAs(RpcException.Kind.NOT_SENT, call);
         assertThat(call.exceptionNow()).hasMessageContaining("different cluster secret");
         assertThat(requestCount).hasValue(0);
@@ -139,26 +141,28 @@ class RpcTest {
                 new TlsFiles(foreign.certificateChain(), foreign.privateKey(), trusted.trustedCertificates());
         TlsFiles distrustingClient =
                 new TlsFiles(trusted.certificateChain(), trusted.privateKey(), foreign.trustedCertificates());
-        NodeAddress server = startEcho(start("secret", trusted));
+        NodeAddress server = startEcho(startRuntime("secret", trusted));
         for (NettyRuntime client : List.of(
-                start("secret", untrustedClient),
-                start("secret", distrustingClient),
-                start("secret", null),
-                start("other secret", trusted))) {
-            assertFailsAs(RpcException.Kind.NOT_SENT, call(client, server, TIMEOUT_NANOS));
+                startRuntime("secret", untrustedClient),
+                startRuntime("secret", distrustingClient),
+                startRuntime("secret", null),
+                startRuntime("other secret", trusted))) {
+            assertFailsAs(RpcException.Kind.NOT_SENT, callServer(client, server, TIMEOUT_NANOS));
         }
         assertThat(requestCount).hasValue(0);
-        assertThat(call(start("secret", trusted), server, TIMEOUT_NANOS).join()).hasSize(1);
+        assertThat(callServer(startRuntime("secret", trusted), server, TIMEOUT_NANOS)
+                        .join())
+                .hasSize(1);
     }
 
     @Test
     void tlsRefusesACertificateForAnotherHost() throws Exception {
         TlsFiles files = TestCertificates.create(directory, "other-host", "192.0.2.1");
-        NodeAddress server = startEcho(start("secret", files));
-        assertFailsAs(RpcException.Kind.NOT_SENT, call(start("secret", files), server, TIMEOUT_NANOS));
+        NodeAddress server = startEcho(startRuntime("secret", files));
+        assertFailsAs(RpcException.Kind.NOT_SENT, callServer(startRuntime("secret", files), server, TIMEOUT_NANOS));
     }
 
-    private NettyRuntime start(String secret, TlsFiles tls) {
+    private NettyRuntime startRuntime(String secret, TlsFiles tls) {
         ProcessRuntime process =
                 new ProcessRuntime(new RuntimeOptions(secret.getBytes(StandardCharsets.UTF_8), tls, 0));
         processes.add(process);
@@ -173,7 +177,7 @@ class RpcTest {
         return server.getRpc().listen(ANY_PORT, ioThreadCount);
     }
 
-    private static CompletableFuture<byte[]> call(NettyRuntime client, NodeAddress server, long timeoutNanos) {
+    private static CompletableFuture<byte[]> callServer(NettyRuntime client, NodeAddress server, long timeoutNanos) {
         return Futures.callOnLoop(
                 client.getLoop(), () -> client.getRpc().call(server, ECHO, new byte[1], timeoutNanos));
     }

@@ -78,7 +78,7 @@ final class MetadataLeader {
         MetadataState state = stateSupplier.get();
         long timestamp = oracle.issue(request.floor(), state.reservedTimestamp(), loop.getNanos());
         if (oracle.needsReservation(state.reservedTimestamp()) && reservation.isDone()) {
-            reservation = replicate(new MetadataCommand.ReserveTimestamps(oracle.getNextReservation()));
+            reservation = replicateCommand(new MetadataCommand.ReserveTimestamps(oracle.getNextReservation()));
         }
         if (timestamp == TimestampOracle.EXHAUSTED) {
             return reservation.thenCompose(ignored -> grantTimestamp(request));
@@ -205,7 +205,7 @@ final class MetadataLeader {
             map = update.function.apply(map);
         }
         updateInFlight = true;
-        CompletableFuture<ClusterMap> stored = replicate(
+        CompletableFuture<ClusterMap> stored = replicateCommand(
                         new MetadataCommand.ReplaceMap(map.withVersion(map.version() + 1)))
                 .thenApply(index -> stateSupplier.get().map());
         updates.forEach(update -> Futures.forward(stored, update.result));
@@ -216,7 +216,7 @@ final class MetadataLeader {
     }
 
     /** Every metadata command may be repeated, so an unknown outcome is retryable. */
-    private CompletableFuture<Long> replicate(MetadataCommand command) {
+    private CompletableFuture<Long> replicateCommand(MetadataCommand command) {
         CompletableFuture<Long> applied = closed
                 ? CompletableFuture.failedFuture(createNotLeaderError(config))
                 : group.replicate(MetadataCommand.CODEC.toBytes(command));

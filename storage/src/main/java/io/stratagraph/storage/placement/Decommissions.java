@@ -33,9 +33,10 @@ public final class Decommissions {
             return map.withDecommission(nodeName, State.REMOVED);
         }
         ClusterMap next = map.withDecommission(nodeName, isDown ? State.LOST : State.DRAINING);
-        String obstacle = findObstacle(next, node.role());
-        if (obstacle != null && !isDown) {
-            throw StratagraphException.invalidRequest("Cannot decommission node=%s. %s".formatted(nodeName, obstacle));
+        String blockingReason = findBlockingReason(next, node.role());
+        if (blockingReason != null && !isDown) {
+            throw StratagraphException.invalidRequest(
+                    "Cannot decommission node=%s. %s".formatted(nodeName, blockingReason));
         }
         for (PartitionPlacement partition : next.partitions()) {
             if (partition.replicas().stream().allMatch(name -> next.findDecommissionState(name) == State.LOST)) {
@@ -52,7 +53,7 @@ public final class Decommissions {
         return new DecommissionProgress(
                 Objects.requireNonNull(map.findDecommissionState(nodeName)),
                 map.findPlacements(nodeName).size(),
-                node == null ? null : findObstacle(map, node.role()));
+                node == null ? null : findBlockingReason(map, node.role()));
     }
 
     static int countRemainingNodes(ClusterMap map, NodeRole role) {
@@ -61,7 +62,7 @@ public final class Decommissions {
                 .count();
     }
 
-    private static @Nullable String findObstacle(ClusterMap map, NodeRole role) {
+    private static @Nullable String findBlockingReason(ClusterMap map, NodeRole role) {
         int requiredCount = role == NodeRole.STORAGE ? map.replicaCount() : map.indexReplicaCount();
         int remainingCount = countRemainingNodes(map, role);
         return remainingCount >= requiredCount

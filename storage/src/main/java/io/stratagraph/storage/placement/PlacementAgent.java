@@ -60,7 +60,7 @@ public final class PlacementAgent implements AutoCloseable {
         this.view = view;
         this.host = host;
         this.requestCounts = requestCounts;
-        this.timer = loop.scheduleRepeating(TimeUnit.SECONDS.toNanos(1) / TICKS_PER_SECOND, this::tick);
+        this.timer = loop.scheduleRepeating(TimeUnit.SECONDS.toNanos(1) / TICKS_PER_SECOND, this::runTick);
     }
 
     public List<NodeStatus.Replica> describeReplicas() {
@@ -103,7 +103,7 @@ public final class PlacementAgent implements AutoCloseable {
                 getState(group).requestRate);
     }
 
-    private void tick() {
+    private void runTick() {
         ClusterMap map = view.getMap();
         if (!map.isPlaced()) {
             return;

@@ -23,7 +23,7 @@ class InitialPlacementTest {
     void spreadsReplicasOverZonesAndLeadersOverNodes(
             @ForAll @IntRange(min = 1, max = 20) int nodesPerZone, @ForAll @IntRange(min = 2, max = 9) int indexCount) {
         int storageCount = nodesPerZone * ZONE_COUNT;
-        ClusterMap map = place(ClusterShape.of(storageCount, indexCount, 3), storageCount, nodesPerZone);
+        ClusterMap map = createPlacement(ClusterShape.of(storageCount, indexCount, 3), storageCount, nodesPerZone);
 
         assertThat(map.partitions())
                 .hasSize(2 * storageCount)
@@ -45,10 +45,10 @@ class InitialPlacementTest {
 
     @Test
     void waitsForEveryNodeOfTheShape() {
-        assertThat(place(ClusterShape.of(4, 2, 3), 3, 1).isPlaced()).isFalse();
+        assertThat(createPlacement(ClusterShape.of(4, 2, 3), 3, 1).isPlaced()).isFalse();
     }
 
-    private static ClusterMap place(ClusterShape shape, int registeredStorageCount, int nodesPerZone) {
+    private static ClusterMap createPlacement(ClusterShape shape, int registeredStorageCount, int nodesPerZone) {
         ClusterMap map = ClusterMap.EMPTY;
         for (int number = 0; number < registeredStorageCount; number++) {
             map = map.withNode(createNode(NodeRole.STORAGE, number, "zone" + number / nodesPerZone));

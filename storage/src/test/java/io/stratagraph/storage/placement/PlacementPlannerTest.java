@@ -57,7 +57,7 @@ class PlacementPlannerTest {
         return new ClusterHealth(up, failed, ids, ids, ids);
     }
 
-    private static ClusterMap converge(ClusterMap map, String... failedNodes) {
+    private static ClusterMap planUntilStable(ClusterMap map, String... failedNodes) {
         for (int round = 0; round < 200; round++) {
             ClusterMap next = PlacementPlanner.planNextMap(map, createHealth(map, failedNodes), null);
             if (next.equals(map)) {
@@ -74,7 +74,7 @@ class PlacementPlannerTest {
     void movesOnlyTheReplicasThatNewNodesNeed(
             @ForAll @IntRange(min = 3, max = 60) int nodeCount, @ForAll @IntRange(min = 0, max = 8) int addedCount) {
         ClusterMap before = createMap(nodeCount, 2, 1);
-        ClusterMap after = converge(addNodes(before, NodeRole.STORAGE, addedCount, 1));
+        ClusterMap after = planUntilStable(addNodes(before, NodeRole.STORAGE, addedCount, 1));
         PlacementAssertions.assertReplicasBalanced(after);
         PlacementAssertions.assertLeadersBalanced(after);
         assertThat(after.partitions())
@@ -87,7 +87,7 @@ class PlacementPlannerTest {
 
     @Property(tries = 40, seed = "1")
     void spreadsReplicasOverZonesThatAppearLater(@ForAll @IntRange(min = 3, max = 20) int nodeCount) {
-        ClusterMap map = converge(addNodes(createMap(nodeCount, 2, 1), NodeRole.STORAGE, 6, 3), "storage1");
+        ClusterMap map = planUntilStable(addNodes(createMap(nodeCount, 2, 1), NodeRole.STORAGE, 6, 3), "storage1");
         IntStream.range(-1, map.getPartitionCount())
                 .forEach(partition -> assertThat(map.getPlacement(partition).replicas().stream()
                                 .map(name -> map.findNode(name).zone())
@@ -97,7 +97,7 @@ class PlacementPlannerTest {
 
     @Test
     void keepsReplicaOfFailedNodeThatHasNowhereToGo() {
-        ClusterMap map = converge(createMap(3, 2, 1), "storage1", "index1");
+        ClusterMap map = planUntilStable(createMap(3, 2, 1), "storage1", "index1");
         assertThat(map.findPlacements("storage1")).hasSize(7);
         assertThat(map.findPlacements("index1")).hasSize(1);
         assertThat(map.partitions())
@@ -114,26 +114,26 @@ class PlacementPlannerTest {
             map = PlacementPlanner.planNextMap(map, health, null);
         }
         assertThat(map.findPlacements("storage1")).hasSize(replicaCount);
-        assertThat(converge(map).findDecommissionState("storage1")).isEqualTo(Decommission.State.REMOVED);
+        assertThat(planUntilStable(map).findDecommissionState("storage1")).isEqualTo(Decommission.State.REMOVED);
     }
 
     @Test
     void placesIndexReplicasOnAddedNodesAndOffLeavingOnes() {
-        ClusterMap map = converge(createMap(3, 4, 1), "index1");
+        ClusterMap map = planUntilStable(createMap(3, 4, 1), "index1");
         assertThat(map.shards())
                 .allMatch(shard ->
                         shard.replicas().size() == 2 && !shard.replicas().contains("index1"));
-        map = converge(addNodes(map, NodeRole.INDEX, 1, 1));
+        map = planUntilStable(addNodes(map, NodeRole.INDEX, 1, 1));
         assertThat(map.shards().stream().map(ShardPlacement::replicas).flatMap(List::stream))
                 .containsExactlyInAnyOrder("index1", "index2", "index3", "index4", "index5");
-        map = converge(Decommissions.decommissionNode(map, "index2", false));
+        map = planUntilStable(Decommissions.decommissionNode(map, "index2", false));
         assertThat(map.shards().stream().map(ShardPlacement::replicas).flatMap(List::stream))
                 .containsExactlyInAnyOrder("index1", "index3", "index4", "index5");
     }
 
     @Test
     void separatesTwoBusyLeadersAndThenStops() {
-        ClusterMap map = converge(createMap(3, 2, 1));
+        ClusterMap map = planUntilStable(createMap(3, 2, 1));
         for (int round = 0; round < 2; round++) {
             ClusterMap next = PlacementPlanner.planNextMap(map, createHealth(map), id -> id % 3 == 0 ? 9000 : 1000);
             assertThat(next.equals(map)).isEqualTo(round == 1);

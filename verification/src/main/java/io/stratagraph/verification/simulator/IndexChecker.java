@@ -44,7 +44,7 @@ final class IndexChecker {
     /** Waits up to 10 s for a clean {@code index verify}, which triggers no pull, with no replica still rebuilding. */
     void waitUntilExact() {
         waitUntilNoProblem("P4: the index differs from storage", () -> {
-            VerificationReport report = call(front -> new IndexVerifier(front.runtime(), front.view()).verify());
+            VerificationReport report = callFront(front -> new IndexVerifier(front.runtime(), front.view()).verify());
             return report.clean() ? report.rebuilding() : report.replicas();
         });
     }
@@ -69,7 +69,7 @@ final class IndexChecker {
     }
 
     private void compareAllReplicas(List<VertexRecord> vertices) {
-        long timestamp = call(front -> front.view().getTimestamp());
+        long timestamp = callFront(front -> front.view().getTimestamp());
         ClusterMap map = cluster.getReadyFronts().getFirst().view().getMap();
         for (ShardPlacement shard : map.shards()) {
             for (IndexDefinition index : map.schema().indexes()) {
@@ -107,7 +107,7 @@ final class IndexChecker {
 
     private List<String> readPostings(String replica, SearchRequest request) {
         NodeAddress address = cluster.getNode(replica).getMachine().getAddress();
-        SearchResponse response = call(front ->
+        SearchResponse response = callFront(front ->
                 front.runtime().getRpc().call(address, IndexMethods.SEARCH, request, CONVERGENCE_TIMEOUT.toNanos()));
         if (!(response instanceof SearchPage page)) {
             throw StratagraphException.retryable(replica + " answered " + response);
@@ -122,7 +122,7 @@ final class IndexChecker {
         return vertex + ":" + HexFormat.of().formatHex(key);
     }
 
-    private <T> T call(Function<FrontProcess, CompletableFuture<T>> operation) {
+    private <T> T callFront(Function<FrontProcess, CompletableFuture<T>> operation) {
         return simulation.await(cluster.getReadyFronts().getFirst().call(operation));
     }
 }

@@ -93,7 +93,7 @@ public final class SeedRun {
         schemaOperator.installSchema();
         waitForSchema();
         inspectReplicas();
-        execute(workload.createAccounts());
+        executeOperation(workload.createAccounts());
         FaultInjector faults = runWithFaults();
         log.accept("phase: recovery");
         cluster.waitUntilEmpty("these requests have not ended", RECOVERY_TIMEOUT, clients::getRunningRequests);
@@ -105,7 +105,8 @@ public final class SeedRun {
         for (int count = 0;
                 count < MIN_PROGRESS_REQUEST_COUNT || history.getSuccessCount() < MIN_SUCCESS_COUNT;
                 count++) {
-            execute(count % MIN_PROGRESS_REQUEST_COUNT == 0 ? workload.createAccounts() : workload.drawOperation());
+            executeOperation(
+                    count % MIN_PROGRESS_REQUEST_COUNT == 0 ? workload.createAccounts() : workload.drawOperation());
         }
         log.accept("phase: final checks");
         checkFinalState();
@@ -167,24 +168,24 @@ public final class SeedRun {
 
     /** Dropping every vertex at the end shows that no lock is stuck, and then that no posting or edge half remains. */
     private void checkFinalState() {
-        execute(workload.readEverything());
+        executeOperation(workload.readEverything());
         indexChecker.waitUntilExact();
         indexChecker.comparePostings(
-                read(transaction -> transaction.findVertices(Accounts.createQuery(), null, Integer.MAX_VALUE)));
-        execute(workload.dropEverything());
-        execute(workload.readEverything());
-        new HistoryChecker(history, commits, read(RecordedTransaction::readReceipts)).check();
+                runQuery(transaction -> transaction.findVertices(Accounts.createQuery(), null, Integer.MAX_VALUE)));
+        executeOperation(workload.dropEverything());
+        executeOperation(workload.readEverything());
+        new HistoryChecker(history, commits, runQuery(RecordedTransaction::readReceipts)).check();
     }
 
-    private <T> T read(Function<RecordedTransaction, CompletableFuture<T>> query) {
+    private <T> T runQuery(Function<RecordedTransaction, CompletableFuture<T>> query) {
         CompletableFuture<T> result = new CompletableFuture<>();
-        execute(Operation.read(
+        executeOperation(Operation.read(
                 "final read", transaction -> query.apply(transaction).thenAccept(result::complete)));
         return simulation.await(result);
     }
 
     /** Runs one request in a cluster without faults. */
-    private void execute(Operation operation) {
+    private void executeOperation(Operation operation) {
         List<FrontProcess> fronts = cluster.getReadyFronts();
         Request request = simulation.await(clients.send(fronts.get(random.nextInt(fronts.size())), operation));
         if (request.getErrorCode() == ErrorCode.RETRYABLE || request.getErrorCode() == ErrorCode.UNKNOWN_OUTCOME) {

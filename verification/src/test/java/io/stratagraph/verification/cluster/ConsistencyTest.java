@@ -56,7 +56,7 @@ class ConsistencyTest {
     void searchOnAnotherFrontServerIsNeverStale() throws Exception {
         int clientCount = 10;
         int roundsPerClient = 1_000;
-        List<Integer> completedRounds = race(clientCount, client -> {
+        List<Integer> completedRounds = raceClients(clientCount, client -> {
             String card = "card-" + client;
             getFront(client)
                     .addV("card")
@@ -83,7 +83,7 @@ class ConsistencyTest {
     @Test
     void racingAddVLeavesOneAccount() throws Exception {
         String email = "add@example.test";
-        List<String> outcomes = race(
+        List<String> outcomes = raceClients(
                 RACING_CLIENT_COUNT,
                 client -> getOutcome(() -> getFront(client)
                         .addV("account")
@@ -97,7 +97,7 @@ class ConsistencyTest {
     @Test
     void racingMergeVLeavesOneAccount() throws Exception {
         String email = "merge@example.test";
-        List<Object> ids = race(
+        List<Object> ids = raceClients(
                 RACING_CLIENT_COUNT,
                 client -> getFront(client)
                         .mergeV(Map.<Object, Object>of(T.label, "account", "email", email))
@@ -112,7 +112,7 @@ class ConsistencyTest {
     @SuppressWarnings("unchecked")
     void racingCoalesceLeavesOneAccount() throws Exception {
         String email = "coalesce@example.test";
-        List<Object> ids = race(
+        List<Object> ids = raceClients(
                 RACING_CLIENT_COUNT,
                 client -> getFront(client)
                         .V()
@@ -159,7 +159,7 @@ class ConsistencyTest {
                     () -> getFront(1).V(id).property("email", id + "/new").iterate(),
                     () -> getFront(0).V(id).property("note", "late").iterate());
 
-            assertThat(race(writes.size(), client -> getOutcome(writes.get(client))))
+            assertThat(raceClients(writes.size(), client -> getOutcome(writes.get(client))))
                     .containsOnly("OK");
 
             assertThat(g.V(id).toList()).isEmpty();
@@ -199,7 +199,7 @@ class ConsistencyTest {
         }
     }
 
-    private static <R> List<R> race(int clientCount, IntFunction<R> client) throws Exception {
+    private static <R> List<R> raceClients(int clientCount, IntFunction<R> client) throws Exception {
         CyclicBarrier start = new CyclicBarrier(clientCount);
         try (ExecutorService threads = Executors.newFixedThreadPool(clientCount)) {
             List<Future<R>> futures = IntStream.range(0, clientCount)

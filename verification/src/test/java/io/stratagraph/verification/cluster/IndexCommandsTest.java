@@ -28,11 +28,12 @@ class IndexCommandsTest {
                             + ".addV('device').property(id, 'c').property('ip', '192.0.2.200')");
             cluster.applySchema(SCHEMA);
             assertThat(cluster.runSuccessfully("schema", "show")).isEqualToNormalizingNewlines(SCHEMA);
-            assertThat(search(cluster, "'property': 'ip', 'cidr': '192.0.2.128/25'"))
+            assertThat(runSearch(cluster, "'property': 'ip', 'cidr': '192.0.2.128/25'"))
                     .isEqualTo("c");
-            assertThat(search(cluster, "'property': 'name', 'fuzzy': 'fone phon'"))
+            assertThat(runSearch(cluster, "'property': 'name', 'fuzzy': 'fone phon'"))
                     .isEmpty();
-            assertThat(search(cluster, "'property': 'name', 'fuzzy': 'phoen'")).isEqualTo("a");
+            assertThat(runSearch(cluster, "'property': 'name', 'fuzzy': 'phoen'"))
+                    .isEqualTo("a");
 
             Path unique = Files.writeString(
                     directory.resolve("unique.yaml"), SCHEMA.replace("type: ip", "type: ip, unique: true"));
@@ -52,7 +53,7 @@ class IndexCommandsTest {
         }
     }
 
-    private static String search(TestCluster cluster, String parameters) {
+    private static String runSearch(TestCluster cluster, String parameters) {
         return cluster.runSuccessfully("query", "g.call('search', ['label': 'device', %s]).id()".formatted(parameters))
                 .strip();
     }

@@ -110,7 +110,7 @@ class AccessTest {
     }
 
     /** Sends {@code script} several times at once, so that some requests wait for the authentication of the first. */
-    private static void submit(String user, String password, String script) {
+    private static void submitScript(String user, String password, String script) {
         Cluster driver = openDriver(user, password);
         try {
             Client client = driver.connect();
@@ -123,17 +123,17 @@ class AccessTest {
         }
     }
 
-    private static String[] authorize(String user, String password) {
+    private static String[] createAuthorizationHeader(String user, String password) {
         byte[] pair = (user + ":" + password).getBytes(StandardCharsets.UTF_8);
         return new String[] {"Authorization", "Basic " + Base64.getEncoder().encodeToString(pair)};
     }
 
     @Test
     void authenticatesDriversBySasl() {
-        submit("read", PASSWORD, "g.V().count()");
-        submit("write", PASSWORD, "g.addV()");
-        assertRefused(401, () -> submit("write", "wrong-password", "g.V()"));
-        assertRefused(401, () -> submit("nobody", PASSWORD, "g.V()"));
+        submitScript("read", PASSWORD, "g.V().count()");
+        submitScript("write", PASSWORD, "g.addV()");
+        assertRefused(401, () -> submitScript("write", "wrong-password", "g.V()"));
+        assertRefused(401, () -> submitScript("nobody", PASSWORD, "g.V()"));
     }
 
     @Test
@@ -163,16 +163,19 @@ class AccessTest {
         usersByName.compute(
                 name, (_, _) -> role == null ? null : new UserFile.User(name, role, PasswordHash.create(PASSWORD)));
         UserFile.write(users, usersByName.values());
-        while (https.postScript("g.addV()", authorize(name, PASSWORD)).statusCode() != expectedStatus) {
+        while (https.postScript("g.addV()", createAuthorizationHeader(name, PASSWORD))
+                        .statusCode()
+                != expectedStatus) {
             Thread.sleep(100);
         }
     }
 
     @Test
     void authenticatesHttpByBasic() throws Exception {
-        assertThat(https.postScript("g.V()", authorize("read", PASSWORD)).statusCode())
+        assertThat(https.postScript("g.V()", createAuthorizationHeader("read", PASSWORD))
+                        .statusCode())
                 .isEqualTo(200);
-        assertThat(https.postScript("g.V()", authorize("read", "wrong-password"))
+        assertThat(https.postScript("g.V()", createAuthorizationHeader("read", "wrong-password"))
                         .statusCode())
                 .isEqualTo(401);
         assertThat(https.postScript("g.V()").statusCode()).isEqualTo(401);
@@ -183,13 +186,13 @@ class AccessTest {
 
     @Test
     void refusesWhatTheRoleDoesNotAllow() throws Exception {
-        assertRefused(403, () -> submit("read", PASSWORD, "g.V().where(sideEffect(drop()))"))
+        assertRefused(403, () -> submitScript("read", PASSWORD, "g.V().where(sideEffect(drop()))"))
                 .contains("role write");
-        assertRefused(403, () -> submit("read", PASSWORD, "g.inject(g.addV().next())"));
-        assertThat(https.post("/admin/schema/apply", "{}", authorize("write", PASSWORD))
+        assertRefused(403, () -> submitScript("read", PASSWORD, "g.inject(g.addV().next())"));
+        assertThat(https.post("/admin/schema/apply", "{}", createAuthorizationHeader("write", PASSWORD))
                         .statusCode())
                 .isEqualTo(403);
-        assertThat(https.post("/admin/schema/apply", "{}", authorize("admin", PASSWORD))
+        assertThat(https.post("/admin/schema/apply", "{}", createAuthorizationHeader("admin", PASSWORD))
                         .statusCode())
                 .isNotIn(401, 403, 404);
     }

@@ -80,7 +80,7 @@ class ProtocolTest {
         return Cluster.build(endpoint.host()).port(endpoint.port());
     }
 
-    private static List<Object> submit(String script) {
+    private static List<Object> submitScript(String script) {
         return client.submit(script).all().join().stream()
                 .map(Result::getObject)
                 .toList();
@@ -134,19 +134,19 @@ class ProtocolTest {
                         .one()
                         .getLong())
                 .isOne();
-        assertThat(submit("''")).containsExactly("");
-        assertThat(submit("g.inject(1, 1, 2).barrier()")).containsExactly(1, 1, 2);
-        assertThat(submit("g.inject(1, 2, 3).next(2)")).containsExactly(1, 2);
-        assertThat(submit("g.V('missing').hasNext()")).containsExactly(false);
+        assertThat(submitScript("''")).containsExactly("");
+        assertThat(submitScript("g.inject(1, 1, 2).barrier()")).containsExactly(1, 1, 2);
+        assertThat(submitScript("g.inject(1, 2, 3).next(2)")).containsExactly(1, 2);
+        assertThat(submitScript("g.V('missing').hasNext()")).containsExactly(false);
         assertThat(
-                        submit(
+                        submitScript(
                                 "g.addV().property(id, 's').iterate(); g.addE('self').from(g.V('s').next()).to(V('s')).label()"))
                 .containsExactly("self");
     }
 
     @Test
     void appliesNothingOfAScriptThatFails() {
-        assertRefused(595, () -> submit("g.addV().property(id, 'lost').iterate(); g.inject(1).fail('stop')"))
+        assertRefused(595, () -> submitScript("g.addV().property(id, 'lost').iterate(); g.inject(1).fail('stop')"))
                 .isEqualTo("INVALID_REQUEST: stop");
         assertThat(g.V("lost").hasNext()).isFalse();
     }
@@ -177,7 +177,7 @@ class ProtocolTest {
     @Test
     void appliesAWriteOncePerIdempotencyKeyAcrossFrontServers() throws Exception {
         String script = "g.with('idempotencyKey', 'payment-1').V('ann').addE('paid').to(V('ann')).id()";
-        Object firstId = submit(script).getFirst();
+        Object firstId = submitScript(script).getFirst();
         assertThat(HttpProbe.of(cluster.getEndpoint(1)).query(script).get(0).asText())
                 .isEqualTo(firstId);
         assertThat(g.V("ann").outE("paid").count().next()).isOne();
@@ -185,13 +185,14 @@ class ProtocolTest {
 
     @Test
     void searchesByService() {
-        assertThat(submit("g.call('search', ['label': 'device', 'property': 'ip', 'cidr': '192.0.2.0/25']).id()"))
+        assertThat(submitScript("g.call('search', ['label': 'device', 'property': 'ip', 'cidr': '192.0.2.0/25']).id()"))
                 .containsExactly("phone");
     }
 
     @Test
     void explainsIndexAndPushdown() {
-        assertThat(submit("g.V().has('account', 'score', gt(0)).outE('paid').has('amount', gt(5)).limit(3).explain()")
+        assertThat(submitScript(
+                                "g.V().has('account', 'score', gt(0)).outE('paid').has('amount', gt(5)).limit(3).explain()")
                         .getFirst()
                         .toString())
                 .contains("account.score", "label paid, amount gt, limit 3");
@@ -207,9 +208,9 @@ class ProtocolTest {
     void logsSlowQueriesWithoutValues() throws Exception {
         assertRefused(
                 596,
-                () -> submit("g.with('evaluationTimeout', 1100).inject('a' , 'secret-value').concat('" + "a".repeat(80)
-                        + "!').is(regex('(.*a){30}$'))"));
-        submit("''");
+                () -> submitScript("g.with('evaluationTimeout', 1100).inject('a' , 'secret-value').concat('"
+                        + "a".repeat(80) + "!').is(regex('(.*a){30}$'))"));
+        submitScript("''");
         assertThat(Files.readString(cluster.getCluster().getDirectory().resolve("logs/front1.log")))
                 .contains("g.inject(?,?).concat(?).is(regex(?))")
                 .doesNotContain("secret-value");

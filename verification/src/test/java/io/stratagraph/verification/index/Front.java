@@ -141,7 +141,7 @@ public final class Front {
     }
 
     public <T> CompletableFuture<T> startTransaction(Function<GraphTransaction, CompletableFuture<T>> body) {
-        return start(() -> transactions.runWrite(getDeadlineNanos(), body));
+        return startOperation(() -> transactions.runWrite(getDeadlineNanos(), body));
     }
 
     /** Returns the ids of the vertices whose value equals {@code value}. */
@@ -151,7 +151,7 @@ public final class Front {
 
     CompletableFuture<List<Long>> startFind(Object value) {
         VertexQuery query = createQuery(PropertyFilter.of(KEY, Operator.EQ, value));
-        return start(() -> transactions.runRead(
+        return startOperation(() -> transactions.runRead(
                         getDeadlineNanos(),
                         transaction -> search(transaction, reader -> reader.planSearch(query), Integer.MAX_VALUE)))
                 .thenApply(Front::getIds);
@@ -192,7 +192,7 @@ public final class Front {
     }
 
     <Q, R> CompletableFuture<R> startCall(SimulatedNode target, RpcMethod<Q, R> method, Q request) {
-        return start(() -> runtime.getRpc().call(target.getAddress(), method, request, TIMEOUT.toNanos()));
+        return startOperation(() -> runtime.getRpc().call(target.getAddress(), method, request, TIMEOUT.toNanos()));
     }
 
     Executor getLoop() {
@@ -200,10 +200,10 @@ public final class Front {
     }
 
     <T> T run(Supplier<CompletableFuture<T>> operation) {
-        return simulation.await(start(operation));
+        return simulation.await(startOperation(operation));
     }
 
-    private <T> CompletableFuture<T> start(Supplier<CompletableFuture<T>> operation) {
+    private <T> CompletableFuture<T> startOperation(Supplier<CompletableFuture<T>> operation) {
         return Futures.callOnLoop(runtime.getLoop(), operation);
     }
 

@@ -42,7 +42,7 @@ class IndexSearchTest {
     void answersAsFilterOverAllVerticesDoes() {
         front.applySchema(
                 Front.createIndex(KEY, IndexType.DOUBLE, false), Front.createIndex(TAG_KEY, IndexType.STRING, false));
-        front.addVertices(VERTEX_COUNT, id -> choose(NUMBERS));
+        front.addVertices(VERTEX_COUNT, id -> chooseOne(NUMBERS));
         for (int round = 0; round < 150; round++) {
             changeRandomVertices();
             VertexQuery query = Front.createQuery(Stream.generate(this::createFilter)
@@ -170,7 +170,7 @@ class IndexSearchTest {
         front.write(transaction -> {
             for (long id : ids) {
                 boolean changesTags = random.nextInt(3) > 0;
-                Object[] values = Stream.generate(() -> choose(changesTags ? TAGS : NUMBERS))
+                Object[] values = Stream.generate(() -> chooseOne(changesTags ? TAGS : NUMBERS))
                         .limit(random.nextInt(changesTags ? 4 : 2))
                         .toArray();
                 transaction.setProperty(ElementId.of(id), changesTags ? TAG_KEY : KEY, Front.toProperties(values));
@@ -183,13 +183,13 @@ class IndexSearchTest {
         List<Object> operands = filtersTags ? TAGS : NUMBERS;
         List<ValuePredicate> predicates = new ArrayList<>();
         for (int remaining = 1 + random.nextInt(2); remaining > 0; remaining--) {
-            Operator operator = choose(List.of(Operator.values()));
+            Operator operator = chooseOne(List.of(Operator.values()));
             predicates.add(new ValuePredicate(
                     operator,
                     switch (operator) {
-                        case WITHIN, WITHOUT -> List.of(choose(operands), choose(operands), choose(TAGS));
-                        case STARTING_WITH -> choose(TAGS);
-                        default -> choose(operands);
+                        case WITHIN, WITHOUT -> List.of(chooseOne(operands), chooseOne(operands), chooseOne(TAGS));
+                        case STARTING_WITH -> chooseOne(TAGS);
+                        default -> chooseOne(operands);
                     }));
         }
         return new PropertyFilter(filtersTags ? TAG_KEY : KEY, predicates);
@@ -203,7 +203,7 @@ class IndexSearchTest {
                 .toList();
     }
 
-    private <T> T choose(List<T> choices) {
+    private <T> T chooseOne(List<T> choices) {
         return choices.get(random.nextInt(choices.size()));
     }
 

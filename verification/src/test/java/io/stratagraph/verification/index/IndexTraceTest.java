@@ -40,9 +40,9 @@ class IndexTraceTest {
         front.set(0, "B");
         IntentBatch log = readLog(cluster.getLeader(0));
 
-        push(new IntentBatch(0, 2, log.records().subList(1, 3)));
+        pushIntents(new IntentBatch(0, 2, log.records().subList(1, 3)));
         cluster.runForSeconds(70);
-        push(new IntentBatch(0, 1, log.records().subList(0, 1)));
+        pushIntents(new IntentBatch(0, 1, log.records().subList(0, 1)));
 
         front.assertAllReplicasExact();
         pulls.release();
@@ -61,7 +61,7 @@ class IndexTraceTest {
         replica.resume();
         cluster.simulation.runUntil(() -> cluster.getCount(replica, "rebuilds") == 1);
 
-        push(delayed);
+        pushIntents(delayed);
         scans.release();
 
         cluster.waitUntilReady();
@@ -77,7 +77,7 @@ class IndexTraceTest {
         HeldMessages scans = holdScanPages();
 
         front.startCall(replica, IndexMethods.REBUILD, 0);
-        push(log);
+        pushIntents(log);
         cluster.simulation.runUntil(() -> !scans.messages().isEmpty());
         assertThat(scans.messages().getFirst().decodeBody())
                 .get()
@@ -86,7 +86,7 @@ class IndexTraceTest {
                         page -> assertThat(page.logEnd()).isZero());
         scans.release();
         cluster.runForSeconds(1);
-        restore(deposed);
+        restoreNode(deposed);
 
         cluster.waitUntilReady();
         front.assertAllReplicasExact();
@@ -140,7 +140,7 @@ class IndexTraceTest {
         front.set(0, "B");
 
         assertThatThrownBy(() -> front.find("B")).hasMessageStartingWith("RETRYABLE");
-        restore(deposed);
+        restoreNode(deposed);
         cluster.runForSeconds(2);
         assertThat(front.find("B")).containsExactly(0L);
     }
@@ -192,7 +192,7 @@ class IndexTraceTest {
         return leader;
     }
 
-    private void restore(SimulatedNode deposed) {
+    private void restoreNode(SimulatedNode deposed) {
         deposed.adjustClock(Duration.ZERO, 1);
         cluster.simulation.getNetwork().heal();
     }
@@ -214,7 +214,7 @@ class IndexTraceTest {
                 0, 1, ((PullResponse.Intents) response.partitions().getFirst()).records());
     }
 
-    private void push(IntentBatch batch) {
+    private void pushIntents(IntentBatch batch) {
         cluster.simulation.await(front.startCall(replica, IndexMethods.PUSH, batch));
     }
 

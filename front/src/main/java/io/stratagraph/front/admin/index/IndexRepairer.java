@@ -59,7 +59,7 @@ public final class IndexRepairer {
             for (String nodeName : shard.replicas()) {
                 for (int partitionId : shard.partitions()) {
                     // The verification that follows reports a replica that this cannot reach.
-                    counts.add(replay(nodeName, shard.id(), partitionId).exceptionally(error -> 0L));
+                    counts.add(replayIntents(nodeName, shard.id(), partitionId).exceptionally(error -> 0L));
                 }
             }
         }
@@ -68,10 +68,10 @@ public final class IndexRepairer {
     }
 
     /** Forwards records through the log end, unless the log no longer has them, and returns their count. */
-    private CompletableFuture<Long> replay(String nodeName, int shardId, int partitionId) {
+    private CompletableFuture<Long> replayIntents(String nodeName, int shardId, int partitionId) {
         return client.getStatus(nodeName, shardId).thenCompose(status -> {
             long position = status.appliedPositions().getOrDefault(partitionId, 0L);
-            return pull(partitionId, position).thenCompose(response -> {
+            return pullIntents(partitionId, position).thenCompose(response -> {
                 if (!(response.partitions().getFirst() instanceof PullResponse.Intents intents)) {
                     return CompletableFuture.completedFuture(0L);
                 }
@@ -82,12 +82,12 @@ public final class IndexRepairer {
                                 new IntentBatch(partitionId, position + 1, intents.records()))
                         .thenCompose(ignored -> position + count >= intents.logEnd() || count == 0
                                 ? CompletableFuture.completedFuture(count)
-                                : replay(nodeName, shardId, partitionId).thenApply(rest -> count + rest));
+                                : replayIntents(nodeName, shardId, partitionId).thenApply(rest -> count + rest));
             });
         });
     }
 
-    private CompletableFuture<PullResponse> pull(int partitionId, long position) {
+    private CompletableFuture<PullResponse> pullIntents(int partitionId, long position) {
         PullRequest request = new PullRequest(
                 PullRequest.NO_REPLICA,
                 PullRequest.NO_TIMESTAMP,

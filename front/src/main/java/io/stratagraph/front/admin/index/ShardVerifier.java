@@ -86,7 +86,8 @@ final class ShardVerifier {
                     return forEachAudit(audit -> audit.align(logEnds));
                 })
                 .thenCompose(ignored -> runPass(noBuckets))
-                .thenCompose(digests -> runPass(selectBuckets(digests)).thenApply(lists -> compare(digests, lists)))
+                .thenCompose(
+                        digests -> runPass(selectBuckets(digests)).thenApply(lists -> comparePasses(digests, lists)))
                 .whenComplete((result, error) -> {
                     storage.close();
                     audits.forEach(ReplicaAudit::close);
@@ -136,7 +137,7 @@ final class ShardVerifier {
         return selected;
     }
 
-    private Result compare(Pass digests, Pass lists) {
+    private Result comparePasses(Pass digests, Pass lists) {
         for (int i = 0; i < audits.size(); i++) {
             for (IndexDefinition index : indexes) {
                 if (audits.get(i).isCompared()
@@ -155,8 +156,8 @@ final class ShardVerifier {
     private static Difference describeDifference(IndexDefinition index, Pass lists, int auditIndex) {
         PostingDigest expected = lists.getStorage(index.id());
         PostingDigest actual = lists.getReplica(auditIndex, index.id());
-        Set<byte[]> missing = subtract(expected, actual);
-        Set<byte[]> extra = subtract(actual, expected);
+        Set<byte[]> missing = subtractDigest(expected, actual);
+        Set<byte[]> extra = subtractDigest(actual, expected);
         BitSet unlistedBuckets = expected.findDifferentBuckets(actual);
         unlistedBuckets.andNot(expected.getSelectedBuckets());
         return new Difference(
@@ -170,7 +171,7 @@ final class ShardVerifier {
                 nameVertices(extra));
     }
 
-    private static Set<byte[]> subtract(PostingDigest digest, PostingDigest excluded) {
+    private static Set<byte[]> subtractDigest(PostingDigest digest, PostingDigest excluded) {
         Set<byte[]> postings = new TreeSet<>(Postings.ASCENDING);
         postings.addAll(digest.getSelectedPostings());
         excluded.getSelectedPostings().forEach(postings::remove);

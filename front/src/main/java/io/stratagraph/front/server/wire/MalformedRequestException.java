@@ -10,7 +10,7 @@ public final class MalformedRequestException extends StratagraphException {
     private final @Nullable UUID requestId;
 
     MalformedRequestException(@Nullable UUID requestId, Exception cause) {
-        super(ErrorCode.INVALID_REQUEST, describe(cause), cause);
+        super(ErrorCode.INVALID_REQUEST, describeFailure(cause), cause);
         this.requestId = requestId;
     }
 
@@ -18,7 +18,7 @@ public final class MalformedRequestException extends StratagraphException {
         return requestId;
     }
 
-    private static String describe(Exception failure) {
+    private static String describeFailure(Exception failure) {
         for (Throwable cause = failure; cause != null; cause = cause.getCause()) {
             if (cause instanceof StratagraphException refusal) {
                 return refusal.getDetail();

@@ -27,13 +27,13 @@ final class RestrictedGraphSonModule extends SimpleModule {
     @SuppressWarnings({"unchecked", "rawtypes"})
     RestrictedGraphSonModule() {
         super("stratagraph-restrictions");
-        register(Class.class, (parser, _) -> AllowedClasses.findClass(parser.getText()));
-        register(InetAddress.class, (parser, _) -> InetAddress.ofLiteral(parser.getText()));
-        register(P.class, RestrictedGraphSonModule::readPredicate);
-        register((Class) TextP.class, RestrictedGraphSonModule::readPredicate);
-        register(TraversalStrategyProxy.class, (parser, context) -> readStrategy(parser, context, null));
+        registerReader(Class.class, (parser, _) -> AllowedClasses.findClass(parser.getText()));
+        registerReader(InetAddress.class, (parser, _) -> InetAddress.ofLiteral(parser.getText()));
+        registerReader(P.class, RestrictedGraphSonModule::readPredicate);
+        registerReader((Class) TextP.class, RestrictedGraphSonModule::readPredicate);
+        registerReader(TraversalStrategyProxy.class, (parser, context) -> readStrategy(parser, context, null));
         for (Class strategy : AllowedClasses.STRATEGIES) {
-            register(strategy, (parser, context) -> readStrategy(parser, context, strategy.getName()));
+            registerReader(strategy, (parser, context) -> readStrategy(parser, context, strategy.getName()));
         }
     }
 
@@ -80,7 +80,7 @@ final class RestrictedGraphSonModule extends SimpleModule {
         return parser.currentToken() == JsonToken.VALUE_NULL ? null : context.readValue(parser, Object.class);
     }
 
-    private <T> void register(Class<T> type, ValueReader<T> reader) {
+    private <T> void registerReader(Class<T> type, ValueReader<T> reader) {
         addDeserializer(type, new StdDeserializer<T>(type) {
             @Override
             public T deserialize(JsonParser parser, DeserializationContext context) throws IOException {

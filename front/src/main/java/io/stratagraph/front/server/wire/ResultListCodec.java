@@ -25,7 +25,7 @@ public final class ResultListCodec implements Codec<List<@Nullable Object>> {
     public void encode(ByteWriter writer, List<@Nullable Object> results) {
         ByteBuf bytes = Unpooled.buffer();
         try {
-            new GraphBinaryEncoder(bytes).write(results, wrap(bytes));
+            new GraphBinaryEncoder(bytes).write(results, wrapBuffer(bytes));
         } catch (IOException e) {
             throw StratagraphException.invalidRequest(
                     "cannot store the results with idempotencyKey: " + e.getMessage());
@@ -36,13 +36,13 @@ public final class ResultListCodec implements Codec<List<@Nullable Object>> {
     @Override
     public List<@Nullable Object> decode(ByteReader reader) {
         try {
-            return new GraphBinaryReader().read(wrap(Unpooled.wrappedBuffer(reader.readBytes())));
+            return new GraphBinaryReader().read(wrapBuffer(Unpooled.wrappedBuffer(reader.readBytes())));
         } catch (IOException e) {
             throw new UncheckedIOException("Cannot decode the results stored with an idempotency key", e);
         }
     }
 
-    private static Buffer wrap(ByteBuf bytes) {
+    private static Buffer wrapBuffer(ByteBuf bytes) {
         return new NettyBufferFactory().create(bytes);
     }
 }

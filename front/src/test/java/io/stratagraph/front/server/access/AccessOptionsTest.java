@@ -11,18 +11,18 @@ class AccessOptionsTest {
     private static final InetAddress WILDCARD = InetAddress.ofLiteral("0.0.0.0");
     private static final Path FILE = Path.of("file");
 
-    private static AccessOptions create(Path users, Path certificate, boolean trustedNetwork) {
+    private static AccessOptions createOptions(Path users, Path certificate, boolean trustedNetwork) {
         return new AccessOptions(users, certificate, certificate, trustedNetwork, List.of(), List.of());
     }
 
     @Test
     void needsUsersAndTlsOrATrustedNetworkBeyondLoopback() {
         AccessOptions.LOOPBACK_ONLY.checkListenAddress(InetAddress.getLoopbackAddress());
-        create(FILE, FILE, false).checkListenAddress(WILDCARD);
-        create(FILE, null, true).checkListenAddress(WILDCARD);
-        assertThatThrownBy(() -> create(null, FILE, true).checkListenAddress(WILDCARD))
+        createOptions(FILE, FILE, false).checkListenAddress(WILDCARD);
+        createOptions(FILE, null, true).checkListenAddress(WILDCARD);
+        assertThatThrownBy(() -> createOptions(null, FILE, true).checkListenAddress(WILDCARD))
                 .hasMessageContaining("--users");
-        assertThatThrownBy(() -> create(FILE, null, false).checkListenAddress(WILDCARD))
+        assertThatThrownBy(() -> createOptions(FILE, null, false).checkListenAddress(WILDCARD))
                 .hasMessageContaining("without TLS");
     }
 }

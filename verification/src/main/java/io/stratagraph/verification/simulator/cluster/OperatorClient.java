@@ -25,14 +25,14 @@ public final class OperatorClient {
 
     public <T> CompletableFuture<T> callWithRetries(Function<FrontProcess, CompletableFuture<T>> step) {
         CompletableFuture<T> result = new CompletableFuture<>();
-        attempt(step, result);
+        runAttempt(step, result);
         return result;
     }
 
-    private <T> void attempt(Function<FrontProcess, CompletableFuture<T>> step, CompletableFuture<T> result) {
+    private <T> void runAttempt(Function<FrontProcess, CompletableFuture<T>> step, CompletableFuture<T> result) {
         List<FrontProcess> fronts = cluster.getRunningFronts();
         if (fronts.isEmpty()) {
-            simulation.schedule(RETRY_DELAY_NANOS, () -> attempt(step, result));
+            simulation.schedule(RETRY_DELAY_NANOS, () -> runAttempt(step, result));
             return;
         }
         FrontProcess front = fronts.get(random.nextInt(fronts.size()));
@@ -44,17 +44,17 @@ public final class OperatorClient {
                 simulation.reportFailure("An operator command failed without an error code: " + error, error);
             }
         });
-        watch(front, call, () -> attempt(step, result));
+        watchCall(front, call, () -> runAttempt(step, result));
     }
 
     /** Runs {@code retry} if {@code call} fails or its front server dies. */
-    private void watch(FrontProcess front, CompletableFuture<?> call, Runnable retry) {
+    private void watchCall(FrontProcess front, CompletableFuture<?> call, Runnable retry) {
         simulation.schedule(RETRY_DELAY_NANOS, () -> {
             if (call.isCompletedExceptionally()
                     || (!call.isDone() && !cluster.getRunningFronts().contains(front))) {
                 retry.run();
             } else if (!call.isDone()) {
-                watch(front, call, retry);
+                watchCall(front, call, retry);
             }
         });
     }

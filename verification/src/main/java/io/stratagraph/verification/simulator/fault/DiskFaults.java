@@ -30,8 +30,8 @@ final class DiskFaults {
         return Map.of(
                 "empty disk", victim -> replaceDisk(victim, SimulatedNode::wipeDisk),
                 "old disk", this::restoreOldDisk,
-                "corrupt disk", this::corrupt,
-                "full disk", this::fill,
+                "corrupt disk", this::corruptDisk,
+                "full disk", this::fillDisk,
                 "slow disk", this::slowDown);
     }
 
@@ -63,7 +63,7 @@ final class DiskFaults {
     }
 
     /** The node may stop or go on, but must give no wrong answer. In the end the operator empties its disk. */
-    private @Nullable Runnable corrupt(ClusterNode victim) {
+    private @Nullable Runnable corruptDisk(ClusterNode victim) {
         if (victim.getRole() != NodeRole.STORAGE || !budget.canLose(victim)) {
             return null;
         }
@@ -81,7 +81,7 @@ final class DiskFaults {
         return repair;
     }
 
-    private @Nullable Runnable fill(ClusterNode victim) {
+    private @Nullable Runnable fillDisk(ClusterNode victim) {
         if (victim.getRole() == NodeRole.FRONT || budget.isReserved(victim)) {
             return null;
         }

@@ -106,7 +106,7 @@ public final class FaultInjector implements SimulatedNetwork.Interceptor {
             ClusterNode victim =
                     cluster.getNode((random.nextBoolean() ? message.getSource() : message.getTarget()).getName());
             simulation.schedule(
-                    random.nextBoolean() ? 0 : random.nextLong(MAX_STRIKE_DELAY_NANOS), () -> inject(victim));
+                    random.nextBoolean() ? 0 : random.nextLong(MAX_STRIKE_DELAY_NANOS), () -> injectFault(victim));
         }
         return false;
     }
@@ -118,12 +118,12 @@ public final class FaultInjector implements SimulatedNetwork.Interceptor {
         triggers.add(trigger);
         simulation.schedule(random.nextLong(MAX_TRIGGER_WAIT_NANOS), () -> {
             if (triggers.remove(trigger)) {
-                inject(drawFrom(random.nextBoolean() ? cluster.getNodes() : cluster.getNodes(NodeRole.STORAGE)));
+                injectFault(drawFrom(random.nextBoolean() ? cluster.getNodes() : cluster.getNodes(NodeRole.STORAGE)));
             }
         });
     }
 
-    private void inject(ClusterNode victim) {
+    private void injectFault(ClusterNode victim) {
         while (!isStopped) {
             Map.Entry<String, Fault> fault = drawFrom(faults);
             Runnable repair = fault.getValue().inject(victim);

@@ -30,8 +30,8 @@ final class MembershipFaults {
     Map<String, Fault> getFaults() {
         return Map.of(
                 "new node", this::addNode,
-                "decommission", victim -> replace(victim, () -> {}),
-                "permanent loss", victim -> replace(victim, () -> victim.retire(SimulatedNode::crash)));
+                "decommission", victim -> replaceNode(victim, () -> {}),
+                "permanent loss", victim -> replaceNode(victim, () -> victim.retire(SimulatedNode::crash)));
     }
 
     /** Returns the nodes whose decommission has not finished. */
@@ -49,7 +49,7 @@ final class MembershipFaults {
     }
 
     /** A running node counts as lost too, because it is declared lost if another fault takes it down meanwhile. */
-    private @Nullable Runnable replace(ClusterNode victim, Runnable failure) {
+    private @Nullable Runnable replaceNode(ClusterNode victim, Runnable failure) {
         boolean isMember = cluster.getReadyFronts().stream()
                 .anyMatch(front -> front.view().getMap().findNode(victim.toString()) != null);
         if (!isMember || !budget.canLose(victim) || addNode(victim) == null) {

@@ -23,41 +23,41 @@ record NetworkFaults(SimulatedCluster cluster, RandomGenerator random) {
     Map<String, Fault> getFaults() {
         return Map.of(
                 "isolation",
-                victim -> block((source, target) -> source.equals(victim) != target.equals(victim)),
+                victim -> blockLinks((source, target) -> source.equals(victim) != target.equals(victim)),
                 "isolation within the tier",
                 this::isolateWithinTier,
                 "outbound partition",
-                victim -> block((source, target) -> source.equals(victim)),
+                victim -> blockLinks((source, target) -> source.equals(victim)),
                 "inbound partition",
-                victim -> block((source, target) -> target.equals(victim)),
+                victim -> blockLinks((source, target) -> target.equals(victim)),
                 "two-sided partition",
-                this::split,
+                this::splitNetwork,
                 "random links",
-                victim -> block((source, target) -> random.nextInt(5) == 0),
+                victim -> blockLinks((source, target) -> random.nextInt(5) == 0),
                 "connection reset",
                 this::resetConnections,
                 "lost decisions",
                 this::loseDecisions,
                 "lossy network",
-                victim -> degrade(),
+                victim -> degradeLinks(),
                 "held messages",
                 this::holdMessages);
     }
 
     /** Clients still reach the victim, so a deposed leader keeps getting requests. */
     private Runnable isolateWithinTier(ClusterNode victim) {
-        return block((source, target) ->
+        return blockLinks((source, target) ->
                 source.getRole() == target.getRole() && source.equals(victim) != target.equals(victim));
     }
 
-    private Runnable split(ClusterNode victim) {
+    private Runnable splitNetwork(ClusterNode victim) {
         List<ClusterNode> side = cluster.getNodes().stream()
                 .filter(node -> node.equals(victim) || random.nextInt(3) == 0)
                 .toList();
-        return block((source, target) -> side.contains(source) != side.contains(target));
+        return blockLinks((source, target) -> side.contains(source) != side.contains(target));
     }
 
-    private Runnable block(BiPredicate<ClusterNode, ClusterNode> isBlocked) {
+    private Runnable blockLinks(BiPredicate<ClusterNode, ClusterNode> isBlocked) {
         List<Runnable> repairs = new ArrayList<>();
         for (ClusterNode source : cluster.getNodes()) {
             for (ClusterNode target : cluster.getNodes()) {
@@ -89,7 +89,7 @@ record NetworkFaults(SimulatedCluster cluster, RandomGenerator random) {
         return () -> {};
     }
 
-    private Runnable degrade() {
+    private Runnable degradeLinks() {
         getNetwork()
                 .setConditions(NetworkConditions.RELIABLE
                         .withLatency(Duration.ofNanos(50_000), Duration.ofMillis(1L << random.nextInt(6)))

@@ -18,15 +18,15 @@ record ProcessFaults(SimulatedCluster cluster, RandomGenerator random) {
     Map<String, Fault> getFaults() {
         return Map.of(
                 "kill",
-                victim -> stop(List.of(victim), SimulatedNode::kill),
+                victim -> stopNodes(List.of(victim), SimulatedNode::kill),
                 "power loss",
-                victim -> stop(List.of(victim), SimulatedNode::crash),
+                victim -> stopNodes(List.of(victim), SimulatedNode::crash),
                 "power loss of several nodes",
-                victim -> stop(drawGroup(victim), SimulatedNode::crash),
+                victim -> stopNodes(drawGroup(victim), SimulatedNode::crash),
                 "graceful restart",
                 ProcessFaults::stopGracefully,
                 "pause",
-                this::pause,
+                this::pauseNode,
                 "clock error",
                 this::skewClock);
     }
@@ -42,7 +42,7 @@ record ProcessFaults(SimulatedCluster cluster, RandomGenerator random) {
         };
     }
 
-    private static Runnable stop(List<ClusterNode> nodes, Consumer<SimulatedNode> action) {
+    private static Runnable stopNodes(List<ClusterNode> nodes, Consumer<SimulatedNode> action) {
         nodes.forEach(node -> action.accept(node.getMachine()));
         return () -> nodes.forEach(ClusterNode::start);
     }
@@ -61,7 +61,7 @@ record ProcessFaults(SimulatedCluster cluster, RandomGenerator random) {
         };
     }
 
-    private Runnable pause(ClusterNode victim) {
+    private Runnable pauseNode(ClusterNode victim) {
         victim.getMachine().pause();
         return victim.getMachine()::resume;
     }

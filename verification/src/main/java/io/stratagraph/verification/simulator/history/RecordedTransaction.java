@@ -46,7 +46,7 @@ public final class RecordedTransaction {
 
     /** Returns those of {@code ids} that exist and match, in the order of {@code ids}. */
     public CompletableFuture<List<VertexRecord>> readVertices(List<ElementId> ids, VertexQuery query) {
-        return read(reader -> reader.readVertices(ids, query)).thenApply(records -> {
+        return recordRead(reader -> reader.readVertices(ids, query)).thenApply(records -> {
             List<VertexRecord> actual = select(records.stream(), ignored -> true, query);
             addRead("readVertices", List.of(ids, query), actual, model -> {
                 Results.checkEqual(select(ids.stream().map(model::findVertex), query::matches, query), actual);
@@ -57,20 +57,24 @@ public final class RecordedTransaction {
 
     /** Returns whether all {@code ids} exist. */
     public CompletableFuture<Boolean> testExistence(List<ElementId> ids) {
-        return read(reader -> reader.testVertices(ids, VertexQuery.EXISTENCE)).thenApply(actual -> {
-            addRead(
-                    "testExistence",
-                    ids,
-                    actual,
-                    model -> Results.checkEqual(
-                            ids.stream().map(id -> model.findVertex(id) != null).toList(), actual));
-            return !actual.contains(false);
-        });
+        return recordRead(reader -> reader.testVertices(ids, VertexQuery.EXISTENCE))
+                .thenApply(actual -> {
+                    addRead(
+                            "testExistence",
+                            ids,
+                            actual,
+                            model -> Results.checkEqual(
+                                    ids.stream()
+                                            .map(id -> model.findVertex(id) != null)
+                                            .toList(),
+                                    actual));
+                    return !actual.contains(false);
+                });
     }
 
     /** Reads whole edges; the output of {@code query} must be {@code EDGES}. */
     public CompletableFuture<List<EdgeRecord>> readEdges(ElementId vertex, AdjacencyQuery query) {
-        return read(reader -> reader.readEdges(List.of(vertex), query))
+        return recordRead(reader -> reader.readEdges(List.of(vertex), query))
                 .thenCompose(pages -> pages.getFirst().collectItems(query.limit()))
                 .thenApply(actual -> {
                     Comparator<EdgeRecord> order = Results.createOrder(
@@ -84,7 +88,7 @@ public final class RecordedTransaction {
 
     /** The output of {@code query} must be {@code NEIGHBORS}, and it must have no order. */
     public CompletableFuture<List<ElementId>> readNeighbors(ElementId vertex, AdjacencyQuery query) {
-        return read(reader -> reader.readNeighbors(List.of(vertex), query))
+        return recordRead(reader -> reader.readNeighbors(List.of(vertex), query))
                 .thenCompose(pages -> pages.getFirst().collectItems(query.limit()))
                 .thenApply(actual -> {
                     addRead("readNeighbors", List.of(vertex, query), actual, model -> {
@@ -100,7 +104,7 @@ public final class RecordedTransaction {
 
     /** The output of {@code query} must be {@code COUNT}. */
     public CompletableFuture<Long> countEdges(ElementId vertex, AdjacencyQuery query) {
-        return read(reader -> reader.countEdges(List.of(vertex), query)).thenApply(counts -> {
+        return recordRead(reader -> reader.countEdges(List.of(vertex), query)).thenApply(counts -> {
             addRead("countEdges", List.of(vertex, query), counts[0], model -> {
                 Results.checkEqual(
                         (long) Math.min(
@@ -113,7 +117,7 @@ public final class RecordedTransaction {
 
     /** Returns the edge with the supplied id, or an empty list. */
     public CompletableFuture<List<EdgeRecord>> readEdgeById(ElementId suppliedId) {
-        return read(reader -> reader.readEdgesById(List.of(suppliedId.toValue())))
+        return recordRead(reader -> reader.readEdgesById(List.of(suppliedId.toValue())))
                 .thenApply(records -> {
                     List<EdgeRecord> actual =
                             records.stream().filter(Objects::nonNull).toList();
@@ -136,7 +140,8 @@ public final class RecordedTransaction {
                 .getSchema()
                 .findIndex(query.labels().getFirst(), query.filters().getFirst().key());
         boolean isUnique = index != null && index.unique() && index.isReadyAt(transaction.getTimestamp());
-        return search(query, reader -> reader.planSearch(query), query::matches, Integer.MAX_VALUE, null, isUnique);
+        return recordSearch(
+                query, reader -> reader.planSearch(query), query::matches, Integer.MAX_VALUE, null, isUnique);
     }
 
     /** Searches by index or scan. If no index gives {@code order}, the result is unordered. */
@@ -144,17 +149,17 @@ public final class RecordedTransaction {
             VertexQuery query, @Nullable PropertyOrder order, int limit) {
         VertexSearch ordered = order == null ? null : transaction.getReader().planOrderedSearch(query, order, true);
         if (order == null || ordered == null) {
-            return search(query, reader -> reader.planSearch(query), query::matches, limit, null, false);
+            return recordSearch(query, reader -> reader.planSearch(query), query::matches, limit, null, false);
         }
         Predicate<VertexRecord> matches = vertex ->
                 query.matches(vertex) && !vertex.getValues(order.key()).isEmpty();
-        return search(query, reader -> ordered, matches, limit, order, false);
+        return recordSearch(query, reader -> ordered, matches, limit, order, false);
     }
 
     /** Runs {@code g.call('search', parameters)}, whose meaning the caller states in {@code matches}. */
     public CompletableFuture<List<VertexRecord>> findByTerm(
             Map<String, String> parameters, Predicate<VertexRecord> matches) {
-        return search(
+        return recordSearch(
                 VertexQuery.WHOLE,
                 reader -> reader.planTermSearch(parameters),
                 matches,
@@ -206,14 +211,14 @@ public final class RecordedTransaction {
     /** Returns the numbers of the attempts that have committed. Not recorded. */
     public CompletableFuture<Set<Integer>> readReceipts() {
         VertexQuery query = new VertexQuery(List.of(Attempt.RECEIPT_LABEL), List.of(), true, List.of());
-        return read(reader -> reader.findVertices(query, Integer.MAX_VALUE))
+        return recordRead(reader -> reader.findVertices(query, Integer.MAX_VALUE))
                 .thenCompose(page -> page.collectItems(Integer.MAX_VALUE))
                 .thenApply(
                         receipts -> receipts.stream().map(Attempt::parseReceipt).collect(Collectors.toSet()));
     }
 
     /** Without {@code excludesPhantoms}, only the hits must still match at the commit. */
-    private CompletableFuture<List<VertexRecord>> search(
+    private CompletableFuture<List<VertexRecord>> recordSearch(
             VertexQuery query,
             Function<GraphReader, VertexSearch> planner,
             Predicate<VertexRecord> matches,
@@ -222,7 +227,8 @@ public final class RecordedTransaction {
             boolean excludesPhantoms) {
         Comparator<VertexRecord> comparator = Results.createOrder(
                 order, (vertex, key) -> vertex.getValues(key).getFirst().value());
-        return read(reader -> reader.findVertices(planner.apply(reader), Math.min(limit, 1 + attempt.getNumber() % 8)))
+        return recordRead(reader ->
+                        reader.findVertices(planner.apply(reader), Math.min(limit, 1 + attempt.getNumber() % 8)))
                 .thenCompose(page -> page.collectItems(limit))
                 .thenApply(records -> {
                     List<VertexRecord> actual = select(records.stream(), ignored -> true, query);
@@ -238,7 +244,7 @@ public final class RecordedTransaction {
                 });
     }
 
-    private <T> CompletableFuture<T> read(Function<GraphReader, CompletableFuture<T>> operation) {
+    private <T> CompletableFuture<T> recordRead(Function<GraphReader, CompletableFuture<T>> operation) {
         return thinkTime.get().thenCompose(ignored -> operation.apply(transaction.getReader()));
     }
 

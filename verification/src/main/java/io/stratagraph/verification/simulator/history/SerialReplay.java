@@ -71,7 +71,7 @@ final class SerialReplay {
             Violation violation = null;
             for (Candidate candidate : candidates) {
                 try {
-                    next.add(replay(event, candidate));
+                    next.add(replayEvent(event, candidate));
                 } catch (Violation e) {
                     violation = e;
                 }
@@ -87,13 +87,13 @@ final class SerialReplay {
         }
     }
 
-    private Candidate replay(Event event, Candidate candidate) {
+    private Candidate replayEvent(Event event, Candidate candidate) {
         Attempt attempt = event.attempt();
         if (!event.isSnapshot()) {
             if (event.timestamp() <= attempt.getSnapshotTimestamp()) {
                 throw new Violation("the commit timestamp is not above the snapshot");
             }
-            return new Candidate(commit(attempt, candidate.state()), candidate.unplaced());
+            return new Candidate(commitAttempt(attempt, candidate.state()), candidate.unplaced());
         }
         if (candidate.state().hasDuplicate(attempt.getSchema(), index -> index.isReadyAt(event.timestamp()))) {
             throw new Violation("a ready unique index has a duplicate");
@@ -135,7 +135,7 @@ final class SerialReplay {
                                 < attempt.getRequest().getEndNanos());
     }
 
-    private GraphModel commit(Attempt attempt, GraphModel state) {
+    private GraphModel commitAttempt(Attempt attempt, GraphModel state) {
         GraphModel result = attempt.replay(state, Step::atCommit);
         if (result.hasDuplicate(attempt.getSchema(), index -> !index.isBuilding() && !index.isDropping())) {
             throw new Violation("the commit duplicates a unique value");
@@ -169,7 +169,7 @@ final class SerialReplay {
         try {
             GraphModel state = candidate.state();
             for (Attempt member : Objects.requireNonNull(unknownVersions.get(attempt))) {
-                state = commit(member, state);
+                state = commitAttempt(member, state);
             }
             return Optional.of(new Candidate(
                     state,

@@ -14,10 +14,11 @@ record BalanceWorkload(Accounts accounts) implements Workload {
 
     @Override
     public List<Supplier<Operation>> getGenerators() {
-        return List.of(this::increment, this::writeSum, this::overwrite, this::readOneByOne, this::readAll);
+        return List.of(
+                this::incrementBalance, this::writeSum, this::overwriteBalance, this::readOneByOne, this::readAll);
     }
 
-    private Operation increment() {
+    private Operation incrementBalance() {
         List<ElementId> ids = accounts.drawDistinctIds(accounts.getRandom().nextInt(1, 4));
         return Operation.write(
                 "increment",
@@ -45,7 +46,7 @@ record BalanceWorkload(Accounts accounts) implements Workload {
                 .withTargets(List.of(target));
     }
 
-    private Operation overwrite() {
+    private Operation overwriteBalance() {
         List<ElementId> ids = accounts.drawDistinctIds(accounts.getRandom().nextInt(1, 3));
         long balance = 1000 * accounts.getNextSerialNumber();
         return Operation.blindWrite("overwrite", transaction -> ids.forEach(id -> setBalance(transaction, id, balance)))

@@ -85,20 +85,22 @@ public final class Clients {
                 .formatted(operation.name(), style, front.view().getConfig().name());
         Request request = history.startRequest(name, key);
         runningRequests.put(request, front);
-        return front.call(ignored -> execute(front, request, operation, style)).handle((attemptNumber, error) -> {
-            runningRequests.remove(request);
-            if (error == null) {
-                history.recordSuccess(request, attemptNumber);
-            } else if (Futures.unwrap(error) instanceof StratagraphException refusal) {
-                history.recordFailure(request, refusal);
-            } else {
-                cluster.getSimulation().reportFailure(name + " failed without an error code: " + error, error);
-            }
-            return request;
-        });
+        return front.call(ignored -> executeOperation(front, request, operation, style))
+                .handle((attemptNumber, error) -> {
+                    runningRequests.remove(request);
+                    if (error == null) {
+                        history.recordSuccess(request, attemptNumber);
+                    } else if (Futures.unwrap(error) instanceof StratagraphException refusal) {
+                        history.recordFailure(request, refusal);
+                    } else {
+                        cluster.getSimulation().reportFailure(name + " failed without an error code: " + error, error);
+                    }
+                    return request;
+                });
     }
 
-    private CompletableFuture<Integer> execute(FrontProcess front, Request request, Operation operation, Style style) {
+    private CompletableFuture<Integer> executeOperation(
+            FrontProcess front, Request request, Operation operation, Style style) {
         TransactionManager manager = front.transactions();
         long deadlineNanos = front.getDeadlineNanos(REQUEST_TIMEOUT);
         Function<GraphTransaction, CompletableFuture<Integer>> body =

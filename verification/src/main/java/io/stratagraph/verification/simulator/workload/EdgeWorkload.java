@@ -25,10 +25,10 @@ record EdgeWorkload(Accounts accounts) implements Workload {
     @Override
     public List<Supplier<Operation>> getGenerators() {
         return List.of(
-                this::add,
-                this::add,
-                this::merge,
-                this::change,
+                this::addEdge,
+                this::addEdge,
+                this::mergeEdge,
+                this::changeEdge,
                 this::changeById,
                 this::readAdjacency,
                 this::readAdjacency);
@@ -50,7 +50,7 @@ record EdgeWorkload(Accounts accounts) implements Workload {
                         .toList()));
     }
 
-    private Operation add() {
+    private Operation addEdge() {
         EdgeRecord edge = drawEdge();
         return Operation.blindWrite("addEdge", transaction -> transaction.addEdge(edge))
                 .withPrecondition(transaction -> canAdd(transaction, edge.key()))
@@ -58,7 +58,7 @@ record EdgeWorkload(Accounts accounts) implements Workload {
                         readAllHalves(List.of(edge.key().outVertex(), edge.key().inVertex())));
     }
 
-    private Operation merge() {
+    private Operation mergeEdge() {
         EdgeRecord edge = drawEdge();
         EdgeKey key = edge.key();
         AdjacencyQuery query = new AdjacencyQuery(
@@ -90,18 +90,19 @@ record EdgeWorkload(Accounts accounts) implements Workload {
                         : CompletableFuture.completedFuture(exist));
     }
 
-    private Operation change() {
+    private Operation changeEdge() {
         ElementId id = accounts.drawId();
         AdjacencyQuery query = drawQuery(AdjacencyQuery.Output.EDGES);
-        return change("changeEdges", transaction -> transaction.readEdges(id, query));
+        return changeEdge("changeEdges", transaction -> transaction.readEdges(id, query));
     }
 
     private Operation changeById() {
         ElementId suppliedId = drawSuppliedId();
-        return change("changeEdgeById", transaction -> transaction.readEdgeById(suppliedId));
+        return changeEdge("changeEdgeById", transaction -> transaction.readEdgeById(suppliedId));
     }
 
-    private Operation change(String name, Function<RecordedTransaction, CompletableFuture<List<EdgeRecord>>> finder) {
+    private Operation changeEdge(
+            String name, Function<RecordedTransaction, CompletableFuture<List<EdgeRecord>>> finder) {
         Map<String, Object> properties = drawProperties();
         boolean removes = accounts.getRandom().nextBoolean();
         return Operation.write(

@@ -14,10 +14,10 @@ record LifecycleWorkload(Accounts accounts) implements Workload {
     @Override
     public List<Supplier<Operation>> getGenerators() {
         return List.of(
-                this::create,
-                this::merge,
-                this::drop,
-                this::recreate,
+                this::createVertex,
+                this::mergeVertex,
+                this::dropVertex,
+                this::recreateVertex,
                 this::setEmail,
                 this::swapEmails,
                 this::findEmail);
@@ -38,12 +38,12 @@ record LifecycleWorkload(Accounts accounts) implements Workload {
                                 .forEach(transaction::addVertex)));
     }
 
-    private Operation create() {
+    private Operation createVertex() {
         VertexRecord account = accounts.createAccount(accounts.drawId(), accounts.drawEmail());
         return Operation.blindWrite("create", transaction -> transaction.addVertex(account));
     }
 
-    private Operation merge() {
+    private Operation mergeVertex() {
         String email = accounts.drawEmail();
         VertexRecord account = accounts.createAccount(accounts.drawId(), email);
         return Operation.write(
@@ -58,13 +58,13 @@ record LifecycleWorkload(Accounts accounts) implements Workload {
                 }));
     }
 
-    private Operation drop() {
+    private Operation dropVertex() {
         ElementId id = accounts.drawId();
         return Operation.blindWrite("drop", transaction -> transaction.dropVertex(id))
                 .withFollowUp(createMissing());
     }
 
-    private Operation recreate() {
+    private Operation recreateVertex() {
         VertexRecord account = accounts.createAccount(accounts.drawId(), accounts.drawEmail());
         return Operation.blindWrite("recreate", transaction -> {
             transaction.dropVertex(account.id());

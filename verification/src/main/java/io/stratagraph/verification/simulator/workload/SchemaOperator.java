@@ -25,7 +25,7 @@ public final class SchemaOperator {
 
     /** Stores {@link Accounts#SCHEMA} in an empty cluster. */
     public void installSchema() {
-        apply(new SchemaSpec(
+        applySchema(new SchemaSpec(
                 Accounts.SCHEMA.indexes().stream().map(SchemaSpec.Index::of).toList(), Accounts.SCHEMA.edgeOrders()));
     }
 
@@ -40,14 +40,14 @@ public final class SchemaOperator {
         if (random.nextBoolean()) {
             indexes.add(new SchemaSpec.Index(Accounts.LABEL, Accounts.BALANCE, IndexType.LONG, false));
         }
-        apply(new SchemaSpec(indexes, random.nextBoolean() ? Accounts.SCHEMA.edgeOrders() : List.of()));
+        applySchema(new SchemaSpec(indexes, random.nextBoolean() ? Accounts.SCHEMA.edgeOrders() : List.of()));
     }
 
     public boolean isIdle() {
         return lastChange.isDone();
     }
 
-    private void apply(SchemaSpec spec) {
+    private void applySchema(SchemaSpec spec) {
         lastChange = lastChange
                 .thenCompose(
                         ignored -> client.callWithRetries(front -> new SchemaStore(front.view()).apply(spec, false)))

@@ -45,22 +45,23 @@ record SearchWorkload(Accounts accounts) implements Workload {
     }
 
     private Operation findScore(long score) {
-        return find("findScore", PropertyFilter.of(Accounts.SCORE, Operator.EQ, score), null);
+        return findMatches("findScore", PropertyFilter.of(Accounts.SCORE, Operator.EQ, score), null);
     }
 
     private Operation findRange() {
         Operator operator = accounts.drawFrom(List.of(Operator.GTE, Operator.LT));
         RandomGenerator random = accounts.getRandom();
         PropertyOrder order = random.nextBoolean() ? new PropertyOrder(Accounts.SCORE, random.nextBoolean()) : null;
-        return find("findRange", PropertyFilter.of(Accounts.SCORE, operator, accounts.drawScore()), order);
+        return findMatches("findRange", PropertyFilter.of(Accounts.SCORE, operator, accounts.drawScore()), order);
     }
 
     /** Scans, unless an operator has added an index during the run. */
     private Operation findBalance() {
-        return find("findBalance", PropertyFilter.of(Accounts.BALANCE, Operator.GT, 100 + accounts.drawScore()), null);
+        return findMatches(
+                "findBalance", PropertyFilter.of(Accounts.BALANCE, Operator.GT, 100 + accounts.drawScore()), null);
     }
 
-    private Operation find(String name, PropertyFilter filter, @Nullable PropertyOrder order) {
+    private Operation findMatches(String name, PropertyFilter filter, @Nullable PropertyOrder order) {
         int limit = accounts.drawLimit();
         return Operation.read(
                 name, transaction -> transaction.findVertices(Accounts.createQuery(filter), order, limit));

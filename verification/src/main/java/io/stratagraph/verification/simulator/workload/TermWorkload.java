@@ -47,7 +47,7 @@ record TermWorkload(Accounts accounts) implements Workload {
     }
 
     private Operation setTags() {
-        return set(Accounts.TAGS, () -> accounts.drawFrom(WORDS)).withFollowUp(findTags());
+        return setProperty(Accounts.TAGS, () -> accounts.drawFrom(WORDS)).withFollowUp(findTags());
     }
 
     private Operation findTags() {
@@ -63,13 +63,13 @@ record TermWorkload(Accounts accounts) implements Workload {
 
     private Operation setAddress() {
         List<String> network = accounts.drawFrom(NETWORKS);
-        return set(Accounts.ADDRESS, () -> accounts.drawFrom(NETWORKS).getLast() + (1 + accounts.drawScore()))
-                .withFollowUp(find(
+        return setProperty(Accounts.ADDRESS, () -> accounts.drawFrom(NETWORKS).getLast() + (1 + accounts.drawScore()))
+                .withFollowUp(findMatches(
                         Accounts.ADDRESS, "cidr", network.getFirst(), value -> value.startsWith(network.getLast())));
     }
 
     private Operation setStreet() {
-        return set(Accounts.STREET, () -> accounts.drawFrom(WORDS) + " " + accounts.drawFrom(WORDS))
+        return setProperty(Accounts.STREET, () -> accounts.drawFrom(WORDS) + " " + accounts.drawFrom(WORDS))
                 .withFollowUp(findStreet());
     }
 
@@ -77,16 +77,16 @@ record TermWorkload(Accounts accounts) implements Workload {
         String word = accounts.drawFrom(WORDS);
         String other = accounts.drawFrom(WORDS);
         return accounts.drawFrom(List.of(
-                find(
+                findMatches(
                         Accounts.STREET,
                         "words",
                         word + " " + other,
                         value -> value.contains(word) && value.contains(other)),
-                find(Accounts.STREET, "prefix", "mar", value -> value.contains("mar")),
-                find(Accounts.STREET, "fuzzy", word + "s", value -> value.contains(word))));
+                findMatches(Accounts.STREET, "prefix", "mar", value -> value.contains("mar")),
+                findMatches(Accounts.STREET, "fuzzy", word + "s", value -> value.contains(word))));
     }
 
-    private Operation set(String key, Supplier<String> valueSupplier) {
+    private Operation setProperty(String key, Supplier<String> valueSupplier) {
         ElementId id = accounts.drawId();
         List<PropertyValue> values = Stream.generate(valueSupplier)
                 .limit(accounts.drawFrom(List.of(0, 1, 1, 1, 2, 3)))
@@ -96,7 +96,7 @@ record TermWorkload(Accounts accounts) implements Workload {
                 .withTargets(List.of(id));
     }
 
-    private static Operation find(String key, String mode, String operand, Predicate<String> matches) {
+    private static Operation findMatches(String key, String mode, String operand, Predicate<String> matches) {
         Map<String, String> parameters = Map.of("label", Accounts.LABEL, "property", key, mode, operand);
         return Operation.read(
                 "find " + mode + " " + operand,
