@@ -155,6 +155,7 @@ public final class PartitionRouter {
         private final Function<R, @Nullable Redirect> redirectOf;
         private long attemptTimeoutNanos;
         private int failedAttemptCount;
+        private int timeoutCount;
 
         LeaderCall(
                 int partition,
@@ -204,7 +205,8 @@ public final class PartitionRouter {
                 completeExceptionally(error);
                 return;
             }
-            if (failure.getKind() == RpcException.Kind.TIMEOUT) {
+            // The first timeout ends before an election does, so the second attempt often goes to the same silent node.
+            if (failure.getKind() == RpcException.Kind.TIMEOUT && ++timeoutCount > 1) {
                 attemptTimeoutNanos *= 2;
             }
             retryCall(nodeName, null);
