@@ -28,6 +28,9 @@ public final class FrontConnections implements AutoCloseable {
     private static final int RECONNECT_INTERVAL_MILLIS = 200;
     private static final int MAX_REQUESTS_PER_CONNECTION = 1024;
 
+    /** The driver closes a session on a worker that waits for another worker, and deadlocks if all of them do so. */
+    private static final int WORKER_COUNT = 128;
+
     private final List<String> frontNames;
     private final List<Cluster> drivers = new ArrayList<>();
     private final List<Client> clients = new ArrayList<>();
@@ -41,7 +44,7 @@ public final class FrontConnections implements AutoCloseable {
                     .port(front.port())
                     .serializer(Serializers.GRAPHBINARY_V1)
                     .nioPoolSize(1)
-                    .workerPoolSize(2)
+                    .workerPoolSize(2 + WORKER_COUNT / fronts.size())
                     .minConnectionPoolSize(1)
                     .maxConnectionPoolSize(2)
                     .maxInProcessPerConnection(MAX_REQUESTS_PER_CONNECTION)
