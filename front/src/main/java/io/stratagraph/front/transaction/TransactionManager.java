@@ -40,6 +40,9 @@ public final class TransactionManager {
     /** A new leader refuses snapshots from before its history, which a new snapshot resolves. */
     private static final int MAX_REFUSED_READ_RETRY_COUNT = 1;
 
+    /** Each rebuild of an index shard expires the earlier snapshots, and one rebuild may follow another. */
+    private static final int MAX_EXPIRED_SEARCH_RETRY_COUNT = 4;
+
     private final EventLoop loop;
     private final ClusterView view;
     private final CommitCoordinator coordinator;
@@ -253,8 +256,8 @@ public final class TransactionManager {
             hadUnknownOutcome |= isUnknown;
             boolean canRetry = switch (error) {
                 case AbortedException aborted -> aborted.abort.reason() != AbortReason.OVERLOADED;
-                case StorageRefusedException _, SnapshotExpiredException _ ->
-                    refusedReadCount++ < MAX_REFUSED_READ_RETRY_COUNT;
+                case StorageRefusedException _ -> refusedReadCount++ < MAX_REFUSED_READ_RETRY_COUNT;
+                case SnapshotExpiredException _ -> refusedReadCount++ < MAX_EXPIRED_SEARCH_RETRY_COUNT;
                 default -> isUnknown && isIdempotent;
             };
             long backoffNanos = getBackoffNanos();
