@@ -1,6 +1,7 @@
 package io.stratagraph.cli;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import io.stratagraph.front.server.AdminOperation;
 import io.stratagraph.model.ErrorCode;
 import io.stratagraph.model.StratagraphException;
 import io.stratagraph.runtime.NodeAddress;
@@ -104,6 +105,7 @@ public final class AdminClient {
         HttpRequest.Builder request = HttpRequest.newBuilder(URI.create(scheme + "://" + endpoint + path))
                 .header("Content-Type", contentType)
                 .header("Accept", PLAIN_JSON)
+                .header(AdminOperation.VERSION_HEADER, AdminOperation.PROTOCOL_VERSION)
                 .POST(HttpRequest.BodyPublishers.ofByteArray(body));
         if (timeout != null) {
             request.timeout(timeout);

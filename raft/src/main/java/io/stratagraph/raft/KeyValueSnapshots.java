@@ -2,6 +2,7 @@ package io.stratagraph.raft;
 
 import io.stratagraph.model.codec.ByteReader;
 import io.stratagraph.model.codec.ByteWriter;
+import io.stratagraph.model.codec.KeyPrefixes;
 import io.stratagraph.raft.StateMachine.SnapshotSink;
 import io.stratagraph.raft.StateMachine.SnapshotSource;
 import io.stratagraph.runtime.EventLoop;
@@ -9,7 +10,6 @@ import io.stratagraph.runtime.KeyValueIterator;
 import io.stratagraph.runtime.KeyValueSnapshot;
 import io.stratagraph.runtime.KeyValueStore;
 import io.stratagraph.runtime.WriteBatch;
-import java.util.Arrays;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 
@@ -36,7 +36,7 @@ public final class KeyValueSnapshots {
         this.loop = loop;
         this.store = store;
         this.prefix = prefix.clone();
-        this.endKey = computeEndKey(prefix);
+        this.endKey = KeyPrefixes.getPrefixEnd(prefix);
     }
 
     /** Discards the remains of an interrupted install. Call it before reading any state from {@code store}. */
@@ -94,18 +94,6 @@ public final class KeyValueSnapshots {
             batch.put(reader.readBytes(), reader.readBytes());
         }
         return batch;
-    }
-
-    private static byte[] computeEndKey(byte[] prefix) {
-        for (int index = prefix.length - 1; index >= 0; index--) {
-            if (prefix[index] != (byte) 0xff) {
-                byte[] endKey = Arrays.copyOf(prefix, index + 1);
-                endKey[index]++;
-                return endKey;
-            }
-        }
-        throw new IllegalArgumentException(
-                "prefix=%s must contain a byte other than 0xff".formatted(Arrays.toString(prefix)));
     }
 
     private final class Source implements SnapshotSource {

@@ -2,9 +2,7 @@ package io.stratagraph.simulation;
 
 import io.stratagraph.runtime.Cancellable;
 import io.stratagraph.runtime.NodeAddress;
-import io.stratagraph.runtime.RpcMethod;
 import java.util.ArrayList;
-import java.util.BitSet;
 import java.util.Collection;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -31,7 +29,7 @@ public final class SimulatedNetwork {
     private final Map<NodeAddress, SimulatedNode> nodes = new LinkedHashMap<>();
     private final Set<Link> blockedLinks = new HashSet<>();
     private final List<Interceptor> interceptors = new CopyOnWriteArrayList<>();
-    private final BitSet neverDuplicatedMethods = new BitSet();
+
     private NetworkConditions conditions = NetworkConditions.RELIABLE;
 
     SimulatedNetwork(Scheduler scheduler, RandomGenerator random) {
@@ -41,11 +39,6 @@ public final class SimulatedNetwork {
 
     public void setConditions(NetworkConditions conditions) {
         this.conditions = conditions;
-    }
-
-    /** Exempts a method whose callers rely on the real transport delivering each call at most once. */
-    public void disableDuplication(RpcMethod<?, ?> method) {
-        neverDuplicatedMethods.set(method.id());
     }
 
     /** Drops what {@code source} sends to {@code target}. */
@@ -106,8 +99,7 @@ public final class SimulatedNetwork {
                     || drawEvent(conditions.dropProbability())) {
                 continue;
             }
-            if (drawEvent(conditions.duplicateProbability())
-                    && !neverDuplicatedMethods.get(message.getMethod().id())) {
+            if (drawEvent(conditions.duplicateProbability())) {
                 deliverLate(message, delayNanos);
             }
             if (drawEvent(conditions.reorderProbability())) {

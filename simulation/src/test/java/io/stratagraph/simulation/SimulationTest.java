@@ -73,7 +73,10 @@ class SimulationTest {
     void clockJumpFiresTimersEarly() {
         CompletableFuture<Void> timer = clientRuntime.getLoop().delay(TimeUnit.SECONDS.toNanos(30));
         client.adjustClock(Duration.ofSeconds(29), 2);
-        simulation.await(timer, Duration.ofMillis(501));
+        simulation.runFor(Duration.ofMillis(499));
+        assertThat(timer).isNotDone();
+        simulation.runFor(Duration.ofMillis(2));
+        assertThat(timer).isCompleted();
     }
 
     @Test

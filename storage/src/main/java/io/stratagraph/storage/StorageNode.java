@@ -81,10 +81,6 @@ public final class StorageNode implements AutoCloseable {
         return isReady;
     }
 
-    public ClusterView getView() {
-        return view;
-    }
-
     /** Returns what this node's replica has applied about a transaction, or null. Unlike a fence, changes nothing. */
     public @Nullable TransactionStatus findAppliedStatus(int partition, TransactionKey key) {
         return partitions.findAppliedStatus(partition, key);

@@ -4,10 +4,8 @@ import io.stratagraph.front.search.CandidateSource.Order;
 import io.stratagraph.model.StratagraphException;
 import io.stratagraph.model.graph.VertexRecord;
 import io.stratagraph.model.query.PropertyOrder;
-import io.stratagraph.model.value.GremlinValues;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
@@ -85,11 +83,6 @@ public final class SearchCursor {
         return results.isEmpty() && selection != null && selection.source().getRemainingCount() == 0;
     }
 
-    /** Returns the number of postings that have been verified against storage. */
-    public long getCandidateCount() {
-        return candidateCount;
-    }
-
     /** Scales {@code resultCount} by the share of candidates that was rejected so far. */
     private int estimateCandidateCount(int resultCount) {
         double estimate = Math.ceil((double) resultCount * (candidateCount + 1) / (acceptedCount + 1));
@@ -129,9 +122,7 @@ public final class SearchCursor {
         if (order != null) {
             vertices.removeIf(vertex -> !hasOrderValue(vertex, order.key()));
             if (needsSort) {
-                Comparator<VertexRecord> ascending = Comparator.comparing(
-                        vertex -> vertex.getValues(order.key()).getFirst().value(), GremlinValues::compareForOrder);
-                vertices.sort(order.descending() ? ascending.reversed() : ascending);
+                vertices.sort(order.createVertexComparator());
             }
         }
         results.addAll(vertices);

@@ -2,6 +2,7 @@ package io.stratagraph.front.search;
 
 import io.stratagraph.front.search.IndexScan.Shape;
 import io.stratagraph.model.StratagraphException;
+import io.stratagraph.model.codec.KeyPrefixes;
 import io.stratagraph.model.graph.VertexRecord;
 import io.stratagraph.model.schema.IndexDefinition;
 import io.stratagraph.model.schema.IndexKeys;
@@ -127,7 +128,8 @@ public final class TermSearchPlanner {
             lowest[bit / Byte.SIZE] &= (byte) ~mask;
             highest[bit / Byte.SIZE] |= (byte) mask;
         }
-        return new KeyRange(IndexKeys.encodeAddress(lowest), IndexKeys.getPrefixEnd(IndexKeys.encodeAddress(highest)));
+        return new KeyRange(
+                IndexKeys.encodeAddress(lowest), KeyPrefixes.getPrefixEnd(IndexKeys.encodeAddress(highest)));
     }
 
     private static IndexDefinition getIndex(

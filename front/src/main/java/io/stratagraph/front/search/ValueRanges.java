@@ -1,5 +1,6 @@
 package io.stratagraph.front.search;
 
+import io.stratagraph.model.codec.KeyPrefixes;
 import io.stratagraph.model.query.Operator;
 import io.stratagraph.model.query.PropertyFilter;
 import io.stratagraph.model.query.ValuePredicate;
@@ -35,7 +36,7 @@ final class ValueRanges {
         }
 
         static Neighborhood between(byte[] lowestKey, byte[] highestKey) {
-            return new Neighborhood(new KeyRange(lowestKey, IndexKeys.getPrefixEnd(highestKey)), false);
+            return new Neighborhood(new KeyRange(lowestKey, KeyPrefixes.getPrefixEnd(highestKey)), false);
         }
     }
 

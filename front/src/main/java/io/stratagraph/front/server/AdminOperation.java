@@ -15,6 +15,12 @@ import java.util.function.Function;
  * @param handler called on the lane's loop, which it must not block; may throw or fail the future
  */
 public record AdminOperation(String name, Role requiredRole, Function<byte[], CompletableFuture<byte[]>> handler) {
+    /** Covers the bodies of all operations. A backup stores responses as they are, so they must have its format. */
+    public static final String PROTOCOL_VERSION = "1";
+
+    /** Optional, so that curl can call an operation. */
+    public static final String VERSION_HEADER = "Stratagraph-Admin-Version";
+
     /** The largest request body. */
     static final int MAX_REQUEST_BYTES = 64 << 20;
 }

@@ -147,7 +147,13 @@ final class HttpHandler extends ChannelInboundHandlerAdapter {
 
         private void runAdminOperation(Role role, String name) {
             AdminOperation operation = connection.getLane().adminOperations().get(name);
-            if (operation == null) {
+            String version = request.headers().get(AdminOperation.VERSION_HEADER, AdminOperation.PROTOCOL_VERSION);
+            if (!version.equals(AdminOperation.PROTOCOL_VERSION)) {
+                sendFailure(ClientError.invalidHttpRequest(
+                        HttpResponseStatus.NOT_FOUND,
+                        "the command has protocolVersion=%s, and the server %s; use the command of the server's release"
+                                .formatted(version, AdminOperation.PROTOCOL_VERSION)));
+            } else if (operation == null) {
                 sendFailure(ClientError.invalidHttpRequest(HttpResponseStatus.NOT_FOUND, "unknown operation " + name));
             } else if (!role.includes(operation.requiredRole())) {
                 sendFailure(ClientError.missingRole(role, operation.requiredRole()));

@@ -4,7 +4,6 @@ import io.stratagraph.model.ElementId;
 import io.stratagraph.model.graph.EdgeRecord;
 import io.stratagraph.model.query.AdjacencyQuery;
 import io.stratagraph.model.query.PropertyOrder;
-import io.stratagraph.model.value.GremlinValues;
 import io.stratagraph.runtime.Futures;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -111,8 +110,7 @@ final class EdgeOverlay {
     }
 
     private static Comparator<EdgeRecord> createComparator(PropertyOrder order) {
-        Comparator<EdgeRecord> ascending = Comparator.comparing(
-                edge -> Objects.requireNonNull(edge.properties().get(order.key())), GremlinValues::compareForOrder);
-        return order.descending() ? ascending.reversed() : ascending;
+        return order.createComparator(
+                edge -> Objects.requireNonNull(edge.properties().get(order.key())));
     }
 }

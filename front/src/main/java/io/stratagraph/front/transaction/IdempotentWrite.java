@@ -2,10 +2,7 @@ package io.stratagraph.front.transaction;
 
 import io.stratagraph.model.StratagraphException;
 import io.stratagraph.model.Timestamps;
-import io.stratagraph.model.codec.ByteReader;
-import io.stratagraph.model.codec.ByteWriter;
 import io.stratagraph.model.codec.Codec;
-import io.stratagraph.model.codec.MalformedDataException;
 import io.stratagraph.model.graph.ClaimKey;
 import io.stratagraph.model.graph.Mutation;
 import java.util.List;
@@ -28,7 +25,7 @@ final class IdempotentWrite<T> implements Function<GraphTransaction, Completable
     IdempotentWrite(String key, Codec<T> resultCodec, Function<GraphTransaction, CompletableFuture<T>> body) {
         TransactionLimits.measureName("idempotency key", key);
         this.key = ClaimKey.forIdempotencyKey(key);
-        this.resultCodec = resultCodec;
+        this.resultCodec = resultCodec.withFormatVersion("stored result", FORMAT_VERSION);
         this.body = body;
     }
 
@@ -37,7 +34,7 @@ final class IdempotentWrite<T> implements Function<GraphTransaction, Completable
         WriteState state = transaction.getWriteState();
         return state.readClaims(List.of(key)).thenCompose(values -> {
             if (values.getFirst().length > 0) {
-                return CompletableFuture.completedFuture(decodeResult(values.getFirst()));
+                return CompletableFuture.completedFuture(resultCodec.fromBytes(values.getFirst()));
             }
             return body.apply(transaction).thenApply(result -> {
                 long expiryTimestamp = transaction.getTimestamp() + RETENTION;
@@ -48,24 +45,12 @@ final class IdempotentWrite<T> implements Function<GraphTransaction, Completable
     }
 
     private byte[] encodeResult(T result) {
-        ByteWriter writer = new ByteWriter();
-        writer.writeByte(FORMAT_VERSION);
-        resultCodec.encode(writer, result);
-        if (writer.getSize() > TransactionLimits.MAX_VALUE_BYTES) {
+        byte[] bytes = resultCodec.toBytes(result);
+        if (bytes.length > TransactionLimits.MAX_VALUE_BYTES) {
             throw StratagraphException.invalidRequest(
                     "The result to keep for idempotencyKey has byteCount=%d, above maxValueBytes=%d; return less"
-                            .formatted(writer.getSize(), TransactionLimits.MAX_VALUE_BYTES));
+                            .formatted(bytes.length, TransactionLimits.MAX_VALUE_BYTES));
         }
-        return writer.toByteArray();
-    }
-
-    private T decodeResult(byte[] value) {
-        ByteReader reader = new ByteReader(value);
-        int version = reader.readByte();
-        if (version != FORMAT_VERSION) {
-            throw new MalformedDataException(
-                    "A stored result has formatVersion=%d, expected %d".formatted(version, FORMAT_VERSION));
-        }
-        return resultCodec.decode(reader);
+        return bytes;
     }
 }

@@ -56,12 +56,7 @@ final class ReadSet {
     }
 
     void addAdjacencyRead(ElementId vertex, AdjacencyQuery query) {
-        if (query.labels().isEmpty()) {
-            addCondition(new ReadCondition.Adjacency(vertex, query.direction(), null, query.neighbor()));
-        }
-        for (String label : query.labels()) {
-            addCondition(new ReadCondition.Adjacency(vertex, query.direction(), label, query.neighbor()));
-        }
+        query.forEachReadCondition(vertex, this::addCondition);
     }
 
     /** Adds the narrowest range that holds the half of {@code edge} in {@code direction}. */

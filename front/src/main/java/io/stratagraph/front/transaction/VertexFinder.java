@@ -15,7 +15,6 @@ import io.stratagraph.model.query.PropertyOrder;
 import io.stratagraph.model.query.ValuePredicate;
 import io.stratagraph.model.query.VertexQuery;
 import io.stratagraph.model.schema.IndexDefinition;
-import io.stratagraph.model.value.GremlinValues;
 import io.stratagraph.runtime.Futures;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -231,12 +230,7 @@ final class VertexFinder {
     }
 
     private static @Nullable Comparator<VertexRecord> createComparator(@Nullable PropertyOrder order) {
-        if (order == null) {
-            return null;
-        }
-        Comparator<VertexRecord> ascending = Comparator.comparing(
-                vertex -> vertex.getValues(order.key()).getFirst().value(), GremlinValues::compareForOrder);
-        return order.descending() ? ascending.reversed() : ascending;
+        return order == null ? null : order.createVertexComparator();
     }
 
     private static Set<ElementId> decodeOwners(List<byte[]> owners) {

@@ -26,6 +26,15 @@ public final class ByteReader {
         return buffer[skip(1)] & 0xFF;
     }
 
+    /** Reads a version byte, and throws {@link MalformedDataException} unless it is {@code expectedVersion}. */
+    public void readFormatVersion(String formatName, int expectedVersion) {
+        int version = readByte();
+        if (version != expectedVersion) {
+            throw new MalformedDataException("The %s has formatVersion=%d; this release reads only version %d"
+                    .formatted(formatName, version, expectedVersion));
+        }
+    }
+
     public boolean readBoolean() {
         return readByte() != 0;
     }

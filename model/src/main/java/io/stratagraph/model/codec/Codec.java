@@ -20,6 +20,19 @@ public interface Codec<T> {
         return decode(new ByteReader(bytes));
     }
 
+    /** Returns this codec behind a version byte. Decoding refuses another version, and names {@code formatName}. */
+    default Codec<T> withFormatVersion(String formatName, int version) {
+        return of(
+                (writer, value) -> {
+                    writer.writeByte(version);
+                    encode(writer, value);
+                },
+                reader -> {
+                    reader.readFormatVersion(formatName, version);
+                    return decode(reader);
+                });
+    }
+
     static <T> Codec<T> of(BiConsumer<ByteWriter, T> encoder, Function<ByteReader, T> decoder) {
         // The JIT compiler treats the fields of a constant record as constants, and so inlines both functions.
         record FunctionCodec<V>(BiConsumer<ByteWriter, V> encoder, Function<ByteReader, V> decoder)

@@ -26,12 +26,12 @@ public final class ValueCodec implements Codec<Object> {
     public static final ValueCodec INSTANCE = new ValueCodec();
     public static final int MAX_NESTING_DEPTH = 64;
 
-    public static final int FALSE = 0;
-    public static final int TRUE = 1;
-    public static final int INT = 2;
-    public static final int LONG = 3;
-    public static final int DOUBLE = 4;
-    public static final int STRING = 5;
+    private static final int FALSE = 0;
+    private static final int TRUE = 1;
+    private static final int INT = 2;
+    private static final int LONG = 3;
+    private static final int DOUBLE = 4;
+    private static final int STRING = 5;
     private static final int BYTE = 6;
     private static final int SHORT = 7;
     private static final int FLOAT = 8;
@@ -63,18 +63,6 @@ public final class ValueCodec implements Codec<Object> {
             throw new MalformedDataException("Null value at position=" + reader.getPosition());
         }
         return value;
-    }
-
-    /** Advances {@code reader} past one value; the common types allocate nothing. */
-    public static void skipValue(ByteReader reader) {
-        int tag = reader.readByte();
-        switch (tag) {
-            case FALSE, TRUE -> {}
-            case INT, LONG -> reader.readVarLong();
-            case DOUBLE -> reader.skip(Double.BYTES);
-            case STRING -> reader.skip(reader.readVarInt());
-            default -> readPayload(reader, tag, 0);
-        }
     }
 
     @SuppressWarnings("JavaUtilDate") // 3.7 drivers send Date and expect it back.
@@ -143,10 +131,7 @@ public final class ValueCodec implements Codec<Object> {
         if (depth > MAX_NESTING_DEPTH) {
             throw new MalformedDataException("A value is nested deeper than maxDepth=" + MAX_NESTING_DEPTH);
         }
-        return readPayload(reader, reader.readByte(), depth);
-    }
-
-    private static @Nullable Object readPayload(ByteReader reader, int tag, int depth) {
+        int tag = reader.readByte();
         return switch (tag) {
             case FALSE -> false;
             case TRUE -> true;

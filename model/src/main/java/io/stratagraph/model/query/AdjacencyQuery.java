@@ -3,7 +3,9 @@ package io.stratagraph.model.query;
 import io.stratagraph.model.ElementId;
 import io.stratagraph.model.graph.Direction;
 import io.stratagraph.model.graph.EdgeRecord;
+import io.stratagraph.model.graph.ReadCondition;
 import java.util.List;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -36,6 +38,16 @@ public record AdjacencyQuery(
 
     public static AdjacencyQuery of(Direction direction, List<String> labels, int limit, Output output) {
         return new AdjacencyQuery(direction, labels, null, List.of(), null, limit, output, null);
+    }
+
+    /** Passes on the conditions under which this query's answer at {@code vertex} stays valid. */
+    public void forEachReadCondition(ElementId vertex, Consumer<ReadCondition> action) {
+        if (labels.isEmpty()) {
+            action.accept(new ReadCondition.Adjacency(vertex, direction, null, neighbor));
+        }
+        for (String label : labels) {
+            action.accept(new ReadCondition.Adjacency(vertex, direction, label, neighbor));
+        }
     }
 
     /** Tests an edge that has at least the filtered and ordered keys. */

@@ -3,7 +3,6 @@ package io.stratagraph.model.schema;
 import io.stratagraph.model.codec.ByteWriter;
 import io.stratagraph.model.codec.MalformedDataException;
 import java.time.OffsetDateTime;
-import java.util.Arrays;
 
 /**
  * The byte format of index keys: a tag byte and a payload. It is stored in postings, intent records and unique claims.
@@ -127,17 +126,6 @@ public final class IndexKeys {
             }
             default -> throw new MalformedDataException("Unknown index key tag=" + bytes[0]);
         };
-    }
-
-    /** Returns the lowest byte string above all that begin with {@code prefix}, whose first byte is a tag. */
-    public static byte[] getPrefixEnd(byte[] prefix) {
-        int length = prefix.length;
-        while (prefix[length - 1] == (byte) 0xFF) {
-            length--;
-        }
-        byte[] end = Arrays.copyOf(prefix, length);
-        end[length - 1]++;
-        return end;
     }
 
     private static ByteWriter startKey(int tag, long signedValue, int payloadLength) {

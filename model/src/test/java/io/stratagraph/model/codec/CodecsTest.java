@@ -61,10 +61,9 @@ class CodecsTest {
     void keepsEachValueAndItsType(@ForAll("generateValues") Object value) {
         byte[] bytes = ValueCodec.INSTANCE.toBytes(value);
         ByteReader reader = new ByteReader(bytes);
-        ValueCodec.skipValue(reader);
 
+        assertThat(ValueCodec.INSTANCE.decode(reader)).isEqualTo(value);
         assertThat(reader.hasRemaining()).isFalse();
-        assertThat(ValueCodec.INSTANCE.fromBytes(bytes)).isEqualTo(value);
     }
 
     @Property(seed = "2", tries = 200)
@@ -107,5 +106,14 @@ class CodecsTest {
         assertThat(EdgeKey.tryParseGeneratedId(key.toClientId())).isEqualTo(key);
         assertThat(EdgeKey.tryParseGeneratedId(key.toClientId() + "A")).isNull();
         assertThat(EdgeKey.tryParseGeneratedId("e~%%")).isNull();
+    }
+
+    @Test
+    void namesBothVersionsOfAFormatThatItCannotRead() {
+        Codec<Long> codec = Codecs.forType(Long.class);
+        byte[] bytes = codec.withFormatVersion("counter", 2).toBytes(7L);
+        assertThat(codec.withFormatVersion("counter", 2).fromBytes(bytes)).isEqualTo(7);
+        assertThatThrownBy(() -> codec.withFormatVersion("counter", 1).fromBytes(bytes))
+                .hasMessage("The counter has formatVersion=2; this release reads only version 1");
     }
 }

@@ -1,5 +1,6 @@
 package io.stratagraph.protocol.index;
 
+import io.stratagraph.model.codec.KeyPrefixes;
 import io.stratagraph.model.schema.IndexKeys;
 import org.apache.lucene.util.automaton.Automaton;
 import org.apache.lucene.util.automaton.LevenshteinAutomata;
@@ -39,7 +40,7 @@ public final class FuzzyMatcher {
             state = nextState;
             offset += Character.charCount(codePoint);
         }
-        return automaton.isAccept(state) ? null : IndexKeys.getPrefixEnd(Postings.getKey(posting));
+        return automaton.isAccept(state) ? null : KeyPrefixes.getPrefixEnd(Postings.getKey(posting));
     }
 
     /** Returns the next prefix that can match, when the character at {@code offset} has no transition. */
@@ -48,7 +49,7 @@ public final class FuzzyMatcher {
         String prefix = word.substring(0, offset);
         // Keys are in code unit order, which is code point order only below the surrogates.
         if (codePoint >= Character.MIN_SURROGATE) {
-            return IndexKeys.getPrefixEnd(encodePrefix(prefix + Character.toString(codePoint)));
+            return KeyPrefixes.getPrefixEnd(encodePrefix(prefix + Character.toString(codePoint)));
         }
         Transition transition = new Transition();
         for (int remaining = automaton.initTransition(state, transition); remaining > 0; remaining--) {
@@ -57,7 +58,7 @@ public final class FuzzyMatcher {
                 return encodePrefix(prefix + (char) Math.min(transition.min, Character.MIN_SURROGATE));
             }
         }
-        return IndexKeys.getPrefixEnd(encodePrefix(prefix));
+        return KeyPrefixes.getPrefixEnd(encodePrefix(prefix));
     }
 
     private static byte[] encodePrefix(String prefix) {

@@ -1,6 +1,6 @@
 package io.stratagraph.protocol.index;
 
-import io.stratagraph.model.schema.IndexKeys;
+import io.stratagraph.model.codec.KeyPrefixes;
 import java.util.Arrays;
 
 /** The byte strings with {@code from <= bytes < to} in unsigned order. */
@@ -8,7 +8,7 @@ public record KeyRange(byte[] from, byte[] to) {
 
     /** Returns the range of all that begin with {@code prefix}: for a whole key, the postings of that key. */
     public static KeyRange ofPrefix(byte[] prefix) {
-        return new KeyRange(prefix, IndexKeys.getPrefixEnd(prefix));
+        return new KeyRange(prefix, KeyPrefixes.getPrefixEnd(prefix));
     }
 
     public boolean isEmpty() {

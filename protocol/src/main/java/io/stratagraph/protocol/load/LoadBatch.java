@@ -1,8 +1,6 @@
 package io.stratagraph.protocol.load;
 
 import io.stratagraph.model.StratagraphException;
-import io.stratagraph.model.codec.ByteReader;
-import io.stratagraph.model.codec.ByteWriter;
 import io.stratagraph.model.codec.Codec;
 import io.stratagraph.model.codec.Codecs;
 import io.stratagraph.model.codec.MalformedDataException;
@@ -22,24 +20,16 @@ public record LoadBatch(List<LoadRow> rows, boolean replacesSingleValues) {
     public static final String OPERATION = "load";
 
     private static final int FORMAT_VERSION = 1;
-    private static final Codec<LoadBatch> BODY_CODEC = Codecs.forType(LoadBatch.class);
+    private static final Codec<LoadBatch> VERSIONED_CODEC =
+            Codecs.forType(LoadBatch.class).withFormatVersion("body", FORMAT_VERSION);
 
     public byte[] toBytes() {
-        ByteWriter writer = new ByteWriter();
-        writer.writeByte(FORMAT_VERSION);
-        BODY_CODEC.encode(writer, this);
-        return writer.toByteArray();
+        return VERSIONED_CODEC.toBytes(this);
     }
 
     public static LoadBatch fromBytes(byte[] bytes) {
         try {
-            ByteReader reader = new ByteReader(bytes);
-            int version = reader.readByte();
-            if (version != FORMAT_VERSION) {
-                throw StratagraphException.invalidRequest(
-                        "The load batch has formatVersion=%d, expected %d".formatted(version, FORMAT_VERSION));
-            }
-            return BODY_CODEC.decode(reader);
+            return VERSIONED_CODEC.fromBytes(bytes);
         } catch (MalformedDataException exception) {
             throw StratagraphException.invalidRequest("The load batch is malformed: " + exception.getMessage());
         }

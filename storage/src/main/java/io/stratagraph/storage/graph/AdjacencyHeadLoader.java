@@ -1,6 +1,7 @@
 package io.stratagraph.storage.graph;
 
 import io.stratagraph.model.codec.ByteWriter;
+import io.stratagraph.model.codec.KeyPrefixes;
 import io.stratagraph.runtime.KeyValueIterator;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
@@ -38,7 +39,7 @@ final class AdjacencyHeadLoader {
         while (key != null && KeyLayout.startsWith(key, listPrefix)) {
             if (count == AdjacencyHead.MAX_ENTRY_COUNT || entries.getSize() > AdjacencyHead.MAX_LIST_BYTES) {
                 complete = false;
-                iterator.seek(KeyLayout.getPrefixEnd(listPrefix));
+                iterator.seek(KeyPrefixes.getPrefixEnd(listPrefix));
             } else {
                 Slice entryKey = new Slice(key, listPrefix.length, key.length - listPrefix.length);
                 AdjacencyHead.writeEntry(entries, entryKey, iterator.getValue());

@@ -1,6 +1,7 @@
 package io.stratagraph.storage.graph;
 
 import io.stratagraph.model.ElementId;
+import io.stratagraph.model.codec.KeyPrefixes;
 import io.stratagraph.model.graph.Direction;
 import io.stratagraph.model.graph.EdgeRecord;
 import io.stratagraph.model.graph.ReadCondition;
@@ -109,7 +110,7 @@ final class EdgeTable {
 
     private boolean hasParallelEdge(byte[] key) {
         byte[] keyPrefix = format.getParallelEdgePrefix(key);
-        try (EntryCursor cursor = store.scanNewest(keyPrefix, KeyLayout.getPrefixEnd(keyPrefix), false)) {
+        try (EntryCursor cursor = store.scanNewest(keyPrefix, KeyPrefixes.getPrefixEnd(keyPrefix), false)) {
             return cursor.next();
         }
     }

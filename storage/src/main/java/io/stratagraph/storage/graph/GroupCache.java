@@ -1,6 +1,7 @@
 package io.stratagraph.storage.graph;
 
 import io.stratagraph.model.codec.ByteWriter;
+import io.stratagraph.model.codec.KeyPrefixes;
 import io.stratagraph.runtime.KeyValueIterator;
 import io.stratagraph.runtime.KeyValueReader;
 import org.jspecify.annotations.Nullable;
@@ -81,7 +82,7 @@ final class GroupCache {
             byte[] value = disk.get(groupKey);
             return value == null ? Slice.EMPTY.array() : value;
         }
-        try (KeyValueIterator iterator = disk.scan(groupKey, KeyLayout.getPrefixEnd(groupKey))) {
+        try (KeyValueIterator iterator = disk.scan(groupKey, KeyPrefixes.getPrefixEnd(groupKey))) {
             AdjacencyHeadLoader loader = new AdjacencyHeadLoader(iterator);
             return loader.loadGroup(groupKey);
         }

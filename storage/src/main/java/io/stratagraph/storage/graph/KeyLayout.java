@@ -118,17 +118,6 @@ final class KeyLayout {
         return (int) (getHeader(key) >>> (Integer.SIZE - BUCKET_BITS));
     }
 
-    /** Returns the lowest key above all keys that start with {@code keyPrefix}, which has a byte other than 0xFF. */
-    static byte[] getPrefixEnd(byte[] keyPrefix) {
-        int length = keyPrefix.length;
-        while (keyPrefix[length - 1] == (byte) 0xFF) {
-            length--;
-        }
-        byte[] end = Arrays.copyOf(keyPrefix, length);
-        end[length - 1]++;
-        return end;
-    }
-
     /** Returns the lowest key above {@code key}. */
     static byte[] getSuccessor(byte[] key) {
         return Arrays.copyOf(key, key.length + 1);

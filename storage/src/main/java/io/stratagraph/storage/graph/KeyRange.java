@@ -1,12 +1,13 @@
 package io.stratagraph.storage.graph;
 
+import io.stratagraph.model.codec.KeyPrefixes;
 import io.stratagraph.model.query.ValuePredicate;
 import java.util.Arrays;
 
 /** The keys with {@code fromKey <= key < toKey}. */
 record KeyRange(byte[] fromKey, byte[] toKey) {
     static KeyRange ofPrefix(byte[] keyPrefix) {
-        return new KeyRange(keyPrefix, KeyLayout.getPrefixEnd(keyPrefix));
+        return new KeyRange(keyPrefix, KeyPrefixes.getPrefixEnd(keyPrefix));
     }
 
     boolean isEmpty() {
@@ -41,6 +42,6 @@ record KeyRange(byte[] fromKey, byte[] toKey) {
         }
         byte[] boundKey = KeyLayout.concatenate(list.prefix(), encoded);
         return intersect(
-                upper ? new KeyRange(boundKey, toKey) : new KeyRange(fromKey, KeyLayout.getPrefixEnd(boundKey)));
+                upper ? new KeyRange(boundKey, toKey) : new KeyRange(fromKey, KeyPrefixes.getPrefixEnd(boundKey)));
     }
 }

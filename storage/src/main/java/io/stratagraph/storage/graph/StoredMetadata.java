@@ -4,6 +4,7 @@ import io.stratagraph.model.codec.ByteReader;
 import io.stratagraph.model.codec.ByteWriter;
 import io.stratagraph.model.codec.Codec;
 import io.stratagraph.model.codec.Codecs;
+import io.stratagraph.model.codec.KeyPrefixes;
 import io.stratagraph.runtime.KeyValueIterator;
 import io.stratagraph.runtime.KeyValueReader;
 import java.util.ArrayList;
@@ -75,7 +76,7 @@ final class StoredMetadata {
     List<String> readNames(KeyValueReader disk) {
         byte[] keyPrefix = startKey(NAME).toByteArray();
         List<String> names = new ArrayList<>();
-        try (KeyValueIterator iterator = disk.scan(keyPrefix, KeyLayout.getPrefixEnd(keyPrefix))) {
+        try (KeyValueIterator iterator = disk.scan(keyPrefix, KeyPrefixes.getPrefixEnd(keyPrefix))) {
             while (iterator.next()) {
                 names.add(Codecs.STRING.fromBytes(iterator.getValue()));
             }

@@ -1,6 +1,7 @@
 package io.stratagraph.storage.graph;
 
 import io.stratagraph.model.StratagraphException;
+import io.stratagraph.model.codec.KeyPrefixes;
 import io.stratagraph.runtime.KeyValueReader;
 import java.util.Iterator;
 import java.util.List;
@@ -232,7 +233,7 @@ final class VersionedStore {
     private List<Change> findChangesAfter(byte[] keyPrefix, long timestamp) {
         int bucket = layout.getBucket(keyPrefix);
         return log.hasChangeAfter(bucket, timestamp)
-                ? log.findChangesAfter(bucket, timestamp, keyPrefix, KeyLayout.getPrefixEnd(keyPrefix))
+                ? log.findChangesAfter(bucket, timestamp, keyPrefix, KeyPrefixes.getPrefixEnd(keyPrefix))
                 : List.of();
     }
 
@@ -247,7 +248,7 @@ final class VersionedStore {
     private byte[] cacheLoadedGroup(byte[] groupKey, byte[] loaded, long loadAddress) {
         byte[] value = loaded;
         List<Change> changes = log.findChangesFrom(
-                layout.getBucket(groupKey), loadAddress, groupKey, KeyLayout.getPrefixEnd(groupKey));
+                layout.getBucket(groupKey), loadAddress, groupKey, KeyPrefixes.getPrefixEnd(groupKey));
         for (Change change : changes.reversed()) {
             value = cache.applyChange(Slice.of(value), groupKey.length, change.copyKey(), change.copyAfter())
                     .toByteArray();

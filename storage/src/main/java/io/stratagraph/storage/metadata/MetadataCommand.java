@@ -4,7 +4,10 @@ import io.stratagraph.model.codec.Codec;
 import io.stratagraph.model.codec.Codecs;
 import io.stratagraph.protocol.cluster.ClusterMap;
 
-/** An entry in the log of the metadata partition. */
+/**
+ * An entry in the log of the metadata partition. Its first byte, the index in the {@code permits} clause, serves as its
+ * format version: a changed layout, of {@link ClusterMap} too, must be a new command at the end of that clause.
+ */
 sealed interface MetadataCommand permits MetadataCommand.ReserveTimestamps, MetadataCommand.ReplaceMap {
     Codec<MetadataCommand> CODEC = Codecs.forType(MetadataCommand.class);
 

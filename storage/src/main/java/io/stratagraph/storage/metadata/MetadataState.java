@@ -1,10 +1,7 @@
 package io.stratagraph.storage.metadata;
 
-import io.stratagraph.model.codec.ByteReader;
-import io.stratagraph.model.codec.ByteWriter;
 import io.stratagraph.model.codec.Codec;
 import io.stratagraph.model.codec.Codecs;
-import io.stratagraph.model.codec.MalformedDataException;
 import io.stratagraph.protocol.cluster.ClusterMap;
 
 /** The whole replicated state of the metadata partition, which is stored as one value. */
@@ -12,7 +9,8 @@ record MetadataState(long appliedIndex, long reservedTimestamp, ClusterMap map) 
     static final MetadataState EMPTY = new MetadataState(0, 0, ClusterMap.EMPTY);
 
     private static final int FORMAT_VERSION = 1;
-    private static final Codec<MetadataState> BODY_CODEC = Codecs.forType(MetadataState.class);
+    private static final Codec<MetadataState> VERSIONED_CODEC =
+            Codecs.forType(MetadataState.class).withFormatVersion("metadata", FORMAT_VERSION);
 
     MetadataState apply(long index, byte[] command) {
         if (command.length == 0) {
@@ -27,19 +25,10 @@ record MetadataState(long appliedIndex, long reservedTimestamp, ClusterMap map) 
     }
 
     byte[] toBytes() {
-        ByteWriter writer = new ByteWriter();
-        writer.writeByte(FORMAT_VERSION);
-        BODY_CODEC.encode(writer, this);
-        return writer.toByteArray();
+        return VERSIONED_CODEC.toBytes(this);
     }
 
     static MetadataState fromBytes(byte[] bytes) {
-        ByteReader reader = new ByteReader(bytes);
-        int formatVersion = reader.readByte();
-        if (formatVersion != FORMAT_VERSION) {
-            throw new MalformedDataException("The metadata has formatVersion=%d; this release reads formatVersion=%d"
-                    .formatted(formatVersion, FORMAT_VERSION));
-        }
-        return BODY_CODEC.decode(reader);
+        return VERSIONED_CODEC.fromBytes(bytes);
     }
 }

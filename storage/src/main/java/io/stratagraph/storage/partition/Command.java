@@ -4,7 +4,6 @@ import io.stratagraph.model.codec.ByteReader;
 import io.stratagraph.model.codec.ByteWriter;
 import io.stratagraph.model.codec.Codec;
 import io.stratagraph.model.codec.Codecs;
-import io.stratagraph.model.codec.MalformedDataException;
 import io.stratagraph.model.schema.Schema;
 import io.stratagraph.protocol.transaction.AbortReason;
 import io.stratagraph.protocol.transaction.TransactionKey;
@@ -71,11 +70,7 @@ sealed interface Command
 
         static List<Command> decode(byte[] entry) {
             ByteReader reader = new ByteReader(entry);
-            int formatVersion = reader.readByte();
-            if (formatVersion != FORMAT_VERSION) {
-                throw new MalformedDataException("A log entry has formatVersion=%d; this release reads only version %d"
-                        .formatted(formatVersion, FORMAT_VERSION));
-            }
+            reader.readFormatVersion("log entry", FORMAT_VERSION);
             List<Command> commands = new ArrayList<>();
             while (reader.hasRemaining()) {
                 commands.add(COMMAND_CODEC.decode(reader));

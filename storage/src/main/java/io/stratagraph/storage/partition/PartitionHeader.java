@@ -1,10 +1,7 @@
 package io.stratagraph.storage.partition;
 
-import io.stratagraph.model.codec.ByteReader;
-import io.stratagraph.model.codec.ByteWriter;
 import io.stratagraph.model.codec.Codec;
 import io.stratagraph.model.codec.Codecs;
-import io.stratagraph.model.codec.MalformedDataException;
 import io.stratagraph.model.schema.Schema;
 import io.stratagraph.runtime.KeyValueReader;
 import io.stratagraph.runtime.WriteBatch;
@@ -21,26 +18,18 @@ record PartitionHeader(
         long intentLogEnd,
         Schema schema) {
     private static final int FORMAT_VERSION = 1;
-    private static final Codec<PartitionHeader> FIELDS_CODEC = Codecs.forType(PartitionHeader.class);
+    private static final Codec<PartitionHeader> VERSIONED_CODEC =
+            Codecs.forType(PartitionHeader.class).withFormatVersion("partition header", FORMAT_VERSION);
 
     static PartitionHeader load(PartitionKeys keys, KeyValueReader store) {
         byte[] stored = store.get(keys.getPrefix(Section.HEADER));
         if (stored == null) {
             return new PartitionHeader(0, 0, 0, 0, 0, 0, 0, Schema.EMPTY);
         }
-        ByteReader reader = new ByteReader(stored);
-        int formatVersion = reader.readByte();
-        if (formatVersion != FORMAT_VERSION) {
-            throw new MalformedDataException("Partition=%d has formatVersion=%d; this release reads only version %d"
-                    .formatted(keys.partition(), formatVersion, FORMAT_VERSION));
-        }
-        return FIELDS_CODEC.decode(reader);
+        return VERSIONED_CODEC.fromBytes(stored);
     }
 
     void writeTo(PartitionKeys keys, WriteBatch batch) {
-        ByteWriter writer = new ByteWriter();
-        writer.writeByte(FORMAT_VERSION);
-        FIELDS_CODEC.encode(writer, this);
-        batch.put(keys.getPrefix(Section.HEADER), writer.toByteArray());
+        batch.put(keys.getPrefix(Section.HEADER), VERSIONED_CODEC.toBytes(this));
     }
 }

@@ -2,6 +2,7 @@ package io.stratagraph.storage.partition;
 
 import io.stratagraph.model.StratagraphException;
 import io.stratagraph.model.schema.Schema;
+import io.stratagraph.protocol.index.PostingScanRequest;
 import io.stratagraph.runtime.EventLoop;
 import io.stratagraph.runtime.Futures;
 import io.stratagraph.storage.graph.GraphSnapshot;
@@ -24,7 +25,8 @@ import org.jspecify.annotations.Nullable;
 final class SnapshotScans {
     private static final int MAX_SCAN_COUNT = 256;
     private static final int MAX_QUEUED_PAGE_COUNT = 256;
-    private static final long IDLE_TIMEOUT_NANOS = TimeUnit.MINUTES.toNanos(5);
+    private static final long IDLE_TIMEOUT_NANOS =
+            TimeUnit.SECONDS.toNanos(PostingScanRequest.SNAPSHOT_TIMEOUT_SECONDS);
 
     private record ScanKey(long scanId, int partition) {}
 

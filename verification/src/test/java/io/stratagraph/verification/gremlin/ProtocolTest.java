@@ -253,6 +253,13 @@ class ProtocolTest {
     }
 
     @Test
+    void refusesAnOperatorCommandOfAnotherProtocolVersion() throws Exception {
+        assertThat(http.post("/admin/status", "", "Stratagraph-Admin-Version", "2")
+                        .body())
+                .contains("protocolVersion=2, and the server 1");
+    }
+
+    @Test
     void servesTypedAndPlainJson() throws Exception {
         assertThat(http.query("g.V('ann').elementMap('score')").toString())
                 .isEqualTo("[{\"id\":\"ann\",\"label\":\"account\",\"score\":1}]");

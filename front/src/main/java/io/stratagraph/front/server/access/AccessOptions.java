@@ -21,8 +21,6 @@ public record AccessOptions(
         List<String> allowedOrigins,
         List<String> allowedHosts) {
 
-    public static final AccessOptions LOOPBACK_ONLY = new AccessOptions(null, null, null, false, List.of(), List.of());
-
     public AccessOptions {
         if ((certificateFile == null) != (privateKeyFile == null)) {
             throw new IllegalArgumentException("TLS needs both a certificate and a private key");

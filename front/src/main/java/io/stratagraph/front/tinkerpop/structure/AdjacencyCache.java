@@ -6,7 +6,6 @@ import io.stratagraph.model.ElementId;
 import io.stratagraph.model.graph.Direction;
 import io.stratagraph.model.graph.EdgeKey;
 import io.stratagraph.model.graph.EdgeRecord;
-import io.stratagraph.model.graph.ReadCondition;
 import io.stratagraph.model.query.AdjacencyQuery;
 import io.stratagraph.model.query.VertexQuery;
 import io.stratagraph.runtime.Futures;
@@ -173,20 +172,11 @@ final class AdjacencyCache {
     private Object getAnswer(StoredVertex vertex, AdjacencyQuery query, AdjacencyRequest request) {
         ElementId id = vertex.getId();
         if (!bridge.isReadOnly()) {
-            registerRead(id, query);
+            query.forEachReadCondition(id, bridge::registerRead);
         }
         Answers answers = answersByQuery.get(query);
         Object answer = answers == null ? null : answers.byVertex.get(id);
         return answer != null ? answer : loadWithCohort(vertex, query, request);
-    }
-
-    private void registerRead(ElementId vertex, AdjacencyQuery query) {
-        if (query.labels().isEmpty()) {
-            bridge.registerRead(new ReadCondition.Adjacency(vertex, query.direction(), null, query.neighbor()));
-        }
-        for (String label : query.labels()) {
-            bridge.registerRead(new ReadCondition.Adjacency(vertex, query.direction(), label, query.neighbor()));
-        }
     }
 
     /** Reads all directions of {@code request} together: separate cohorts would double in number with each hop. */

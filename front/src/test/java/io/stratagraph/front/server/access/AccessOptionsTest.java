@@ -17,7 +17,7 @@ class AccessOptionsTest {
 
     @Test
     void needsUsersAndTlsOrATrustedNetworkBeyondLoopback() {
-        AccessOptions.LOOPBACK_ONLY.checkListenAddress(InetAddress.getLoopbackAddress());
+        createOptions(null, null, false).checkListenAddress(InetAddress.getLoopbackAddress());
         createOptions(FILE, FILE, false).checkListenAddress(WILDCARD);
         createOptions(FILE, null, true).checkListenAddress(WILDCARD);
         assertThatThrownBy(() -> createOptions(null, FILE, true).checkListenAddress(WILDCARD))
