@@ -34,6 +34,9 @@ public final class PlacementAgent implements AutoCloseable {
     /** A preferred leader must be caught up for this long, so that one that is stopping or flapping gets nothing. */
     private static final int STABLE_LEADER_TICKS = 3 * TICKS_PER_SECOND;
 
+    /** A restarted node has cold code and caches, so its second leadership comes this much later, and the rest twice. */
+    private static final int WARM_UP_TICKS = 5 * TICKS_PER_SECOND;
+
     private static final long HAND_OFF_POLL_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
     private static final long HAND_OFF_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(2);
 
@@ -153,7 +156,17 @@ public final class PlacementAgent implements AutoCloseable {
                 .findMembershipStep()
                 .or(() -> reconciler
                         .findPreferredLeaderStep()
-                        .filter(step -> getState(group).stableLeaderTicks >= STABLE_LEADER_TICKS));
+                        .filter(step -> getState(group).stableLeaderTicks >= getTransferDelayTicks(group)));
+    }
+
+    private long getTransferDelayTicks(RaftGroup group) {
+        ClusterMap map = view.getMap();
+        String target = map.getPlacement(group.getGroupId()).listTargets().getFirst();
+        long earlierCount = map.partitions().stream()
+                .filter(other -> other.id() < group.getGroupId()
+                        && other.listTargets().getFirst().equals(target))
+                .count();
+        return STABLE_LEADER_TICKS + Math.min(earlierCount, 2) * WARM_UP_TICKS;
     }
 
     private GroupReconciler createReconciler(RaftGroup group) {
