@@ -120,7 +120,7 @@ final class ExpandOperator implements Operator {
     private CompletableFuture<? extends List<? extends Page<?>>> readPages(List<ElementId> ids, AdjacencyQuery query) {
         return query.output() == AdjacencyQuery.Output.NEIGHBORS
                 ? context.reader.readNeighbors(ids, query)
-                : context.reader.readEdges(ids, query);
+                : context.reader.readEdgeCandidates(ids, query);
     }
 
     private CompletableFuture<Void> emitFirstPages(List<Row> window, List<? extends Page<?>> pages) {

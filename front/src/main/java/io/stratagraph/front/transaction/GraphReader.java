@@ -66,11 +66,15 @@ public final class GraphReader {
     }
 
     /**
-     * Returns the first page of edges at each vertex. The output of {@code requested} must be {@code EDGES}. With an
-     * order and a limit above {@link #MAX_STORAGE_SORT_LIMIT}, it may ignore both, so the caller must apply them again.
+     * Like {@link #readEdges}, for a caller that applies the order and the limit again: with a limit above {@link
+     * #MAX_STORAGE_SORT_LIMIT}, it may ignore both.
      */
-    public CompletableFuture<List<Page<EdgeRecord>>> readEdges(List<ElementId> ids, AdjacencyQuery requested) {
-        AdjacencyQuery query = removeCostlySort(requested);
+    public CompletableFuture<List<Page<EdgeRecord>>> readEdgeCandidates(List<ElementId> ids, AdjacencyQuery query) {
+        return readEdges(ids, removeCostlySort(query));
+    }
+
+    /** Returns the first page of edges at each vertex. The output of {@code query} must be {@code EDGES}. */
+    public CompletableFuture<List<Page<EdgeRecord>>> readEdges(List<ElementId> ids, AdjacencyQuery query) {
         if (state == null) {
             return snapshot.readEdges(ids, query);
         }

@@ -216,7 +216,7 @@ final class AdjacencyCache {
                 reader.countEdges(ids, query)
                         .thenApply(counts -> Arrays.stream(counts).boxed().toList());
             case NEIGHBORS -> reader.readNeighbors(ids, query).thenApply(pages -> pages);
-            case EDGES -> reader.readEdges(ids, query).thenApply(pages -> pages);
+            case EDGES -> reader.readEdgeCandidates(ids, query).thenApply(pages -> pages);
         };
     }
 }
