@@ -21,6 +21,7 @@ import java.util.Objects;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.zip.GZIPInputStream;
+import org.apache.commons.compress.archivers.zip.ZipArchiveInputStream;
 import org.apache.commons.compress.compressors.bzip2.BZip2CompressorInputStream;
 import org.apache.commons.compress.compressors.gzip.GzipCompressorInputStream;
 import org.apache.commons.io.ByteOrderMark;
@@ -35,7 +36,7 @@ import org.jspecify.annotations.Nullable;
 final class CsvFile implements AutoCloseable {
     private static final int MAX_TITLE_LINE_COUNT = 20;
     private static final int BUFFER_SIZE = 1 << 20;
-    private static final int SIGNATURE_BYTES = 3;
+    private static final int SIGNATURE_BYTES = 4;
     private static final Pattern SYSTEM_COLUMN =
             Pattern.compile("(?i)(?:^|(?<before>[,;\\t|]))[ \"]*~(?:id|from|to|label)[ \"]*(?:(?<after>[,;\\t|])|$)");
 
@@ -92,6 +93,10 @@ final class CsvFile implements AutoCloseable {
         bytes.mark(SIGNATURE_BYTES);
         byte[] signature = bytes.readNBytes(SIGNATURE_BYTES);
         bytes.reset();
+        if (ZipArchiveInputStream.matches(signature, signature.length)) {
+            throw StratagraphException.invalidRequest(
+                    "the file is a workbook or a zip archive; save it as CSV, or unpack it");
+        }
         if (GzipCompressorInputStream.matches(signature, signature.length)) {
             return new GZIPInputStream(bytes, BUFFER_SIZE);
         }

@@ -212,6 +212,7 @@ class CsvLoaderTest {
     @Test
     void refusesUnreadableFiles() {
         assertThatThrownBy(() -> loadFiles(PLAIN.getBytes(ISO_8859_1))).hasMessageContaining("--encoding");
+        assertThatThrownBy(() -> loadFiles(new byte[] {'P', 'K', 3, 4, 20, 0})).hasMessageContaining("workbook");
         assertThatThrownBy(() -> loadFiles("~id,x\na,b\nv,\"open\nw,y\n".getBytes(UTF_8)))
                 .hasMessageContaining("0.csv:3: the row is not valid CSV");
         assertThatThrownBy(() -> loadFiles(Arrays.copyOf(compressBytes(PLAIN.getBytes(UTF_8)), 50)))

@@ -9,6 +9,7 @@ import io.netty.channel.ChannelOption;
 import io.netty.channel.WriteBufferWaterMark;
 import io.netty.handler.codec.LengthFieldBasedFrameDecoder;
 import io.netty.handler.flush.FlushConsolidationHandler;
+import io.netty.handler.ssl.NotSslRecordException;
 import io.stratagraph.model.StratagraphException;
 import io.stratagraph.model.codec.ByteReader;
 import io.stratagraph.model.codec.ByteWriter;
@@ -168,6 +169,10 @@ abstract class Connection extends ChannelInboundHandlerAdapter {
     @Override
     public final void exceptionCaught(ChannelHandlerContext context, Throwable error) {
         Throwable cause = error.getCause() instanceof IOException wrapped ? wrapped : error;
+        if (cause instanceof NotSslRecordException) {
+            // Netty's message dumps the received bytes, which may be a misdirected request with its password.
+            cause = new ProtocolException("The peer does not use TLS");
+        }
         if (cause instanceof Error fatal) {
             rpc.getLoop().runGuarded(() -> {
                 throw fatal;

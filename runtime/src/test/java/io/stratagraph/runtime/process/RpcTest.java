@@ -14,6 +14,7 @@ import io.stratagraph.runtime.RpcMethod;
 import io.stratagraph.runtime.net.TlsFiles;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -153,6 +154,16 @@ class RpcTest {
         assertThat(callServer(startRuntime("secret", trusted), server, TIMEOUT_NANOS)
                         .join())
                 .hasSize(1);
+    }
+
+    @Test
+    void tlsDoesNotQuoteTheBytesOfAPlainTextPeer() throws Exception {
+        NettyRuntime client = startRuntime("secret", TestCertificates.create(directory, "trusted", "127.0.0.1"));
+        String greetingInHex = "53475250";
+        assertThat(callServer(client, startEcho(startRuntime("secret", null)), TIMEOUT_NANOS))
+                .failsWithin(Duration.ofNanos(TIMEOUT_NANOS))
+                .withThrowableThat()
+                .withMessageNotContaining(greetingInHex);
     }
 
     @Test
