@@ -202,12 +202,23 @@ public final class ClusterView implements AutoCloseable {
         }
     }
 
-    void install(ClusterMap newMap) {
+    /**
+     * Makes {@code newMap} current. The {@code reachedNodes} have just answered at their known addresses, and keep those
+     * until their entry in the map changes: if the voters have moved, they can register only through these addresses.
+     */
+    void install(ClusterMap newMap, List<String> reachedNodes) {
         if (newMap.version() <= map.version()) {
             return;
         }
         LOG.debug("Installing cluster map version={}", newMap.version());
-        newMap.nodes().forEach(node -> addresses.put(node.name(), node.address()));
+        for (NodeInfo node : newMap.nodes()) {
+            NodeInfo previous = map.findNode(node.name());
+            if (previous == null
+                    ? !reachedNodes.contains(node.name())
+                    : !previous.address().equals(node.address())) {
+                addresses.put(node.name(), node.address());
+            }
+        }
         map = newMap;
         hintedReplicas.clear();
         if (newMap.isPlaced()) {

@@ -190,7 +190,7 @@ final class TimestampClient {
             latestTimestamp = Math.max(latestTimestamp, grant.timestamp());
             finishBatch();
             if (grant.map() != null) {
-                view.install(grant.map());
+                view.install(grant.map(), answers.stream().map(Answer::nodeName).toList());
             }
             // A later round may have installed a newer map. A write under its schema must start above every snapshot of
             // the older schema, or it could commit below a search that relies on an index that the write skips.
