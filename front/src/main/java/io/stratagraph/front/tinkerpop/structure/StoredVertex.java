@@ -154,7 +154,8 @@ public final class StoredVertex implements Vertex {
 
     void writeValues(String key, List<PropertyValue> values) {
         checkNotRemoved();
-        graph.changeVertex(Map.of(key, values), transaction -> transaction.setProperty(id, key, values));
+        graph.getSearch().handleVertexWrite(Map.of(key, values));
+        graph.getBridge().enqueuePropertyWrite(id, key, values);
         settleKey(key);
         if (record != null) {
             // Records are shared with the transaction layer and with open iterators, so they are never changed.

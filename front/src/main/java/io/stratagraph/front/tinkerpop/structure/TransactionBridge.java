@@ -2,6 +2,8 @@ package io.stratagraph.front.tinkerpop.structure;
 
 import io.stratagraph.front.transaction.GraphReader;
 import io.stratagraph.front.transaction.GraphTransaction;
+import io.stratagraph.model.ElementId;
+import io.stratagraph.model.graph.PropertyValue;
 import io.stratagraph.model.graph.ReadCondition;
 import io.stratagraph.runtime.EventLoop;
 import io.stratagraph.runtime.Futures;
@@ -23,6 +25,14 @@ import org.apache.tinkerpop.gremlin.process.traversal.util.TraversalInterruptedE
 public final class TransactionBridge {
     /** Bounds the queue, and the time for which applying it occupies the loop. */
     private static final int MAX_QUEUED_OPERATIONS = 4_096;
+
+    private record PropertyWrite(ElementId vertex, String key, List<PropertyValue> values)
+            implements Consumer<GraphTransaction> {
+        @Override
+        public void accept(GraphTransaction transaction) {
+            transaction.setProperty(vertex, key, values);
+        }
+    }
 
     private final EventLoop loop;
     private final GraphTransaction transaction;
@@ -82,6 +92,18 @@ public final class TransactionBridge {
 
     void registerRead(ReadCondition condition) {
         enqueue(target -> target.registerRead(condition));
+    }
+
+    /** Replaces the last queued operation if it writes the same property, so that a long list is applied once. */
+    void enqueuePropertyWrite(ElementId vertex, String key, List<PropertyValue> values) {
+        if (!queuedOperations.isEmpty()
+                && queuedOperations.getLast() instanceof PropertyWrite last
+                && last.vertex.equals(vertex)
+                && last.key.equals(key)
+                && last.values.size() > 1) {
+            queuedOperations.removeLast();
+        }
+        enqueue(new PropertyWrite(vertex, key, values));
     }
 
     void enqueue(Consumer<GraphTransaction> operation) {

@@ -162,7 +162,7 @@ public final class TransactionGraph implements Graph {
         changeVertex(Map.of(), transaction -> transaction.dropVertex(id));
     }
 
-    void changeVertex(Map<String, List<PropertyValue>> writtenProperties, Consumer<GraphTransaction> write) {
+    private void changeVertex(Map<String, List<PropertyValue>> writtenProperties, Consumer<GraphTransaction> write) {
         search.handleVertexWrite(writtenProperties);
         bridge.enqueue(write);
     }
