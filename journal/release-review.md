@@ -1,0 +1,72 @@
+# Release review
+
+A review by a model that wrote none of the code: against the contracts of RocksDB, Netty, the Gremlin Server protocol and
+Neptune's CSV format, and against the style rules. Each fixed bug has a test.
+
+Read line by line: `runtime`, `cli`, `front.server`, `front.load`, `front.transaction`, most of `front.plan` and
+`front.tinkerpop`, the write-ahead log and its recovery, and the code that flushes or pins a store. Only scanned for
+names, dead code and duplicates: the Raft core, the rest of `storage` and `index`, `bench` and `verification`.
+
+## Bugs fixed
+
+| Area | Bug | Fix |
+| --- | --- | --- |
+| Text | An unpaired surrogate became `?` in UTF-8, after its claim had been derived from UTF-16. Two vertices stored `x?` under a unique index, a search for `x?` found neither, and `index verify` was clean | Refused in values, ids, labels and keys |
+| Restore | A refused batch is sent in halves, but a resend took the first generated edge as proof of all. `--resume` could report success with edges missing | The first and the last edge are read; if only one exists, each is |
+| Logs | Netty's `NotSslRecordException` holds the received bytes in hex. A command aimed at a node's TLS port left its whole request, with any `Authorization` header, in the log | The message is replaced |
+| Users | `user remove` as root replaced the file with one that only root could read, so the server kept the removed user. Nor was the file synced | `DurableFiles` keeps the owner and syncs; it replaces three copies of that logic |
+| Sessions | Gremlin Server opens a transaction for each script of a session; ours commits it. The `rollback()` after it reported success | It fails and says why |
+| Local cluster | `cluster.json` has absolute paths, so a moved directory started empty, and a copy ran on the original's data | Paths are derived from the directory |
+| Loader | Neptune loads any file name below a prefix. We silently skipped subdirectories and names other than `.csv` | All are loaded, or named in a notice |
+| Loader | bzip2 was refused. Under a quoted header, `""` could not be stored. An upper-case header silently gave upper-case keys. A workbook was reported as bad UTF-8 | Supported; an option; a notice; named |
+| Commands | A missing role was reported as 100 bad rows. A load balancer's 502 ended a load. A value could send escape sequences to the terminal | One error; retried; escaped |
+| HTTP | Netty refuses a body over 64 MiB with an empty 413 | It has the error prefix and the limits |
+| Formats | Operator commands had no version, though a backup stores their responses as its own format | A version header |
+
+For the rollback, following Gremlin Server was the other option. It was rejected because a snapshot lasts 60 s, so a
+console session would break after a minute, and lose its writes when it closed.
+
+## Supernodes
+
+32 query shapes at degree 10 and at degree 1 million, over HTTP, on 2 front, 3 storage and 2 index processes that shared
+8 busy cores with other work; medians of 7. All but `count()` and these cost the same at both degrees:
+
+| At degree 1 million | Before | After | Cause |
+| --- | --- | --- | --- |
+| `inE('paid').where(outV().hasId(v))` | 993 ms | 2.8 ms | On an ordered label only outgoing halves are indexed by neighbor. The front server now reads those |
+| `where(inE().count().is(gt(3)))` | 652 ms | 3.7 ms | The fast path lacked TinkerPop's `CountStrategy` |
+| `inE().groupCount().by('amount')`, 350 MiB heap | Out of memory | 4.0 s | The cached first page linked to every later one |
+| `coalesce(inE().where(outV().as('v')), addE())` | Out of memory | The same | No pushdown for a step label, and a write holds each edge that it reads. Use `mergeE` |
+
+## Checked, and right
+
+- **RocksDB.** There is one column family, so a crash keeps a prefix of the batches. Every checkpoint captures its index
+  before it flushes. Iterators check `status()`, their bound slices outlive them, and a snapshot is released only after
+  its background reads. Prefix seeks are used only within one prefix.
+- **Netty.** Buffers are released or are heap copies. Both ports stop reading when the peer does. Nodes and commands check
+  the host name of a certificate.
+- **Gremlin Server.** 200, 204, 206, 401, 403 and 407, SASL PLAIN and session close match the source of the server and of the
+  Python and Go drivers. Those two drivers were read, not run.
+- **Loader.** Of 144 rewritten forms of two files, none was misread but the upper-case header. A `Total` row loads as a
+  vertex, which nothing in the format rules out. A load that was killed, and whose second run lost a front server and a
+  storage node, ended with the exact edge count and a clean index. So did a killed restore.
+
+## Style
+
+Merged: three retry loops, three prefix-end functions, five version checks, three property comparators, two derivations of
+read conditions, and five classes that implemented `AdminOperation`, which is now a record. Removed: five unused members.
+About 140 private methods got a noun. The tests without an assertion of their own call a method that asserts or times out;
+one that checked too little now asserts both sides of its deadline.
+
+## Open
+
+- **A heavy query delays writes.** With `in().out().count()` looping on a hub of degree 400,000, the p99 of a sequential
+  `addE` went from 14, 16 and 11 ms to 40, 46 and 59 ms. The host's load average was over 100 and the cluster had 8 cores, so
+  this may be CPU shortage alone. Nothing gives short requests priority, and it has not been measured on idle cores.
+- The Gremlin port buffers a body before authentication, and has no idle timeout.
+- RocksDB's index and filter blocks are outside the memory budget.
+- A log entry of the metadata partition has no version byte. Its command tag has to serve as one.
+- `storage.graph.KeyRange` and `protocol.index.KeyRange` overlap. One-word private methods remain in the network, log,
+  graph, partition and index packages and in the fault runner.
+- A label or key with an unpaired surrogate is refused in a write, but a read still takes it for `?`.
+- A vertex with several labels and a `Bool` other than `true` or `false` are bad rows, on purpose; Neptune loads both.
