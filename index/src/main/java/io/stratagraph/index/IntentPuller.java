@@ -24,8 +24,8 @@ import org.jspecify.annotations.Nullable;
  * at the replica's pace, in steps between which both nodes serve other requests.
  */
 final class IntentPuller {
-    /** About a millisecond of work on either node. */
-    private static final int MAX_RECORD_COUNT = 1024;
+    /** A few milliseconds of work on either node. With fewer, the round trips limit how fast a backlog drains. */
+    private static final int MAX_RECORD_COUNT = 4096;
 
     /** Polling backs off between these while no record arrives, which keeps an idle cluster quiet. */
     private static final long MIN_POLL_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
