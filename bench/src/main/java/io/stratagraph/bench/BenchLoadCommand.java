@@ -36,7 +36,10 @@ final class BenchLoadCommand implements Callable<Integer> {
     @Option(names = "--batch-rows", paramLabel = "N", description = "Rows per transaction (default: ${DEFAULT-VALUE}).")
     private int batchRowCount = DatasetLoader.DEFAULT_BATCH_ROW_COUNT;
 
-    @Option(names = "--concurrency", paramLabel = "N", description = "Batches in flight (default: 8 per front server).")
+    @Option(
+            names = "--concurrency",
+            paramLabel = "N",
+            description = "The most batches in flight (default: 8 per front server).")
     private int concurrency;
 
     @Mixin

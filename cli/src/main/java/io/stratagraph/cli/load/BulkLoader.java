@@ -8,7 +8,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
-import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicReference;
 
 /**
@@ -36,18 +35,18 @@ public final class BulkLoader implements AutoCloseable {
 
     private final BatchSender sender;
     private final ProgressBar progressBar;
-    private final int concurrency;
+
     private final int maxBadRowCount;
     private final boolean replacesSingleValues;
     private final ExecutorService executor;
-    private final Semaphore permits;
+    private final BatchWindow window;
     private final AtomicReference<Throwable> failure = new AtomicReference<>();
     private final long startNanos = System.nanoTime();
     private final List<BadRow> badRows = new ArrayList<>();
     private long vertexRowCount;
     private long edgeRowCount;
 
-    /** A {@code concurrency} of 0 chooses the number of batches in flight from the number of front servers. */
+    /** A {@code concurrency} of 0 chooses the most batches in flight from the number of front servers. */
     public BulkLoader(
             BatchSender sender,
             ProgressBar progressBar,
@@ -56,27 +55,27 @@ public final class BulkLoader implements AutoCloseable {
             boolean replacesSingleValues) {
         this.sender = sender;
         this.progressBar = progressBar;
-        this.concurrency = concurrency > 0 ? concurrency : DEFAULT_BATCHES_PER_SERVER * sender.getServerCount();
+        int maxConcurrency = concurrency > 0 ? concurrency : DEFAULT_BATCHES_PER_SERVER * sender.getServerCount();
         this.maxBadRowCount = maxBadRowCount;
         this.replacesSingleValues = replacesSingleValues;
-        this.executor = Executors.newFixedThreadPool(this.concurrency);
-        this.permits = new Semaphore(this.concurrency);
+        this.executor = Executors.newFixedThreadPool(maxConcurrency);
+        this.window = new BatchWindow(maxConcurrency);
     }
 
-    /** Starts to load {@code source} once a thread is free. Returns false if the load has stopped. */
+    /** Starts to load {@code source} once the {@link BatchWindow} has room. Returns false if the load has stopped. */
     public boolean submit(BatchSource source) throws InterruptedException {
-        permits.acquire();
         if (isStopped()) {
-            permits.release();
             return false;
         }
+        window.acquire();
+        long batchStartNanos = System.nanoTime();
         executor.execute(() -> {
             try {
                 loadBatch(source);
             } catch (RuntimeException | Error error) {
                 failure.compareAndSet(null, error);
             } finally {
-                permits.release();
+                window.release(System.nanoTime() - batchStartNanos);
             }
         });
         return true;
@@ -84,8 +83,7 @@ public final class BulkLoader implements AutoCloseable {
 
     /** Waits for all submitted batches, as is necessary between vertices and their edges. Rethrows a failure. */
     public Summary awaitBatches() throws InterruptedException {
-        permits.acquire(concurrency);
-        permits.release(concurrency);
+        window.awaitIdle();
         switch (failure.get()) {
             case null -> {}
             case RuntimeException exception -> throw exception;

@@ -53,7 +53,10 @@ public final class LoadCommand implements Callable<Integer> {
     @Option(names = "--batch-rows", paramLabel = "N", description = "Rows per transaction (default: ${DEFAULT-VALUE}).")
     private int batchRowCount = 2_000;
 
-    @Option(names = "--concurrency", paramLabel = "N", description = "Batches in flight (default: 8 per front server).")
+    @Option(
+            names = "--concurrency",
+            paramLabel = "N",
+            description = "The most batches in flight (default: 8 per front server).")
     private int concurrency;
 
     @Mixin
