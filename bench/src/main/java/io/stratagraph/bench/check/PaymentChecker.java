@@ -91,6 +91,8 @@ final class PaymentChecker {
         long oldestMillis = results.size() < NEWEST_PAYMENT_LIMIT
                 ? Long.MIN_VALUE
                 : unmatched.getLast().createdAtMillis();
+        // Two payments can be equal, so an optional one may claim a result only after every required one has.
+        List<Payment> optional = new ArrayList<>();
         int start = writesBySeller.getStart(seller);
         for (int position = writesBySeller.getEndBelow(seller, visibility.writeHorizon()); position > start; ) {
             int write = writesBySeller.getValue(--position);
@@ -98,18 +100,23 @@ final class PaymentChecker {
             if (payment.createdAtMillis() < oldestMillis) {
                 break;
             }
-            matchPayment(payment, outcomes.isRequired(write, visibility), unmatched, oldestMillis);
+            if (outcomes.isRequired(write, visibility)) {
+                matchRequiredPayment(payment, unmatched, oldestMillis);
+            } else {
+                optional.add(payment);
+            }
         }
         for (Payment payment : generated.getNewestPayments(sellerRank, NEWEST_PAYMENT_LIMIT)) {
-            matchPayment(payment, true, unmatched, oldestMillis);
+            matchRequiredPayment(payment, unmatched, oldestMillis);
         }
+        optional.forEach(unmatched::remove);
         if (!unmatched.isEmpty()) {
             throw new WrongAnswerException(unmatched.getFirst() + " was never written, or is returned twice");
         }
     }
 
-    private static void matchPayment(Payment payment, boolean isRequired, List<Payment> unmatched, long oldestMillis) {
-        if (!unmatched.remove(payment) && isRequired && payment.createdAtMillis() > oldestMillis) {
+    private static void matchRequiredPayment(Payment payment, List<Payment> unmatched, long oldestMillis) {
+        if (!unmatched.remove(payment) && payment.createdAtMillis() > oldestMillis) {
             throw new WrongAnswerException(payment + " is missing");
         }
     }
