@@ -20,7 +20,7 @@ import java.util.function.Consumer;
 
 /** Runs the fraud-check traffic against a loaded graph, any number of times, and checks every answer. */
 public final class Benchmark implements AutoCloseable {
-    private static final int OPERATIONS_PER_SECOND_PER_THREAD = 15_000;
+    private static final int OPERATIONS_PER_SECOND_PER_THREAD = 10_000;
 
     private final RunSettings settings;
     private final ResourceMonitor monitor;

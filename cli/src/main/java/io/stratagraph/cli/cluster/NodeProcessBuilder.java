@@ -27,6 +27,7 @@ final class NodeProcessBuilder {
     private static final double HOST_MEMORY_SHARE = 0.6;
 
     private static final double HEAP_SHARE = 0.65;
+    private static final long MAX_YOUNG_MEBIBYTES = 1024;
     private static final long MIN_NODE_BYTES = 192L << 20;
 
     private final Path directory;
@@ -92,8 +93,9 @@ final class NodeProcessBuilder {
         int nodeCount = cluster.nodes().size();
         // Nodes are rarely all busy, so each sees about twice its share of the cores.
         int coreCount = Math.clamp(2L * hostCoreCount / nodeCount, 1, hostCoreCount);
+        long heapMebibytes = (long) (memoryBytes * HEAP_SHARE) >> 20;
         List<String> options = new ArrayList<>(List.of(
-                "-Xmx" + ((long) (memoryBytes * HEAP_SHARE) >> 20) + "m",
+                "-Xmx" + heapMebibytes + "m",
                 "-XX:ActiveProcessorCount=" + coreCount,
                 "-XX:+UseCompactObjectHeaders",
                 "-XX:-UsePerfData",
@@ -102,7 +104,14 @@ final class NodeProcessBuilder {
                 "--sun-misc-unsafe-memory-access=allow"));
         if (coreCount == 1) {
             options.addAll(List.of("-XX:+UseSerialGC", "-Xms16m"));
-        } else if (Files.exists(Path.of("/sys/kernel/mm/transparent_hugepage/enabled"))) {
+        } else {
+            // Short pauses, and no page faults from a heap that keeps changing its size; see journal/tail-latency.md.
+            options.addAll(List.of(
+                    "-Xmn" + Math.min(heapMebibytes / 4, MAX_YOUNG_MEBIBYTES) + "m",
+                    "-XX:MaxTenuringThreshold=2",
+                    "-XX:MaxHeapFreeRatio=100"));
+        }
+        if (coreCount > 1 && Files.exists(Path.of("/sys/kernel/mm/transparent_hugepage/enabled"))) {
             // Random reads of a large heap miss the TLB. Small nodes go without, since huge pages raise their
             // footprint.
             options.add("-XX:+UseTransparentHugePages");
@@ -137,6 +146,12 @@ final class NodeProcessBuilder {
                 "--replicas=" + shape.replicaCount(),
                 "--index-replicas=" + shape.indexReplicaCount()));
         arguments.addAll(cluster.nodeArguments());
+        if (arguments.stream().noneMatch(argument -> argument.startsWith("--lanes"))) {
+            // Each lane has a fixed cost on every storage node, so the count follows the node's real share of the
+            // cores.
+            arguments.add(
+                    "--lanes=" + Math.max(1, hostCoreCount / cluster.nodes().size() / 2));
+        }
         return arguments;
     }
 }
