@@ -8,6 +8,7 @@ import io.stratagraph.model.codec.UnicodeText;
 import io.stratagraph.model.value.GremlinValues;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -77,6 +78,22 @@ public final class ElementId implements Comparable<ElementId> {
             value = (value << 8) | (buffer[i] & 0xFF);
         }
         return of(value);
+    }
+
+    /** Reads what {@link #writeList} wrote. Unlike {@link ByteReader#readList}, it makes no virtual call per id. */
+    public static List<ElementId> readList(ByteReader reader) {
+        ElementId[] ids = new ElementId[reader.readCount()];
+        for (int index = 0; index < ids.length; index++) {
+            ids[index] = readFrom(reader);
+        }
+        return Arrays.asList(ids);
+    }
+
+    public static void writeList(ByteWriter writer, List<ElementId> ids) {
+        writer.writeVarInt(ids.size());
+        for (int index = 0; index < ids.size(); index++) {
+            ids.get(index).writeTo(writer);
+        }
     }
 
     /** Advances {@code reader} past one id without allocating. */

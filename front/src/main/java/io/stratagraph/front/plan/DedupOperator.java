@@ -1,6 +1,7 @@
 package io.stratagraph.front.plan;
 
-import java.util.HashSet;
+import it.unimi.dsi.fastutil.Hash;
+import it.unimi.dsi.fastutil.objects.ObjectOpenHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -23,7 +24,7 @@ final class DedupOperator implements Operator {
     @Override
     public CompletableFuture<Void> push(List<Row> rows) {
         if (seenValues.isEmpty()) {
-            seenValues = HashSet.newHashSet(rows.size());
+            seenValues = new ObjectOpenHashSet<>(rows.size(), Hash.FAST_LOAD_FACTOR);
         }
         return next.push(Transform.retainRows(
                 rows, row -> seenValues.add(hasOneGroup ? row.value() : new GroupValue(row.group(), row.value()))));

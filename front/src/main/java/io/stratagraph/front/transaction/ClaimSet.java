@@ -99,7 +99,7 @@ final class ClaimSet {
                     mutations.add(new Mutation.RemoveClaim(entry.getKey()));
                 }
             } else if (!Arrays.equals(change.newOwner, storedOwner)) {
-                mutations.add(new Mutation.PutClaim(entry.getKey(), change.newOwner, 0));
+                mutations.add(new Mutation.PutClaim(entry.getKey(), change.newOwner, 0, storedOwner.length == 0));
             }
         }
     }

@@ -1,8 +1,6 @@
 package io.stratagraph.front.transaction;
 
 import io.stratagraph.model.ElementId;
-import io.stratagraph.model.ErrorCode;
-import io.stratagraph.model.Slots;
 import io.stratagraph.model.StratagraphException;
 import io.stratagraph.model.graph.ClaimKey;
 import io.stratagraph.model.graph.Direction;
@@ -16,23 +14,19 @@ import io.stratagraph.protocol.cluster.ClusterView;
 import io.stratagraph.protocol.storage.ReadOperation;
 import io.stratagraph.protocol.storage.ReadRequest;
 import io.stratagraph.protocol.storage.ReadResult;
-import io.stratagraph.protocol.storage.StorageMethods;
 import io.stratagraph.runtime.Futures;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
-import java.util.function.ToIntFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The stored graph at one timestamp, without any transaction's buffered writes.
  *
  * <p>A batch is split by partition and sent to the leaders in parallel; results come back in the order of the keys.
- * The RPC layer packs the requests of all snapshots of a lane into one frame per storage node and loop iteration, and
- * the router follows leader changes until the deadline.
+ * The {@link ReadBatcher} combines the requests of all snapshots of a lane.
  */
 final class Snapshot {
     /** A larger batch takes several round trips, so that no request holds up a storage node's event loop for long. */
@@ -44,6 +38,7 @@ final class Snapshot {
     private static final int MAX_REVERSED_TARGET_COUNT = 256;
 
     private final ClusterView view;
+    private final ReadBatcher batcher;
     private final long timestamp;
     private final Schema schema;
     private final int partitionCount;
@@ -51,11 +46,12 @@ final class Snapshot {
     private long deadlineNanos;
 
     /** {@code view} must just have returned {@code timestamp}, so that its schema is the current one. */
-    Snapshot(ClusterView view, long timestamp, long deadlineNanos, ReadCounters counters) {
+    Snapshot(ClusterView view, ReadBatcher batcher, long timestamp, long deadlineNanos, ReadCounters counters) {
         if (!view.isReady()) {
             throw StratagraphException.retryable("The cluster has no partitions yet");
         }
         this.view = view;
+        this.batcher = batcher;
         this.timestamp = timestamp;
         this.schema = view.getMap().schema();
         this.partitionCount = view.getMap().getPartitionCount();
@@ -89,12 +85,12 @@ final class Snapshot {
 
     /** Returns a snapshot that includes every write acknowledged until now. */
     CompletableFuture<Snapshot> openLatest() {
-        return view.getTimestamp().thenApply(latest -> new Snapshot(view, latest, deadlineNanos, counters));
+        return view.getTimestamp().thenApply(latest -> new Snapshot(view, batcher, latest, deadlineNanos, counters));
     }
 
     /** Returns, for each of {@code ids}, its record or null if it is absent or does not match. */
     CompletableFuture<List<@Nullable VertexRecord>> readVertices(List<ElementId> ids, VertexQuery query) {
-        return readBatch(ids, ElementId::getSlot, keys -> new ReadOperation.Vertices(query, keys), result -> {
+        return readBatch(ids, keys -> new ReadOperation.Vertices(query, keys), result -> {
             ReadResult.Vertices vertices = (ReadResult.Vertices) result;
             List<@Nullable VertexRecord> records = new ArrayList<>(vertices.matches().length);
             int recordIndex = 0;
@@ -106,7 +102,7 @@ final class Snapshot {
     }
 
     CompletableFuture<List<Boolean>> testVertices(List<ElementId> ids, VertexQuery query) {
-        return readBatch(ids, ElementId::getSlot, keys -> new ReadOperation.Vertices(query, keys), result -> {
+        return readBatch(ids, keys -> new ReadOperation.Vertices(query, keys), result -> {
             byte[] matches = ((ReadResult.Vertices) result).matches();
             List<Boolean> flags = new ArrayList<>(matches.length);
             for (byte match : matches) {
@@ -117,8 +113,7 @@ final class Snapshot {
     }
 
     CompletableFuture<List<byte[]>> readClaims(List<ClaimKey> keys) {
-        return readBatch(
-                keys, ClaimKey::getSlot, ReadOperation.Claims::new, result -> ((ReadResult.Claims) result).values());
+        return readBatch(keys, ReadOperation.Claims::new, result -> ((ReadResult.Claims) result).values());
     }
 
     CompletableFuture<List<Page<EdgeRecord>>> readEdges(List<ElementId> ids, AdjacencyQuery query) {
@@ -145,7 +140,8 @@ final class Snapshot {
 
     /** Sends one request to the leader of {@code partition}, and fails if the leader refuses it. */
     CompletableFuture<ReadResult> readPartition(int partition, ReadOperation operation) {
-        return callLeader(partition, operation).thenApply(Snapshot::requireServed);
+        return batcher.readAlone(new ReadRequest(partition, timestamp, operation), deadlineNanos)
+                .thenApply(FrontierRead::requireServed);
     }
 
     private boolean hasEdgeOrder(List<String> labels) {
@@ -190,24 +186,20 @@ final class Snapshot {
             List<ElementId> ids, AdjacencyQuery query, byte @Nullable [] cursor) {
         return readBatch(
                 ids,
-                ElementId::getSlot,
                 keys -> new ReadOperation.Adjacency(query, keys, cursor),
                 result -> ((ReadResult.Adjacency) result).pages());
     }
 
     private <K, V extends @Nullable Object> CompletableFuture<List<V>> readBatch(
-            List<K> keys,
-            ToIntFunction<K> slotOf,
-            Function<List<K>, ReadOperation> operationOf,
-            Function<ReadResult, List<V>> valuesOf) {
+            List<K> keys, Function<List<K>, ReadOperation> operationOf, Function<ReadResult, List<V>> valuesOf) {
         int keyCount = keys.size();
         if (keyCount == 0) {
             return CompletableFuture.completedFuture(List.of());
         }
         int maxBatchSize = Math.max(MIN_BATCH_LIMIT, MAX_KEYS_PER_PARTITION * partitionCount);
         if (keyCount > maxBatchSize) {
-            return readBatch(keys.subList(0, maxBatchSize), slotOf, operationOf, valuesOf)
-                    .thenCompose(head -> readBatch(keys.subList(maxBatchSize, keyCount), slotOf, operationOf, valuesOf)
+            return readBatch(keys.subList(0, maxBatchSize), operationOf, valuesOf)
+                    .thenCompose(head -> readBatch(keys.subList(maxBatchSize, keyCount), operationOf, valuesOf)
                             .thenApply(tail -> {
                                 List<V> values = new ArrayList<>(keyCount);
                                 values.addAll(head);
@@ -217,81 +209,8 @@ final class Snapshot {
         }
         counters.roundTripCount++;
         counters.keyReadCount += keyCount;
-        if (keyCount == 1) {
-            return callLeader(getPartition(slotOf.applyAsInt(keys.getFirst())), operationOf.apply(keys))
-                    .thenApply(result -> valuesOf.apply(requireServed(result)));
-        }
-        // Sorting (partition, index) pairs groups the keys at a cost that is independent of the partition count.
-        long[] routes = new long[keyCount];
-        for (int index = 0; index < keyCount; index++) {
-            routes[index] = (long) getPartition(slotOf.applyAsInt(keys.get(index))) << Integer.SIZE | index;
-        }
-        Arrays.sort(routes);
-        Gather<V> gather = new Gather<>(routes, valuesOf);
-        for (int start = 0, end = 0; start < keyCount; start = end) {
-            int partition = (int) (routes[start] >>> Integer.SIZE);
-            List<K> partitionKeys = new ArrayList<>();
-            for (; end < keyCount && routes[end] >>> Integer.SIZE == partition; end++) {
-                partitionKeys.add(keys.get((int) routes[end]));
-            }
-            int routeOffset = start;
-            callLeader(partition, operationOf.apply(partitionKeys))
-                    .whenComplete((result, error) -> gather.acceptResult(routeOffset, result, error));
-        }
-        return gather;
-    }
-
-    private CompletableFuture<ReadResult> callLeader(int partition, ReadOperation operation) {
-        ReadRequest request = new ReadRequest(partition, timestamp, operation);
-        return view.getRouter()
-                .callLeader(partition, StorageMethods.READ, request, deadlineNanos, ReadResult::toRedirect);
-    }
-
-    private int getPartition(int slot) {
-        return Slots.getPartition(slot, partitionCount);
-    }
-
-    private static ReadResult requireServed(ReadResult result) {
-        if (result instanceof ReadResult.Refused(ErrorCode code, String detail)) {
-            throw code == ErrorCode.RETRYABLE
-                    ? new StorageRefusedException(detail)
-                    : new StratagraphException(code, detail);
-        }
-        return result;
-    }
-
-    /** Puts the partitions' values back in key order. Fails with the first failure. */
-    private static final class Gather<V extends @Nullable Object> extends CompletableFuture<List<V>> {
-        private final long[] routes;
-        private final Function<ReadResult, List<V>> valuesOf;
-        private final V[] values;
-        private int missingCount;
-
-        @SuppressWarnings("unchecked")
-        Gather(long[] routes, Function<ReadResult, List<V>> valuesOf) {
-            this.routes = routes;
-            this.valuesOf = valuesOf;
-            this.values = (V[]) new Object[routes.length];
-            this.missingCount = routes.length;
-        }
-
-        void acceptResult(int routeOffset, ReadResult result, @Nullable Throwable error) {
-            if (error != null) {
-                completeExceptionally(Futures.unwrap(error));
-                return;
-            }
-            try {
-                List<V> partitionValues = valuesOf.apply(requireServed(result));
-                for (int index = 0; index < partitionValues.size(); index++) {
-                    values[(int) routes[routeOffset + index]] = partitionValues.get(index);
-                }
-                missingCount -= partitionValues.size();
-            } catch (RuntimeException e) {
-                completeExceptionally(e);
-            }
-            if (missingCount == 0) {
-                complete(Arrays.asList(values));
-            }
-        }
+        FrontierRead<K, V> read = new FrontierRead<>(keys, timestamp, deadlineNanos, operationOf, valuesOf);
+        read.start(batcher, partitionCount);
+        return read;
     }
 }

@@ -45,6 +45,7 @@ public final class TransactionManager {
 
     private final EventLoop loop;
     private final ClusterView view;
+    private final ReadBatcher batcher;
     private final CommitCoordinator coordinator;
     private final ContendedWrites contendedWrites;
     private final IndexClient indexClient;
@@ -64,6 +65,7 @@ public final class TransactionManager {
         this.forwardsIntents = forwardsIntents;
         this.loop = runtime.getLoop();
         this.view = view;
+        this.batcher = new ReadBatcher(runtime, view.getRouter());
         this.coordinator = new CommitCoordinator(runtime, view);
         this.contendedWrites = new ContendedWrites(runtime, view, this);
         MeterRegistry registry = runtime.getMeterRegistry();
@@ -106,7 +108,7 @@ public final class TransactionManager {
     public CompletableFuture<GraphTransaction> begin(Mode mode, long deadlineNanos) {
         return view.getTimestamp()
                 .thenApply(timestamp -> new GraphTransaction(
-                        indexClient, new Snapshot(view, timestamp, deadlineNanos, new ReadCounters()), mode));
+                        indexClient, new Snapshot(view, batcher, timestamp, deadlineNanos, new ReadCounters()), mode));
     }
 
     /** Commits {@code transaction}. One without writes sends nothing: it is serialized at its snapshot. */

@@ -52,7 +52,7 @@ public final class ByteReader {
     }
 
     public int readVarInt() {
-        return (int) readVarLong();
+        return position < limit && buffer[position] >= 0 ? buffer[position++] : (int) readVarLong();
     }
 
     public long readVarLong() {
@@ -131,8 +131,12 @@ public final class ByteReader {
 
     private void checkRemaining(int length) {
         if (length < 0 || length > limit - position) {
-            throw new MalformedDataException(
-                    "Cannot read length=%d at position=%d with limit=%d".formatted(length, position, limit));
+            throw createOverrunError(length);
         }
+    }
+
+    private MalformedDataException createOverrunError(int length) {
+        return new MalformedDataException(
+                "Cannot read length=%d at position=%d with limit=%d".formatted(length, position, limit));
     }
 }

@@ -98,6 +98,9 @@ public final class ByteWriter {
 
     public <T> void writeList(List<T> values, Codec<T> elementCodec) {
         writeVarInt(values.size());
+        if (values.isEmpty()) {
+            return;
+        }
         for (T value : values) {
             elementCodec.encode(this, value);
         }

@@ -59,8 +59,16 @@ public sealed interface Mutation
         }
     }
 
-    /** Sets a claim. It may be collected after {@code expiryTimestamp}, or never when that is 0. */
-    record PutClaim(ClaimKey key, byte[] value, long expiryTimestamp) implements Mutation {
+    /**
+     * Sets a claim. It may be collected after {@code expiryTimestamp}, or never when that is 0.
+     *
+     * @param isKnownFree the transaction read the claim as absent, so no replica needs to look up an earlier value
+     */
+    record PutClaim(ClaimKey key, byte[] value, long expiryTimestamp, boolean isKnownFree) implements Mutation {
+        public PutClaim(ClaimKey key, byte[] value, long expiryTimestamp) {
+            this(key, value, expiryTimestamp, false);
+        }
+
         @Override
         public int getSlot() {
             return key.getSlot();

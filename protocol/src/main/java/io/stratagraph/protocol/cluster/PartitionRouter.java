@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
  * replica serves only as leader.
  */
 public final class PartitionRouter {
-    private static final long FIRST_ATTEMPT_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(400);
+    public static final long FIRST_ATTEMPT_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(400);
     private static final long MIN_RETRY_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(5);
     private static final long MAX_RETRY_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(80);
 

@@ -15,6 +15,16 @@ public sealed interface ReadOperation
                 ReadOperation.Claims,
                 ReadOperation.VertexScan,
                 ReadOperation.EdgeScan {
+    /** Returns the ids or claim keys to read; a scan has none. */
+    default List<?> getKeys() {
+        return switch (this) {
+            case Vertices read -> read.ids;
+            case Adjacency read -> read.ids;
+            case Claims read -> read.keys;
+            case VertexScan _, EdgeScan _ -> List.of();
+        };
+    }
+
     /** Answered by {@link ReadResult.Vertices}. */
     record Vertices(VertexQuery query, List<ElementId> ids) implements ReadOperation {}
 

@@ -16,7 +16,8 @@ public sealed interface ReadResult
                 ReadResult.VertexScan,
                 ReadResult.EdgeScan,
                 ReadResult.NotLeader,
-                ReadResult.Refused {
+                ReadResult.Refused,
+                ReadResult.Deferred {
     /** Returns the redirect of a node that does not lead the partition, or null. */
     default @Nullable Redirect toRedirect() {
         return this instanceof NotLeader notLeader ? new Redirect(notLeader.leaderHint()) : null;
@@ -47,4 +48,7 @@ public sealed interface ReadResult
 
     /** The leader cannot serve the read, as under overload or for a snapshot below the retained history. */
     record Refused(ErrorCode code, String detail) implements ReadResult {}
+
+    /** The read would delay the others of its {@link ReadBatch}, and must be sent by itself. */
+    record Deferred() implements ReadResult {}
 }

@@ -22,5 +22,9 @@ public final class StorageMethods {
     /** {@code percent} is 100 only when the move is complete; {@code redirect} is null in a leader's response. */
     public record EdgeOrderProgress(int percent, @Nullable Redirect redirect) {}
 
+    /** Like {@link #READ} for each read that need not wait. */
+    public static final RpcMethod<ReadBatch, ReadBatch.Response> READ_BATCH =
+            RpcMethod.of(48, "storage.readBatch", ReadBatch.class, ReadBatch.Response.class);
+
     private StorageMethods() {}
 }

@@ -65,6 +65,19 @@ final class AdjacencyReader {
         return pages;
     }
 
+    /** Returns the key of the edge at which the unordered {@code query} reaches its limit in one page, or null. */
+    byte @Nullable [] findLimitKey(AdjacencyQuery query, ElementId id, long timestamp) {
+        byte[] groupKey = layout.getGroupKey(KeySpace.of(query.direction()), id);
+        Slice head = store.getNewestGroup(Slice.of(groupKey));
+        AdjacencyScan scan = new AdjacencyScan(
+                query,
+                format,
+                new AdjacencySnapshot(store, groupKey, head, names.encodeAll(query.labels()), timestamp),
+                AdjacencyCursor.START,
+                MIN_VERTEX_BUDGET);
+        return scan.readPage(0).count() == query.limit() ? scan.getScannedKey() : null;
+    }
+
     private AdjacencyCursor decodeCursor(byte[] groupKey, byte @Nullable [] cursor) {
         if (cursor == null) {
             return AdjacencyCursor.START;
@@ -76,7 +89,7 @@ final class AdjacencyReader {
 
     /** Returns null if the answer extends beyond the cached entries. */
     private static @Nullable AdjacencyPage readFromHead(AdjacencyQuery query, byte[][] labels, Slice head) {
-        List<ElementId> neighbors = new ArrayList<>();
+        ArrayList<ElementId> neighbors = new ArrayList<>(0);
         int count = 0;
         AdjacencyHead lists = new AdjacencyHead(head);
         while (count < query.limit() && lists.nextList()) {
@@ -91,6 +104,7 @@ final class AdjacencyReader {
             }
             if (query.output() == AdjacencyQuery.Output.NEIGHBORS) {
                 OrderType orderType = EdgeFormat.readOrderType(listKey.newReader());
+                neighbors.ensureCapacity(count);
                 addNeighbors(neighbors, lists.getEntries().newReader(), orderType, takenCount);
             }
         }

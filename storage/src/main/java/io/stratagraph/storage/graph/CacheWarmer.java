@@ -8,16 +8,18 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
-import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Fills the unused part of the cache from a sequential scan of a partition that this node leads. Under skewed traffic
+ * Fills the unused part of the cache from a sequential scan of a partition. Under skewed traffic
  * the long tail of keys keeps missing for hours, and a scan loads a group for a fraction of the cost of a miss.
  *
  * <p>A pass covers one key space. It starts once the misses in that space have cost about as much as its previous pass,
  * so warming at most doubles the cost of misses, and a bulk load, which reads no edges, does not warm them. It scans one
  * page at a time on a background thread and stops when the cache has no room left, so it never evicts anything.
+ *
+ * <p>A follower reads only the vertex rows that commits change. It warms those, while no leader on the node needs the
+ * room.
  */
 final class CacheWarmer {
     private static final long CHECK_PERIOD_NANOS = TimeUnit.SECONDS.toNanos(1);
@@ -29,53 +31,84 @@ final class CacheWarmer {
     private static final List<KeySpace> SPACES =
             List.of(KeySpace.VERTEX, KeySpace.CLAIM, KeySpace.IN_EDGE, KeySpace.OUT_EDGE);
 
+    /** What the warmers of one node share. */
+    static final class Budget {
+        private final ReadCache cache;
+        private int leaderPassCount;
+
+        Budget(ReadCache cache) {
+            this.cache = cache;
+        }
+
+        private boolean hasRoom() {
+            return cache.getUsedBytes() < cache.getRingBytes() / 20 * 19;
+        }
+    }
+
     private record Page(List<StoredEntry> groups, byte @Nullable [] nextKey) {}
 
     private final EventLoop loop;
     private final KeyValueReader disk;
     private final KeyLayout layout;
     private final VersionedStore store;
-    private final BooleanSupplier cacheHasRoom;
-
-    /** Not null while this replica leads. */
-    private @Nullable Cancellable timer;
+    private final Budget budget;
+    private final Cancellable timer;
+    private boolean isLeader;
+    private boolean isStopped;
 
     private boolean passRunning;
     /** Per key space, the {@link VersionedStore#getFoundMissCount} above which the next pass is due. */
     private final long[] dueMissCounts = new long[KeySpace.COUNT];
 
-    CacheWarmer(
-            EventLoop loop, KeyValueReader disk, KeyLayout layout, VersionedStore store, BooleanSupplier cacheHasRoom) {
+    CacheWarmer(EventLoop loop, KeyValueReader disk, KeyLayout layout, VersionedStore store, Budget budget) {
         this.loop = loop;
         this.disk = disk;
         this.layout = layout;
         this.store = store;
-        this.cacheHasRoom = cacheHasRoom;
+        this.budget = budget;
+        this.timer = loop.scheduleRepeating(CHECK_PERIOD_NANOS, this::startPassIfUseful);
     }
 
-    void setEnabled(boolean enabled) {
-        if (enabled && timer == null) {
-            timer = loop.scheduleRepeating(CHECK_PERIOD_NANOS, this::startPassIfUseful);
-        } else if (!enabled && timer != null) {
-            timer.cancel();
-            timer = null;
-        }
+    void setLeader(boolean leader) {
+        isLeader = leader;
+    }
+
+    void stop() {
+        isStopped = true;
+        timer.cancel();
     }
 
     private void startPassIfUseful() {
+        if (passRunning) {
+            return;
+        }
+        boolean isLeaderPass = isLeader;
         for (KeySpace space : SPACES) {
-            if (!passRunning && store.getFoundMissCount(space) >= dueMissCounts[space.ordinal()] + MIN_MISS_COUNT) {
+            if (isDue(space)) {
                 passRunning = true;
-                loadPages(space, layout.getFirstKey(space), 0);
+                budget.leaderPassCount += isLeaderPass ? 1 : 0;
+                loadPages(space, layout.getFirstKey(space), 0, () -> {
+                    passRunning = false;
+                    budget.leaderPassCount -= isLeaderPass ? 1 : 0;
+                    if (isLeader && !isStopped) {
+                        startPassIfUseful();
+                    }
+                });
+                return;
             }
         }
     }
 
-    private void loadPages(KeySpace space, byte @Nullable [] fromKey, long scannedGroupCount) {
-        if (fromKey == null || timer == null || !cacheHasRoom.getAsBoolean()) {
-            passRunning = false;
+    private boolean isDue(KeySpace space) {
+        return store.getFoundMissCount(space) >= dueMissCounts[space.ordinal()] + MIN_MISS_COUNT
+                && (isLeader || (space == KeySpace.VERTEX && budget.leaderPassCount == 0));
+    }
+
+    private void loadPages(KeySpace space, byte @Nullable [] fromKey, long scannedGroupCount, Runnable onEnd) {
+        if (fromKey == null || isStopped || !budget.hasRoom() || !(isLeader || space == KeySpace.VERTEX)) {
             dueMissCounts[space.ordinal()] =
                     store.getFoundMissCount(space) + scannedGroupCount / SCANNED_GROUPS_PER_MISS;
+            onEnd.run();
             return;
         }
         long loadAddress = store.getWrittenAddress();
@@ -83,7 +116,7 @@ final class CacheWarmer {
                 .exceptionally(failure -> new Page(List.of(), null))
                 .thenAccept(page -> {
                     page.groups.forEach(group -> store.offerLoadedGroup(group.key(), group.value(), loadAddress));
-                    loadPages(space, page.nextKey, scannedGroupCount + page.groups.size());
+                    loadPages(space, page.nextKey, scannedGroupCount + page.groups.size(), onEnd);
                 });
     }
 

@@ -19,6 +19,7 @@ final class ChangeLog {
     private static final int CHUNK_LENGTH = 1 << CHUNK_BITS;
     private static final int OFFSET_MASK = CHUNK_LENGTH - 1;
     private static final int MAX_FREE_ARRAYS = 64;
+    private static final int FOLDED_BUCKET_COUNT = 512;
 
     /** A record that exceeds {@link #CHUNK_LENGTH} has a larger chunk to itself. */
     private static final class Chunk {
@@ -33,6 +34,12 @@ final class ChangeLog {
 
     /** Per bucket: the address of the newest record (0: none), then the highest timestamp of all its records. */
     private final long[] bucketHeads = new long[KeyLayout.BUCKET_COUNT * 2];
+
+    /**
+     * The highest timestamp of the buckets that share their low bits. Unlike {@link #bucketHeads}, it stays in the
+     * processor's cache, and only the last milliseconds' changes are above a read's timestamp.
+     */
+    private final long[] foldedMaxTimestamps = new long[FOLDED_BUCKET_COUNT];
 
     private final List<Chunk> chunks = new ArrayList<>();
     /** Collected arrays are reused, because the garbage collector would copy each new one until it is tenured. */
@@ -65,6 +72,8 @@ final class ChangeLog {
         change.writeFields(key, before, after, delta);
         bucketHeads[bucket * 2] = chunkAddress + chunk.length;
         bucketHeads[bucket * 2 + 1] = Math.max(bucketHeads[bucket * 2 + 1], timestamp);
+        int foldedBucket = bucket & (FOLDED_BUCKET_COUNT - 1);
+        foldedMaxTimestamps[foldedBucket] = Math.max(foldedMaxTimestamps[foldedBucket], timestamp);
         chunk.length += length;
         chunk.maxTimestamp = Math.max(chunk.maxTimestamp, timestamp);
         maxTimestamp = Math.max(maxTimestamp, timestamp);
@@ -74,7 +83,8 @@ final class ChangeLog {
 
     /** Returns false if no record of {@code bucket}, collected or not, has a timestamp above {@code timestamp}. */
     boolean hasChangeAfter(int bucket, long timestamp) {
-        return maxTimestamp > timestamp && bucketHeads[bucket * 2 + 1] > timestamp;
+        return foldedMaxTimestamps[bucket & (FOLDED_BUCKET_COUNT - 1)] > timestamp
+                && bucketHeads[bucket * 2 + 1] > timestamp;
     }
 
     /**

@@ -49,7 +49,11 @@ final class ClaimTable {
         ByteWriter value = new ByteWriter();
         value.writeVarLong(claim.expiryTimestamp());
         value.writeRaw(claim.value());
-        replace(claim.key(), timestamp, value.toByteArray());
+        if (claim.isKnownFree()) {
+            store.write(layout.getClaimKey(claim.key()), timestamp, null, value.toByteArray(), null);
+        } else {
+            replace(claim.key(), timestamp, value.toByteArray());
+        }
         if (claim.expiryTimestamp() != 0) {
             store.writeUnversioned(
                     getExpiryKey(claim.expiryTimestamp(), claim.key().getBytes()), new byte[0]);

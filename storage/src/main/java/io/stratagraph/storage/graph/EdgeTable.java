@@ -47,6 +47,14 @@ final class EdgeTable {
         }
     }
 
+    /** Returns the key that {@link #add} would write, or null if that takes a new name token. Changes nothing. */
+    byte @Nullable [] findKey(Direction half, EdgeRecord edge) {
+        return names.mayBeStored(edge.key().label())
+                        && edge.properties().keySet().stream().allMatch(names::mayBeStored)
+                ? encodeInCurrentLayout(half, edge).key()
+                : null;
+    }
+
     /** Moves a stored half to the list that the current layout prescribes, in all snapshots. */
     void migrate(StoredEntry stored) {
         byte[] key = stored.key();

@@ -25,6 +25,7 @@ public final class GraphEngine {
     /** Also read by the thread that collects metrics. */
     private final List<GraphStore> openStores = new CopyOnWriteArrayList<>();
 
+    private final CacheWarmer.Budget warmingBudget;
     private int nextInstanceId;
     private long closedLookupCount;
     private long closedMissCount;
@@ -34,7 +35,8 @@ public final class GraphEngine {
         this.loop = runtime.getLoop();
         this.stateStore = stateStore;
         historyBytes = Math.clamp(cacheBytes / 4, MIN_HISTORY_BYTES, MAX_HISTORY_BYTES);
-        cache = new ReadCache(cacheBytes - Math.min(historyBytes, cacheBytes / 4));
+        cache = new ReadCache(loop, cacheBytes - Math.min(historyBytes, cacheBytes / 4));
+        warmingBudget = new CacheWarmer.Budget(cache);
         registerMetrics(runtime.getMeterRegistry());
     }
 
@@ -82,8 +84,8 @@ public final class GraphEngine {
         return historyBytes / Math.max(1, openStores.size());
     }
 
-    boolean hasCacheRoom() {
-        return cache.getUsedBytes() < cache.getRingBytes() / 10 * 9;
+    CacheWarmer.Budget getWarmingBudget() {
+        return warmingBudget;
     }
 
     private void registerMetrics(MeterRegistry registry) {

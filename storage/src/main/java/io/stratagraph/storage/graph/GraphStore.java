@@ -5,11 +5,13 @@ import io.stratagraph.model.Version;
 import io.stratagraph.model.codec.ByteReader;
 import io.stratagraph.model.codec.ByteWriter;
 import io.stratagraph.model.graph.ClaimKey;
+import io.stratagraph.model.graph.EdgeRecord;
 import io.stratagraph.model.graph.IntentRecord;
 import io.stratagraph.model.graph.Mutation;
 import io.stratagraph.model.graph.ReadCondition;
 import io.stratagraph.model.schema.Schema;
 import io.stratagraph.protocol.storage.ReadOperation;
+import io.stratagraph.protocol.storage.ReadRequest;
 import io.stratagraph.protocol.storage.ReadResult;
 import io.stratagraph.runtime.EventLoop;
 import io.stratagraph.runtime.KeyValueStore;
@@ -17,6 +19,7 @@ import java.util.List;
 import java.util.NavigableMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -68,7 +71,7 @@ public final class GraphStore implements AutoCloseable {
         claims = new ClaimTable(store, layout);
         adjacency = new AdjacencyReader(store, layout, names, edgeLayouts);
         loader = new GroupLoader(loop, disk, layout, cache, store);
-        warmer = new CacheWarmer(loop, disk, layout, store, engine::hasCacheRoom);
+        warmer = new CacheWarmer(loop, disk, layout, store, engine.getWarmingBudget());
         migration = new EdgeOrderMigration(loop, store, layout, edgeLayouts, edges);
         claimSweep = new DroppedClaimSweep(
                 loop,
@@ -129,6 +132,14 @@ public final class GraphStore implements AutoCloseable {
         };
     }
 
+    /**
+     * Returns a test that accepts only edges whose addition cannot change the answer to {@code read} at {@code timestamp},
+     * because its limit is reached before them. It is valid until the next commit.
+     */
+    public Predicate<EdgeRecord> createLimitTest(ReadOperation.Adjacency read, long timestamp) {
+        return new LimitTest(read, timestamp, adjacency, edges);
+    }
+
     /** Returns whether the vertex exists after all applied commits. */
     public boolean containsVertex(ElementId id) {
         return vertices.contains(id);
@@ -160,14 +171,13 @@ public final class GraphStore implements AutoCloseable {
      * thread has loaded its misses. Returns null if it uses no cache. Never fails.
      */
     public @Nullable CompletableFuture<Void> prefetch(ReadOperation operation) {
-        switch (operation) {
-            case ReadOperation.Vertices read -> loader.requestAll(KeySpace.VERTEX, read.ids());
-            case ReadOperation.Adjacency read ->
-                loader.requestAll(KeySpace.of(read.query().direction()), read.ids());
-            case ReadOperation.Claims read -> read.keys().forEach(loader::request);
-            case ReadOperation.VertexScan _, ReadOperation.EdgeScan _ -> {}
-        }
+        loader.requestAll(operation);
         return loader.loadRequested();
+    }
+
+    /** Returns for each of {@code reads} whether it is probably cached, and brings its entries into the processor's cache. */
+    public boolean[] probe(List<ReadRequest> reads) {
+        return loader.probe(reads);
     }
 
     /** Like {@link #prefetch(ReadOperation)}, for the existence checks of a transaction and for applying it. */
@@ -199,9 +209,9 @@ public final class GraphStore implements AutoCloseable {
         return new GraphSnapshot(engine.getStateStore().createSnapshot(), overlay, layout, names.copy());
     }
 
-    /** Only a leader serves reads, so only a leader warms the cache. */
+    /** Only a leader serves reads, which decides what to load into the cache. */
     public void setLeader(boolean leader) {
-        warmer.setEnabled(leader);
+        warmer.setLeader(leader);
     }
 
     /** Frees the history that only snapshots below {@code floorTimestamp} need, and refuses those from now on. */
@@ -235,7 +245,7 @@ public final class GraphStore implements AutoCloseable {
     public void close() {
         migration.stop();
         claimSweep.stop();
-        warmer.setEnabled(false);
+        warmer.stop();
         engine.release(this);
     }
 

@@ -2,6 +2,8 @@ package io.stratagraph.storage.graph;
 
 import io.stratagraph.model.ElementId;
 import io.stratagraph.model.graph.ClaimKey;
+import io.stratagraph.protocol.storage.ReadOperation;
+import io.stratagraph.protocol.storage.ReadRequest;
 import io.stratagraph.runtime.EventLoop;
 import io.stratagraph.runtime.KeyValueReader;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
@@ -34,6 +36,7 @@ final class GroupLoader {
     private final KeyLayout layout;
     private final GroupCache cache;
     private final VersionedStore store;
+    private final LongArrayList probedHeaders = new LongArrayList();
     private Batch batch = new Batch();
 
     GroupLoader(EventLoop loop, KeyValueReader disk, KeyLayout layout, GroupCache cache, VersionedStore store) {
@@ -44,20 +47,39 @@ final class GroupLoader {
         this.store = store;
     }
 
-    void request(KeySpace space, ElementId vertex) {
-        batch.headers.add(KeyLayout.getHeader(space.ordinal(), (int) vertex.getHash()));
-        batch.owners.add(vertex);
+    /** Requests the group of an {@link ElementId} or a {@link ClaimKey}. */
+    void request(KeySpace space, Object owner) {
+        batch.headers.add(getHeader(space, owner));
+        batch.owners.add(owner);
     }
 
-    void requestAll(KeySpace space, List<ElementId> vertices) {
-        for (ElementId vertex : vertices) {
-            request(space, vertex);
+    void requestAll(ReadOperation operation) {
+        KeySpace space = getSpace(operation);
+        operation.getKeys().forEach(key -> request(space, key));
+    }
+
+    /** Returns for each of {@code reads} whether all its groups are probably cached. See {@link ReadCache#probe}. */
+    boolean[] probe(List<ReadRequest> reads) {
+        probedHeaders.clear();
+        int[] endIndexes = new int[reads.size()];
+        for (int readIndex = 0; readIndex < endIndexes.length; readIndex++) {
+            ReadOperation operation = reads.get(readIndex).operation();
+            KeySpace space = getSpace(operation);
+            List<?> keys = operation.getKeys();
+            for (int index = 0; index < keys.size(); index++) {
+                probedHeaders.add(getHeader(space, keys.get(index)));
+            }
+            endIndexes[readIndex] = probedHeaders.size();
         }
-    }
-
-    void request(ClaimKey claim) {
-        batch.headers.add(KeyLayout.getHeader(KeySpace.CLAIM.ordinal(), claim.hashCode()));
-        batch.owners.add(claim);
+        boolean[] isGroupCached = cache.probe(probedHeaders.elements(), probedHeaders.size());
+        boolean[] isReadCached = new boolean[endIndexes.length];
+        for (int readIndex = 0, index = 0; readIndex < endIndexes.length; readIndex++) {
+            isReadCached[readIndex] = true;
+            for (; index < endIndexes[readIndex]; index++) {
+                isReadCached[readIndex] &= isGroupCached[index];
+            }
+        }
+        return isReadCached;
     }
 
     /**
@@ -123,5 +145,17 @@ final class GroupLoader {
         return owner instanceof ClaimKey claim
                 ? layout.getClaimKey(claim)
                 : layout.getGroupKey(KeySpace.fromOrdinal((int) (header >>> Integer.SIZE)), (ElementId) owner);
+    }
+
+    private static KeySpace getSpace(ReadOperation operation) {
+        if (operation instanceof ReadOperation.Adjacency read) {
+            return KeySpace.of(read.query().direction());
+        }
+        return operation instanceof ReadOperation.Claims ? KeySpace.CLAIM : KeySpace.VERTEX;
+    }
+
+    /** The hash code of either kind of owner is the hash in its group key. */
+    private static long getHeader(KeySpace space, Object owner) {
+        return KeyLayout.getHeader(space.ordinal(), owner.hashCode());
     }
 }

@@ -1,5 +1,6 @@
 package io.stratagraph.storage.graph;
 
+import io.stratagraph.runtime.EventLoop;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
@@ -33,11 +34,12 @@ final class ReadCache {
     private static final long ADDRESS_MASK = (1L << ADDRESS_BITS) - 1;
     private static final int ALIGNMENT_BITS = 2;
     private static final int MIN_SEGMENT_BITS = 12;
-    private static final int MAX_SEGMENT_BITS = 22;
+    private static final int MAX_SEGMENT_BITS = 25;
     private static final int MIN_SEGMENT_COUNT = 8;
     /** Keeps a segment with its object header within a power of two, which is the size of a G1 region. */
     private static final int ARRAY_HEADER_BYTES = 32;
 
+    private final EventLoop loop;
     private final long[] slots;
     private final byte[][] segments;
     private final int segmentBits;
@@ -53,11 +55,15 @@ final class ReadCache {
     @SuppressWarnings("UnusedVariable") // Keeps the compiler from removing the loads of probe.
     private long probeChecksum;
 
-    ReadCache(long capacityBytes) {
+    ReadCache(EventLoop loop, long capacityBytes) {
+        this.loop = loop;
         long setCount = Math.clamp(capacityBytes / CAPACITY_BYTES_PER_SLOT / SLOTS_PER_SET, 1, 1 << 27);
         slots = new long[(int) setCount * SLOTS_PER_SET];
         long dataBytes = Math.max(1, capacityBytes - (long) slots.length * Long.BYTES);
-        segmentBits = Math.clamp(57 - Long.numberOfLeadingZeros(dataBytes), MIN_SEGMENT_BITS, MAX_SEGMENT_BITS);
+        // Segments are few and large. Every access reads its array's length, and the headers of many arrays would evict
+        // each
+        // other from the processor's cache, since they are all page-aligned.
+        segmentBits = Math.clamp(59 - Long.numberOfLeadingZeros(dataBytes), MIN_SEGMENT_BITS, MAX_SEGMENT_BITS);
         segmentLength = (1 << segmentBits) - ARRAY_HEADER_BYTES;
         maxEntryLength = Math.min(segmentLength, Character.MAX_VALUE);
         segments = new byte[(int) Math.max(MIN_SEGMENT_COUNT, dataBytes >> segmentBits)][];
@@ -91,7 +97,7 @@ final class ReadCache {
 
     /**
      * Returns for each {@link #mixHash} whether it probably has an entry, and brings those entries into the processor's
-     * cache. No branch depends on a load within its phase, so the loads of all keys overlap.
+     * cache. No branch depends on a load within its phase, so the loads of all keys overlap. Overwrites its argument.
      */
     boolean[] probe(long[] mixedHashes) {
         long checksum = 0;
@@ -99,18 +105,28 @@ final class ReadCache {
             int firstSlot = getFirstSlot(mixedHash);
             checksum += slots[firstSlot] + slots[firstSlot + SLOTS_PER_SET - 1];
         }
-        boolean[] isPresent = new boolean[mixedHashes.length];
-        for (int index = 0; index < isPresent.length; index++) {
+        // Each hash is replaced by the address of its entry.
+        for (int index = 0; index < mixedHashes.length; index++) {
             int firstSlot = getFirstSlot(mixedHashes[index]);
             long tag = mixedHashes[index] << ADDRESS_BITS;
+            long address = 0;
             for (int slot = firstSlot; slot < firstSlot + SLOTS_PER_SET; slot++) {
-                long address = getAddress(slots[slot]);
-                if ((slots[slot] & ~ADDRESS_MASK) == tag && address >= oldestAddress) {
-                    byte[] segment = getSegment(address);
-                    int offset = getOffset(address);
-                    checksum += segment[offset] + segment[Math.min(offset + CACHE_LINE_BYTES, segmentLength - 1)];
-                    isPresent[index] = true;
-                }
+                long difference = slots[slot] ^ tag;
+                long matchMask = ((difference >>> ADDRESS_BITS) - 1) >> (Long.SIZE - 1);
+                address = Math.max(address, difference & matchMask);
+            }
+            mixedHashes[index] = getAddress(address);
+        }
+        boolean[] isPresent = new boolean[mixedHashes.length];
+        for (int index = 0; index < isPresent.length; index++) {
+            long address = mixedHashes[index];
+            if (address >= oldestAddress) {
+                byte[] segment = getSegment(address);
+                int offset = getOffset(address);
+                checksum += segment[offset]
+                        + segment[Math.min(offset + CACHE_LINE_BYTES, segmentLength - 1)]
+                        + segment[Math.min(offset + 2 * CACHE_LINE_BYTES, segmentLength - 1)];
+                isPresent[index] = true;
             }
         }
         probeChecksum = checksum;
@@ -201,9 +217,7 @@ final class ReadCache {
         int offset = getOffset(address);
         if (offset == 0) {
             oldestAddress = Math.max(oldestAddress, address + (1L << segmentBits) - ringBytes);
-            if (getSegment(address) == null) {
-                segments[getSegmentIndex(address)] = new byte[segmentLength];
-            }
+            allocateSegment(getSegmentIndex(address));
         }
         nextAddress += (entryLength + (1 << ALIGNMENT_BITS) - 1) & -(1 << ALIGNMENT_BITS);
         byte[] segment = getSegment(address);
@@ -213,6 +227,28 @@ final class ReadCache {
         System.arraycopy(key.array(), key.offset(), segment, offset + KEY_OFFSET, key.length());
         writeValue(segment, offset, key, value);
         return mixedHash << ADDRESS_BITS | address >> ALIGNMENT_BITS;
+    }
+
+    /** A cache that has filled one segment allocates the others in the background: each takes many milliseconds. */
+    private void allocateSegment(int index) {
+        if (segments[index] != null) {
+            return;
+        }
+        segments[index] = new byte[segmentLength];
+        if (index == 1) {
+            allocateInBackground(2);
+        }
+    }
+
+    private void allocateInBackground(int index) {
+        if (index < segments.length) {
+            loop.runInBackground(() -> new byte[segmentLength]).thenAccept(segment -> {
+                if (segments[index] == null) {
+                    segments[index] = segment;
+                }
+                allocateInBackground(index + 1);
+            });
+        }
     }
 
     private static void writeValue(byte[] segment, int offset, Slice key, Slice value) {
@@ -234,7 +270,7 @@ final class ReadCache {
     }
 
     private int getSegmentIndex(long address) {
-        return (int) ((address >> segmentBits) % segments.length);
+        return (int) (address >> segmentBits) % segments.length;
     }
 
     private byte[] getSegment(long address) {

@@ -1,6 +1,7 @@
 package io.stratagraph.storage.partition;
 
 import io.stratagraph.model.graph.Direction;
+import io.stratagraph.model.graph.EdgeRecord;
 import io.stratagraph.model.graph.Mutation;
 import io.stratagraph.model.graph.ReadCondition;
 import io.stratagraph.model.query.AdjacencyQuery;
@@ -11,6 +12,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -229,12 +231,13 @@ final class Footprint {
     }
 
     /** Returns whether the writes can change this vertex's answer to {@code query}. */
-    boolean changes(AdjacencyQuery query) {
+    boolean changes(AdjacencyQuery query, Predicate<EdgeRecord> isPastLimit) {
         if ((writeKinds & getEdgeKind(query.direction())) != 0) {
             for (Mutation mutation : writes) {
                 if ((mutation instanceof Mutation.AddEdge add
                                 && add.half() == query.direction()
-                                && query.matches(add.edge()))
+                                && query.matches(add.edge())
+                                && !isPastLimit.test(add.edge()))
                         || (mutation instanceof Mutation.RemoveEdge remove
                                 && remove.half() == query.direction()
                                 && query.matches(remove.edge()))) {

@@ -23,7 +23,7 @@ final class LeaderTerm {
     final PartitionState state;
     final CommandBatcher batcher;
     final LeaderClock clock;
-    final LockTable locks = new LockTable();
+    final LockTable locks;
 
     private final RaftGroup group;
     private final Runnable pollListener;
@@ -36,6 +36,7 @@ final class LeaderTerm {
         this.state = state;
         this.group = group;
         this.pollListener = pollListener;
+        this.locks = new LockTable(state.getGraph()::createLimitTest);
         this.batcher = new CommandBatcher(context, group);
         this.clock = new LeaderClock(context, batcher, state.getLeaseTimestamp());
         this.proposedSchemaVersion = state.getSchema().version();

@@ -1,6 +1,8 @@
 package io.stratagraph.storage.partition;
 
+import io.stratagraph.model.graph.EdgeRecord;
 import io.stratagraph.protocol.storage.ReadOperation;
+import io.stratagraph.storage.graph.GraphStore;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import java.util.Collection;
@@ -8,6 +10,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.BiFunction;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -16,15 +19,28 @@ import org.jspecify.annotations.Nullable;
  * new leader builds it from the prepare records.
  */
 final class LockTable {
+    private static final int FILTER_SIZE = 512;
+
     private final Long2ObjectMap<PendingTransaction> transactions = new Long2ObjectLinkedOpenHashMap<>();
 
     private final Map<Object, KeyLocks> locksByKey = new HashMap<>();
+
+    /** The number of footprints per hash of their key. It stays in the processor's cache, and clears most reads. */
+    private final int[] footprintCounts = new int[FILTER_SIZE];
+
+    private final BiFunction<ReadOperation.Adjacency, Long, Predicate<EdgeRecord>> limitTestFactory;
+
+    /** @param limitTestFactory see {@link GraphStore#createLimitTest} */
+    LockTable(BiFunction<ReadOperation.Adjacency, Long, Predicate<EdgeRecord>> limitTestFactory) {
+        this.limitTestFactory = limitTestFactory;
+    }
 
     /** Transactions are added in the order of their {@code minCommitTimestamp}. */
     void add(PendingTransaction transaction) {
         transactions.put(transaction.prepared.getId(), transaction);
         for (Footprint footprint : transaction.footprints) {
             footprint.setOwner(transaction);
+            footprintCounts[getFilterIndex(footprint.key)]++;
             locksByKey.computeIfAbsent(footprint.key, _ -> new KeyLocks()).add(footprint);
         }
     }
@@ -34,6 +50,7 @@ final class LockTable {
         for (Footprint footprint : transaction.footprints) {
             KeyLocks locks = Objects.requireNonNull(locksByKey.get(footprint.key));
             locks.remove(footprint);
+            footprintCounts[getFilterIndex(footprint.key)]--;
             if (locks.isEmpty()) {
                 locksByKey.remove(footprint.key);
             }
@@ -66,7 +83,7 @@ final class LockTable {
     /** Returns a transaction whose commit could change the result of {@code operation}, or null. */
     @Nullable
     PendingTransaction findBlockingWriter(ReadOperation operation, long readTimestamp) {
-        if (transactions.isEmpty()) {
+        if (transactions.isEmpty() || areKeysUnlocked(operation.getKeys())) {
             return null;
         }
         return switch (operation) {
@@ -76,12 +93,14 @@ final class LockTable {
                         Footprint.getKinds(read.query()),
                         readTimestamp,
                         held -> held.changes(read.query()));
-            case ReadOperation.Adjacency read ->
-                findWriter(
+            case ReadOperation.Adjacency read -> {
+                Predicate<EdgeRecord> isPastLimit = limitTestFactory.apply(read, readTimestamp);
+                yield findWriter(
                         read.ids(),
                         Footprint.getKinds(read.query()),
                         readTimestamp,
-                        held -> held.changes(read.query()));
+                        held -> held.changes(read.query(), isPastLimit));
+            }
             case ReadOperation.Claims read ->
                 findWriter(read.keys(), Footprint.EXISTENCE, readTimestamp, held -> held.getWriteKinds() != 0);
             case ReadOperation.VertexScan _, ReadOperation.EdgeScan _ -> findAnyWriter(readTimestamp);
@@ -110,5 +129,19 @@ final class LockTable {
             }
         }
         return null;
+    }
+
+    /** Returns true only if there are {@code keys} and none has a footprint. */
+    private boolean areKeysUnlocked(List<?> keys) {
+        for (int index = 0; index < keys.size(); index++) {
+            if (footprintCounts[getFilterIndex(keys.get(index))] > 0) {
+                return false;
+            }
+        }
+        return !keys.isEmpty();
+    }
+
+    private static int getFilterIndex(Object key) {
+        return key.hashCode() & (FILTER_SIZE - 1);
     }
 }

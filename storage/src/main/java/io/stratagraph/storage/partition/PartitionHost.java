@@ -128,11 +128,16 @@ public final class PartitionHost implements AutoCloseable {
     /** Counts a request for {@code partition}, and returns its leader if that is on this node. */
     @Nullable
     PartitionLeader findLeader(int partition) {
+        return findLeader(partition, 1);
+    }
+
+    @Nullable
+    PartitionLeader findLeader(int partition, int requestCount) {
         PartitionReplica replica = replicas.get(partition);
         if (replica == null) {
             return null;
         }
-        replica.requestCount++;
+        replica.requestCount += requestCount;
         return replica.getLeader();
     }
 
@@ -194,7 +199,8 @@ public final class PartitionHost implements AutoCloseable {
     }
 
     private void runMaintenance() {
-        replicas.values().forEach(replica -> replica.runMaintenance(resolvedTimestamps));
+        // Separate tasks let the loop serve its sockets in between.
+        replicas.values().forEach(replica -> context.loop().execute(() -> replica.runMaintenance(resolvedTimestamps)));
         scans.closeIdleScans();
         for (StateGauge gauge : gauges) {
             gauge.value.set(replicas.values().stream()

@@ -11,6 +11,7 @@ import io.stratagraph.protocol.index.PostingScanRequest;
 import io.stratagraph.protocol.index.PostingScanResponse;
 import io.stratagraph.protocol.index.PullRequest;
 import io.stratagraph.protocol.index.PullResponse;
+import io.stratagraph.protocol.storage.ReadBatch;
 import io.stratagraph.protocol.storage.ReadRequest;
 import io.stratagraph.protocol.storage.ReadResult;
 import io.stratagraph.protocol.storage.StorageMethods;
@@ -32,6 +33,7 @@ final class PartitionServer {
 
     private final PartitionHost host;
     private final SnapshotScans scans;
+    private final ReadBatch.Decoder batchDecoder = new ReadBatch.Decoder();
 
     PartitionServer(PartitionHost host, SnapshotScans scans) {
         this.host = host;
@@ -44,6 +46,7 @@ final class PartitionServer {
         rpc.register(TransactionMethods.ACQUIRE_ADVISORY_LOCK, (_, lock) -> advisoryLocks.acquire(lock));
         rpc.registerOneWay(TransactionMethods.RELEASE_ADVISORY_LOCK, (_, lock) -> advisoryLocks.release(lock));
         rpc.register(StorageMethods.READ, (_, request) -> read(request));
+        rpc.register(StorageMethods.READ_BATCH, (_, batch) -> readBatch(batch).thenApply(ReadBatch.Response::new));
         rpc.register(
                 TransactionMethods.PREPARE,
                 (peer, request) -> callLeader(
@@ -74,6 +77,14 @@ final class PartitionServer {
         return leader == null
                 ? completedFuture(new ReadResult.NotLeader(host.getLeaderHint(request.partition())))
                 : leader.reads.read(request.operation(), request.readTimestamp());
+    }
+
+    private CompletableFuture<List<ReadResult>> readBatch(ReadBatch batch) {
+        List<ReadRequest> reads = batchDecoder.decodeReads(batch);
+        PartitionLeader leader = host.findLeader(batch.partition(), reads.size());
+        return leader == null
+                ? completedFuture(List.of(new ReadResult.NotLeader(host.getLeaderHint(batch.partition()))))
+                : leader.reads.readBatch(reads);
     }
 
     private CompletableFuture<TransactionStatus> callLeader(

@@ -64,7 +64,7 @@ final class PrepareService {
         Vote vote = openVote(record.key());
         vote.returnsIntents = returnsIntents;
         Admission admission = new Admission(vote, coordinator, record, conditions, mutations);
-        CompletableFuture<Void> loaded = record.getByteCount() < LARGE_TRANSACTION_BYTES
+        CompletableFuture<Void> loaded = record.getByteCount() < LARGE_TRANSACTION_BYTES && !createsVertex(mutations)
                 ? null
                 : term.state.getGraph().prefetch(conditions, mutations);
         if (loaded == null) {
@@ -115,6 +115,16 @@ final class PrepareService {
         }
         TransactionStatus status = term.state.findStatus(key);
         return status == null ? null : CompletableFuture.completedFuture(status);
+    }
+
+    /** The id of a new vertex is rarely cached, so validating it would read the state store on the loop. */
+    private static boolean createsVertex(List<Mutation> mutations) {
+        for (Mutation mutation : mutations) {
+            if (mutation instanceof Mutation.CreateVertex) {
+                return true;
+            }
+        }
+        return false;
     }
 
     private Vote openVote(TransactionKey key) {

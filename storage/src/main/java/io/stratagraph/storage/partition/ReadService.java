@@ -3,7 +3,12 @@ package io.stratagraph.storage.partition;
 import io.stratagraph.model.ErrorCode;
 import io.stratagraph.model.StratagraphException;
 import io.stratagraph.protocol.storage.ReadOperation;
+import io.stratagraph.protocol.storage.ReadRequest;
 import io.stratagraph.protocol.storage.ReadResult;
+import io.stratagraph.runtime.Futures;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
@@ -30,8 +35,8 @@ final class ReadService {
 
     CompletableFuture<ReadResult> read(ReadOperation operation, long readTimestamp) {
         metrics.reads.increment();
-        metrics.readKeys.increment(getKeyCount(operation));
-        if (term.clock.admitRead(readTimestamp) && term.locks.findBlockingWriter(operation, readTimestamp) == null) {
+        metrics.readKeys.increment(Math.max(1, operation.getKeys().size()));
+        if (admitRead(operation, readTimestamp)) {
             return loadAndRead(operation, readTimestamp);
         }
         metrics.blockedReads.increment();
@@ -39,6 +44,42 @@ final class ReadService {
                 .thenCompose(refusal -> refusal == null
                         ? loadAndRead(operation, readTimestamp)
                         : CompletableFuture.completedFuture(refusal));
+    }
+
+    /**
+     * Serves the {@code reads} that need not wait, and defers the others. The batch waits for cache misses only if they
+     * affect half of it, and for a pending write only if it has no other read.
+     */
+    CompletableFuture<List<ReadResult>> readBatch(List<ReadRequest> reads) {
+        boolean[] isCached = term.state.getGraph().probe(reads);
+        int missCount = 0;
+        for (boolean isReadCached : isCached) {
+            missCount += isReadCached ? 0 : 1;
+        }
+        ReadResult[] results = new ReadResult[reads.size()];
+        List<CompletableFuture<ReadResult>> loads = new ArrayList<>(0);
+        int servedCount = 0;
+        int servedKeyCount = 0;
+        for (int index = 0; index < results.length; index++) {
+            ReadOperation operation = reads.get(index).operation();
+            long readTimestamp = reads.get(index).readTimestamp();
+            boolean isStable = admitRead(operation, readTimestamp);
+            if (isStable && isCached[index]) {
+                results[index] = readNow(operation, readTimestamp);
+                servedCount++;
+                servedKeyCount += operation.getKeys().size();
+            } else if (isStable ? 2 * missCount >= results.length : results.length == 1) {
+                int resultIndex = index;
+                loads.add(read(operation, readTimestamp).thenApply(result -> results[resultIndex] = result));
+            } else {
+                results[index] = new ReadResult.Deferred();
+            }
+        }
+        metrics.reads.increment(servedCount);
+        metrics.readKeys.increment(servedKeyCount);
+        return loads.isEmpty()
+                ? CompletableFuture.completedFuture(Arrays.asList(results))
+                : Futures.collectAll(loads).thenApply(_ -> Arrays.asList(results));
     }
 
     /**
@@ -102,6 +143,11 @@ final class ReadService {
         }
     }
 
+    /** Registers a read, and returns whether it can be answered without waiting. */
+    private boolean admitRead(ReadOperation operation, long readTimestamp) {
+        return term.clock.admitRead(readTimestamp) && term.locks.findBlockingWriter(operation, readTimestamp) == null;
+    }
+
     private CompletableFuture<ReadResult> loadAndRead(ReadOperation operation, long readTimestamp) {
         CompletableFuture<Void> loaded = term.state.getGraph().prefetch(operation);
         return loaded == null
@@ -125,14 +171,5 @@ final class ReadService {
         metrics.refusedReads.increment();
         return new ReadResult.Refused(
                 ErrorCode.RETRYABLE, "Partition=%d %s".formatted(term.state.getPartition(), cause));
-    }
-
-    private static int getKeyCount(ReadOperation operation) {
-        return switch (operation) {
-            case ReadOperation.Vertices read -> read.ids().size();
-            case ReadOperation.Adjacency read -> read.ids().size();
-            case ReadOperation.Claims read -> read.keys().size();
-            case ReadOperation.VertexScan _, ReadOperation.EdgeScan _ -> 1;
-        };
     }
 }

@@ -2,6 +2,8 @@ package io.stratagraph.storage.graph;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.stratagraph.runtime.EventLoop;
+import io.stratagraph.simulation.Simulation;
 import java.nio.ByteBuffer;
 import java.util.HashMap;
 import java.util.Map;
@@ -11,10 +13,12 @@ import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 
 class ReadCacheTest {
+    private final EventLoop loop = new Simulation(1).addNode("storage").start().getLoop();
+
     @Property(tries = 10, seed = "1")
     void returnsLatestValueOrNothingDespiteEvictionAndHashCollisions(@ForAll long seed) {
         Random random = new Random(seed);
-        ReadCache cache = new ReadCache(1 << 16);
+        ReadCache cache = new ReadCache(loop, 1 << 16);
         Map<Integer, byte[]> expected = new HashMap<>();
         for (int step = 0; step < 20_000; step++) {
             int number = random.nextInt(random.nextInt(2000) + 1);
@@ -45,7 +49,7 @@ class ReadCacheTest {
 
     @Example
     void keepsFrequentlyReadEntryWhileOthersAreEvicted() {
-        ReadCache cache = new ReadCache(1 << 20);
+        ReadCache cache = new ReadCache(loop, 1 << 20);
         for (int number = 0; number < 50_000; number++) {
             cache.put(0, number, createKey(number), Slice.of(new byte[200]));
             if (number % 100 == 0) {

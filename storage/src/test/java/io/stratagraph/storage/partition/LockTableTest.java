@@ -26,7 +26,7 @@ class LockTableTest {
     @Property(tries = 200, seed = "1")
     void findsTheSameConflictsAndWritersAsAFullSearch(@ForAll long seed) {
         Random random = new Random(seed);
-        LockTable table = new LockTable();
+        LockTable table = new LockTable((_, _) -> _ -> false);
         List<Access> held = new ArrayList<>();
         int timestamp = 1;
         for (int id = 0; id < 100; id++) {

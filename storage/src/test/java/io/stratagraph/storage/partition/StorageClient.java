@@ -3,6 +3,7 @@ package io.stratagraph.storage.partition;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.stratagraph.model.ElementId;
+import io.stratagraph.model.codec.ByteWriter;
 import io.stratagraph.model.graph.Mutation;
 import io.stratagraph.model.graph.PropertyValue;
 import io.stratagraph.model.graph.ReadCondition;
@@ -12,6 +13,7 @@ import io.stratagraph.model.schema.Schema;
 import io.stratagraph.protocol.cluster.ClusterView;
 import io.stratagraph.protocol.cluster.MetadataProtocol;
 import io.stratagraph.protocol.cluster.NodeRole;
+import io.stratagraph.protocol.storage.ReadBatch;
 import io.stratagraph.protocol.storage.ReadOperation;
 import io.stratagraph.protocol.storage.ReadRequest;
 import io.stratagraph.protocol.storage.ReadResult;
@@ -142,6 +144,24 @@ final class StorageClient {
 
     Long read(ElementId id) {
         return read(id, getTimestamp());
+    }
+
+    /** Sends one batch that reads each of {@code ids}, which share a partition, with {@code template}. */
+    CompletableFuture<List<ReadResult>> startBatch(ReadOperation template, long readTimestamp, ElementId... ids) {
+        ByteWriter reads = new ByteWriter();
+        for (ElementId id : ids) {
+            ReadBatch.writeRead(reads, readTimestamp, ReadBatch.encodeTemplate(template), 1);
+            ReadBatch.writeKey(reads, id);
+        }
+        ReadBatch batch = new ReadBatch(StorageCluster.getPartition(ids[0]), reads.toByteArray());
+        return submit(() -> view.getRouter()
+                .callLeader(
+                        batch.partition(),
+                        StorageMethods.READ_BATCH,
+                        batch,
+                        getDeadlineNanos(),
+                        response -> response.results().getFirst().toRedirect())
+                .thenApply(ReadBatch.Response::results));
     }
 
     /** Calls one node, whether it leads or not. */

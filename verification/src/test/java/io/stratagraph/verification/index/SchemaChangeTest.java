@@ -145,8 +145,8 @@ class SchemaChangeTest {
     void claimReadPlannedBeforeIndexWasRecreatedIsRepeatedWithNewIndex() {
         front.applySchema(UNIQUE_INDEX);
         Front searcher = cluster.addFront(false);
-        IndexCluster.HeldMessages reads =
-                cluster.hold(StorageMethods.READ, message -> message.getSource().equals(searcher.node));
+        IndexCluster.HeldMessages reads = cluster.hold(
+                StorageMethods.READ_BATCH, message -> message.getSource().equals(searcher.node));
         CompletableFuture<List<Long>> found = searcher.startFind("value1");
         cluster.simulation.runUntil(() -> !reads.messages().isEmpty());
         front.applySchema();

@@ -1,0 +1,151 @@
+package io.stratagraph.front.transaction;
+
+import io.stratagraph.model.codec.ByteWriter;
+import io.stratagraph.protocol.cluster.PartitionRouter;
+import io.stratagraph.protocol.cluster.PartitionRouter.Redirect;
+import io.stratagraph.protocol.storage.ReadBatch;
+import io.stratagraph.protocol.storage.ReadRequest;
+import io.stratagraph.protocol.storage.ReadResult;
+import io.stratagraph.protocol.storage.StorageMethods;
+import io.stratagraph.runtime.EventLoop;
+import io.stratagraph.runtime.Futures;
+import io.stratagraph.runtime.NodeRuntime;
+import io.stratagraph.runtime.Rpc;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Sends the reads of one lane: those of one loop iteration go to each partition's leader as one {@link ReadBatch}.
+ *
+ * <p>A batch is sent once. A read that the leader defers, or whose batch fails, is sent again by itself, and the router
+ * then follows leader changes until its deadline.
+ */
+final class ReadBatcher {
+    /** Bounds the time for which a batch occupies a storage node's loop. A larger read has a batch to itself. */
+    private static final int FULL_BATCH_KEY_COUNT = 256;
+
+    private static final int MAX_RETAINED_BYTES = 16 << 10;
+
+    /** The reads for one partition that are not sent yet. */
+    private static final class Batch {
+        final int partition;
+        ByteWriter writer = new ByteWriter();
+        List<FrontierRead<?, ?>.Part> parts = new ArrayList<>();
+        int keyCount;
+        long earliestDeadlineNanos;
+
+        Batch(int partition) {
+            this.partition = partition;
+        }
+    }
+
+    private final EventLoop loop;
+    private final Rpc rpc;
+    private final PartitionRouter router;
+    private final List<Batch> batches = new ArrayList<>();
+    private final Runnable flushTask = this::sendAll;
+    private boolean isFlushScheduled;
+
+    ReadBatcher(NodeRuntime runtime, PartitionRouter router) {
+        this.loop = runtime.getLoop();
+        this.rpc = runtime.getRpc();
+        this.router = router;
+    }
+
+    /** Sends {@code part} at the end of this loop iteration. */
+    void add(FrontierRead<?, ?>.Part part) {
+        while (batches.size() <= part.getPartition()) {
+            batches.add(new Batch(batches.size()));
+        }
+        Batch batch = batches.get(part.getPartition());
+        if (batch.keyCount + part.getKeyCount() > FULL_BATCH_KEY_COUNT) {
+            send(batch);
+        }
+        if (batch.parts.isEmpty() || part.getDeadlineNanos() - batch.earliestDeadlineNanos < 0) {
+            batch.earliestDeadlineNanos = part.getDeadlineNanos();
+        }
+        part.writeTo(batch.writer);
+        batch.parts.add(part);
+        batch.keyCount += part.getKeyCount();
+        if (!isFlushScheduled) {
+            isFlushScheduled = true;
+            loop.runBeforeFlush(flushTask);
+        }
+    }
+
+    /** Sends {@code request} by itself, until a leader answers. */
+    CompletableFuture<ReadResult> readAlone(ReadRequest request, long deadlineNanos) {
+        return router.callLeader(
+                request.partition(), StorageMethods.READ, request, deadlineNanos, ReadResult::toRedirect);
+    }
+
+    private void sendAll() {
+        isFlushScheduled = false;
+        for (int partition = 0; partition < batches.size(); partition++) {
+            send(batches.get(partition));
+        }
+    }
+
+    private void send(Batch batch) {
+        if (batch.keyCount == 0) {
+            return;
+        }
+        List<FrontierRead<?, ?>.Part> parts = batch.parts;
+        ReadBatch request = new ReadBatch(batch.partition, batch.writer.toByteArray());
+        batch.parts = new ArrayList<>(parts.size() + parts.size() / 2);
+        batch.keyCount = 0;
+        batch.writer.truncate(0);
+        if (request.reads().length > MAX_RETAINED_BYTES) {
+            batch.writer = new ByteWriter();
+        }
+        long remainingNanos = batch.earliestDeadlineNanos - loop.getNanos();
+        if (remainingNanos < PartitionRouter.FIRST_ATTEMPT_TIMEOUT_NANOS) {
+            // The batch's timeout would pass a deadline, and a shorter one would fail the other reads too.
+            loop.execute(() -> parts.forEach(this::resend));
+            return;
+        }
+        String nodeName = router.getLeader(batch.partition);
+        rpc.call(
+                        router.getAddress(nodeName),
+                        StorageMethods.READ_BATCH,
+                        request,
+                        PartitionRouter.FIRST_ATTEMPT_TIMEOUT_NANOS)
+                .whenComplete((response, error) -> onResponse(request.partition(), nodeName, parts, response));
+    }
+
+    private void onResponse(
+            int partition,
+            String nodeName,
+            List<FrontierRead<?, ?>.Part> parts,
+            ReadBatch.@Nullable Response response) {
+        Redirect redirect = response == null
+                ? new Redirect(null)
+                : response.results().getFirst().toRedirect();
+        if (response == null || redirect != null) {
+            router.reportFailure(partition, nodeName, redirect == null ? null : redirect.leaderHint());
+            parts.forEach(this::resend);
+            return;
+        }
+        router.reportSuccess(partition, nodeName);
+        for (int index = 0; index < parts.size(); index++) {
+            ReadResult result = response.results().get(index);
+            if (result instanceof ReadResult.Deferred || result instanceof ReadResult.NotLeader) {
+                resend(parts.get(index));
+            } else {
+                parts.get(index).acceptResult(result);
+            }
+        }
+    }
+
+    private void resend(FrontierRead<?, ?>.Part part) {
+        readAlone(part.toRequest(), part.getDeadlineNanos()).whenComplete((result, error) -> {
+            if (error == null) {
+                part.acceptResult(result);
+            } else {
+                part.fail(Futures.unwrap(error));
+            }
+        });
+    }
+}
