@@ -9,7 +9,11 @@ import java.util.concurrent.TimeUnit;
  */
 final class BatchWindow {
     static final int INITIAL_SIZE = 8;
-    static final long MAX_LATENCY_NANOS = TimeUnit.SECONDS.toNanos(1);
+
+    /** The latency limit of a small batch. That of a large one grows with its rows, as storage's timeouts do. */
+    static final long BASE_LIMIT_NANOS = TimeUnit.SECONDS.toNanos(1);
+
+    private static final long LIMIT_NANOS_PER_ROW = TimeUnit.MICROSECONDS.toNanos(250);
 
     private final int maxSize;
     private int size;
@@ -33,14 +37,15 @@ final class BatchWindow {
     }
 
     /** Ends a batch that took {@code latencyNanos}, resends included. */
-    synchronized void release(long latencyNanos) {
+    synchronized void release(int rowCount, long latencyNanos) {
+        long limitNanos = Math.max(BASE_LIMIT_NANOS, rowCount * LIMIT_NANOS_PER_ROW);
         inFlightCount--;
         if (ignoredCount > 0) {
             ignoredCount--;
-        } else if (latencyNanos > MAX_LATENCY_NANOS) {
+        } else if (latencyNanos > limitNanos) {
             size = Math.max(Math.min(2, maxSize), size - Math.ceilDiv(size, 4));
             ignoredCount = inFlightCount;
-        } else if (latencyNanos < MAX_LATENCY_NANOS / 2 && ++fastCount % 4 == 0) {
+        } else if (latencyNanos < limitNanos / 2 && ++fastCount % 4 == 0) {
             size = Math.min(maxSize, size + 1);
         }
         notifyAll();

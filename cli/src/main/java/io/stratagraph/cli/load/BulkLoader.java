@@ -58,7 +58,8 @@ public final class BulkLoader implements AutoCloseable {
         int maxConcurrency = concurrency > 0 ? concurrency : DEFAULT_BATCHES_PER_SERVER * sender.getServerCount();
         this.maxBadRowCount = maxBadRowCount;
         this.replacesSingleValues = replacesSingleValues;
-        this.executor = Executors.newFixedThreadPool(maxConcurrency);
+        // Reusing few threads keeps a small window on few front servers, whose code is then compiled.
+        this.executor = Executors.newCachedThreadPool();
         this.window = new BatchWindow(maxConcurrency);
     }
 
@@ -75,7 +76,7 @@ public final class BulkLoader implements AutoCloseable {
             } catch (RuntimeException | Error error) {
                 failure.compareAndSet(null, error);
             } finally {
-                window.release(System.nanoTime() - batchStartNanos);
+                window.release(source.getRowCount(), System.nanoTime() - batchStartNanos);
             }
         });
         return true;

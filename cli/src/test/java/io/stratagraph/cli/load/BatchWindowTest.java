@@ -11,7 +11,7 @@ class BatchWindowTest {
     void growsToItsMaximumWhileBatchesAreFast() throws InterruptedException {
         for (int batch = 0; batch < 200; batch++) {
             window.acquire();
-            window.release(0);
+            window.release(1, 0);
         }
         assertThat(window.getSize()).isEqualTo(20);
     }
@@ -22,7 +22,7 @@ class BatchWindowTest {
             window.acquire();
         }
         for (int batch = 0; batch < BatchWindow.INITIAL_SIZE; batch++) {
-            window.release(2 * BatchWindow.MAX_LATENCY_NANOS);
+            window.release(1, 2 * BatchWindow.BASE_LIMIT_NANOS);
         }
         assertThat(window.getSize()).isEqualTo(6);
     }
