@@ -51,7 +51,10 @@ public final class TestCluster implements AutoCloseable {
     }
 
     public static TestCluster start(Path directory, ClusterLayout layout) throws IOException, InterruptedException {
-        LocalCluster cluster = LocalCluster.create(directory.resolve("cluster"), layout);
+        return start(LocalCluster.create(directory.resolve("cluster"), layout));
+    }
+
+    static TestCluster start(LocalCluster cluster) throws IOException, InterruptedException {
         try {
             return new TestCluster(cluster.start());
         } catch (RuntimeException e) {

@@ -22,8 +22,8 @@ import org.apache.tinkerpop.gremlin.util.iterator.IteratorUtils;
  *
  * @param distinguishesIntegerTypes false for a query that may return either of two equal numbers, such as 1 and 1L
  */
-record CanonicalForm(boolean distinguishesIntegerTypes) {
-    List<String> formatResults(List<?> results) {
+public record CanonicalForm(boolean distinguishesIntegerTypes) {
+    public List<String> formatResults(List<?> results) {
         return sortItems(results.stream());
     }
 

@@ -1,0 +1,155 @@
+package io.stratagraph.verification.cluster;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.stratagraph.cli.cluster.ClusterLayout;
+import io.stratagraph.cli.cluster.LocalCluster;
+import io.stratagraph.cli.schema.SchemaFile;
+import io.stratagraph.model.schema.SchemaSpec;
+import io.stratagraph.verification.differential.CanonicalForm;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.UUID;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
+import org.apache.tinkerpop.gremlin.driver.Client;
+import org.apache.tinkerpop.gremlin.driver.Result;
+import org.apache.tinkerpop.gremlin.language.grammar.GremlinAntlrToJava;
+import org.apache.tinkerpop.gremlin.language.grammar.GremlinQueryParser;
+import org.apache.tinkerpop.gremlin.process.traversal.Traversal;
+import org.apache.tinkerpop.gremlin.process.traversal.dsl.graph.GraphTraversalSource;
+import org.apache.tinkerpop.gremlin.tinkergraph.structure.TinkerGraph;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/**
+ * Opens the data directory and the backup that each release wrote with {@code bin/write-stored-data}, and compares them
+ * with TinkerGraph after the same writes. A failure is a break of a stored format: never write the files again.
+ */
+@Timeout(120)
+class StoredDataTest {
+    private static final Path RELEASES = Path.of("stored-data");
+    private static final Pattern PORT = Pattern.compile("(?<=port\" : |127\\.0\\.0\\.1:)\\d+");
+
+    private static final List<String> READS = List.of(
+            "g.V()",
+            "g.V().outE()",
+            "g.V().inE()",
+            "g.E('edge-1', 'edge-2')",
+            "g.V(1L).inE('paid').order().by('time', desc).limit(3).values('time').fold()",
+            "g.V(7L).outE('paid').where(inV().hasId(1L))");
+
+    private static final List<String> SEARCHES = List.of(
+            "g.V().has('account', 'email', within('1@example.test', '4@example.test', 'renamed@example.test'))",
+            "g.V().has('account', 'number', lt(10))",
+            "g.V().has('account', 'score', between(1.5d, 3.0d))",
+            "g.V().has('account', 'flagged', true)",
+            "g.V().has('account', 'seen', gt(datetime('2026-01-01T00:00:00Z')))",
+            "g.V().has('account', 'tag', 'b')");
+
+    @TempDir
+    private Path directory;
+
+    static List<Path> listReleases() throws IOException {
+        try (Stream<Path> releases = Files.list(RELEASES)) {
+            return releases.sorted().toList();
+        }
+    }
+
+    @ParameterizedTest
+    @MethodSource("listReleases")
+    void opensDataDirectory(Path release) throws Exception {
+        Process tar = new ProcessBuilder(
+                        "tar", "-xzf", release.resolve("cluster.tar.gz").toString(), "-C", directory.toString())
+                .redirectErrorStream(true)
+                .start();
+        assertThat(tar.waitFor()).isZero();
+        Path clusterDirectory = directory.resolve("cluster");
+        Files.writeString(clusterDirectory.resolve("secret"), UUID.randomUUID().toString());
+        assignFreePorts(clusterDirectory.resolve("cluster.json"));
+
+        try (TestCluster cluster = TestCluster.start(LocalCluster.open(clusterDirectory))) {
+            String resend = "g.with('idempotencyKey', 'payment-1').addV('duplicate').id()";
+            assertThat(cluster.runSuccessfully("query", resend)).contains("edge-2");
+            assertWholeGraph(cluster, release);
+        }
+    }
+
+    @ParameterizedTest
+    @MethodSource("listReleases")
+    void restoresBackup(Path release) throws Exception {
+        try (TestCluster cluster =
+                TestCluster.start(directory, ClusterLayout.createSmall(1, 1, 1, 1, TestCluster.findFreeBasePort()))) {
+            cluster.runSuccessfully(
+                    "backup", "restore", release.resolve("backup").toString());
+            assertWholeGraph(cluster, release);
+        }
+    }
+
+    private static void assignFreePorts(Path clusterFile) throws IOException {
+        String json = Files.readString(clusterFile);
+        int oldBasePort = PORT.matcher(json)
+                .results()
+                .mapToInt(port -> Integer.parseInt(port.group()))
+                .min()
+                .orElseThrow();
+        int offset = TestCluster.findFreeBasePort() - oldBasePort;
+        Files.writeString(
+                clusterFile,
+                PORT.matcher(json).replaceAll(port -> Integer.toString(Integer.parseInt(port.group()) + offset)));
+    }
+
+    private static void assertWholeGraph(TestCluster cluster, Path release) throws IOException {
+        GraphTraversalSource reference = createReference(release);
+        Client client = cluster.openDriver(0).connect();
+        CanonicalForm form = new CanonicalForm(true);
+        for (String read : Stream.concat(READS.stream(), SEARCHES.stream()).toList()) {
+            assertThat(form.formatResults(submitScript(client, read)))
+                    .as(read)
+                    .isNotEmpty()
+                    .isEqualTo(form.formatResults(evaluateScript(reference, read)));
+        }
+        for (String search : SEARCHES) {
+            assertThat(cluster.runSuccessfully("query", search + ".explain()"))
+                    .containsPattern("index account|unique claim");
+        }
+        String termSearch = "g.call('search', [label: '%s', property: '%s', %s: '%s']).id()";
+        assertThat(submitScript(client, termSearch.formatted("device", "ip", "cidr", "2001:db8::/32")))
+                .containsExactly("laptop");
+        assertThat(submitScript(client, termSearch.formatted("address", "street", "words", "high")))
+                .containsExactly("home");
+
+        SchemaSpec actual = SchemaFile.parse(cluster.runSuccessfully("schema", "show"), "schema show");
+        SchemaSpec expected = SchemaFile.read(release.resolve("schema.yaml"));
+        assertThat(actual.indexes()).containsExactlyInAnyOrderElementsOf(expected.indexes());
+        assertThat(actual.edgeOrders()).isEqualTo(expected.edgeOrders());
+
+        String addAccount = "g.addV('account').property('email', '%s@example.test')";
+        assertThat(cluster.runCommand("query", addAccount.formatted("renamed")).errorOutput())
+                .startsWith("CONSTRAINT_VIOLATION");
+        cluster.runSuccessfully("query", addAccount.formatted("4"));
+        cluster.runSuccessfully("index", "verify");
+    }
+
+    private static GraphTraversalSource createReference(Path release) throws IOException {
+        GraphTraversalSource reference = TinkerGraph.open().traversal();
+        for (String name : List.of("flushed.gremlin", "logged.gremlin")) {
+            Files.readAllLines(release.resolve(name)).forEach(write -> evaluateScript(reference, write));
+        }
+        return reference;
+    }
+
+    private static List<?> evaluateScript(GraphTraversalSource g, String script) {
+        return ((Traversal<?, ?>) GremlinQueryParser.parse(script, new GremlinAntlrToJava(g))).toList();
+    }
+
+    private static List<Object> submitScript(Client client, String script) {
+        return client.submit(script).all().join().stream()
+                .map(Result::getObject)
+                .toList();
+    }
+}
