@@ -51,7 +51,7 @@ No lost write, wrong answer or duplicate in the system. It did find:
 - **Damage that was found during start-up** ended the log with a stack trace or a bare RocksDB message such as "CURRENT file
   does not end with newline". The remedy was 20 lines up. It is now the last line.
 - **A leader that can send but not receive** makes its keys unwritable for 2.0 s, presumably because its heartbeats prevent
-  an election until it steps down. Not fixed; `node_partitions` reports it as a miss.
+  an election until it steps down. Fixed later; see [independent-check.md](independent-check.md).
 - **A false alarm of its own.** The uniqueness check assumed that an owner exists when its acknowledgement arrives. A paused
   front server acknowledged after 2.8 s, when the owner had been read, dropped and replaced five times. The check now asks
   whether each of two owners was created before the other can have been dropped. That also covers unacknowledged owners that
