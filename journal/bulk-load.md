@@ -59,3 +59,17 @@ Of 77 variants of a sample file, 45 gave the same rows, and 20 were refused with
 the data itself, such as a missing column, a total row or a property name in capitals. Values such as `1,5` and
 `01/02/2024` are refused rather than guessed. The CSV library accepts an unclosed quote by default and would read the rest
 of the file as one value, so that is turned off.
+
+## Loading a cluster of 240 processes
+
+Eight batches per front server are 640 on that cluster: 2.5 million rows in flight on a host that applies 300,000 a
+second. Batches outlived their timeouts, and the load stopped after 528,000 rows. Single runs, in the vertex phase:
+
+| Change | Rows/s |
+| --- | --- |
+| None | About 300 after the first half million |
+| A window that shrinks when a batch takes over 1 s | 52,000 |
+| The same with 20,000 rows per batch, and the optimizing compiler on | 38,000: every batch took over 1 s, so the window stayed at 2 |
+| A limit of 250 us per row, and threads reused so that few front servers must compile their code | 160,000 to 320,000, and 350,000 to 500,000 for edges |
+
+A batch of 4,000 rows gives each of 240 partitions 17 rows for a prepare, two replication rounds and their syncs.
