@@ -147,13 +147,18 @@ class SchemaChangeTest {
         Front searcher = cluster.addFront(false);
         IndexCluster.HeldMessages reads = cluster.hold(
                 StorageMethods.READ_BATCH, message -> message.getSource().equals(searcher.node));
+        // A batch that times out is resent as single reads.
+        IndexCluster.HeldMessages resentReads =
+                cluster.hold(StorageMethods.READ, message -> message.getSource().equals(searcher.node));
         CompletableFuture<List<Long>> found = searcher.startFind("value1");
         cluster.simulation.runUntil(() -> !reads.messages().isEmpty());
         front.applySchema();
         front.set(1, "changed");
         front.set(2, "value1");
         front.applySchema(UNIQUE_INDEX);
+        assertThat(found).isNotDone();
         reads.release();
+        resentReads.release();
         assertThat(cluster.simulation.await(found)).containsExactly(2L);
     }
 
