@@ -5,29 +5,37 @@ import statistics
 import sys
 from pathlib import Path
 
+WARM_UP_STEP_COUNT = 2
 
-def print_runs(directory, system):
-    """Prints one table row per run of `system`, and returns each run's operations per second per core."""
-    rates_per_core = []
-    for path in sorted(directory.glob(f"{system}-run-*.json")):
-        report = json.loads(path.read_text())
-        p99_text = " / ".join(f"{summary['p99_ms']:.1f}" for summary in report["categories"].values())
-        rates_per_core.append(report["operations_per_second_per_core"])
-        print(
-            f"| {path.stem} | {report['operations_per_second']:,.0f} | {report['server_cores']:.1f}"
-            f" | {rates_per_core[-1]:,.0f} | {p99_text} | {report['failure_count']} | {report['wrong_answer_count']} |"
-        )
-    return rates_per_core
+
+def print_run(name, path):
+    """Prints the report at `path` as a table row, and returns the report."""
+    report = json.loads(path.read_text())
+    p99_text = " / ".join(f"{summary['p99_ms']:,.1f}" for summary in report["categories"].values())
+    print(
+        f"| {name} | {report['offered_rate']:,} | {report['operations_per_second']:,.0f} | {report['server_cores']:.2f}"
+        f" | {report['operations_per_second_per_core']:,.1f} | {p99_text} | {report['failure_count']:,}"
+        f" | {report['wrong_answer_count']:,} |"
+    )
+    return report
 
 
 def main():
     directory = Path(sys.argv[1])
-    print("| Run | Operations/s | Cores | Per core | p99 ms: write / traversal / search | Failed | Wrong |")
-    print("| --- | --- | --- | --- | --- | --- | --- |")
-    peer_rates = print_runs(directory, "janusgraph")
-    own_rates = print_runs(directory, "stratagraph")
-    print(f"\nRatio of the medians: {statistics.median(own_rates) / statistics.median(peer_rates):.1f}")
-    print(f"Our worst run against JanusGraph's best: {min(own_rates) / max(peer_rates):.1f}")
+    print("| Run | Offered/s | Completed/s | Cores | Per core | p99 ms: write / traversal / search | Failed | Wrong |")
+    print("| --- | --- | --- | --- | --- | --- | --- | --- |")
+    peer_reports = [print_run(path.stem, path) for path in sorted(directory.glob("janusgraph-run-*.json"))]
+    own_reports = [
+        print_run(run_directory.name, path)
+        for run_directory in sorted(directory.glob("stratagraph-run-*"))
+        for path in sorted(run_directory.glob("step-*.json"))[WARM_UP_STEP_COUNT:]
+    ]
+    peer_rates = [report["operations_per_second_per_core"] for report in peer_reports]
+    own_rates = [report["operations_per_second_per_core"] for report in own_reports if report["within_limits"]]
+    print(f"\nStratagraph was within the limits in {len(own_rates)} of {len(own_reports)} steps. Only those count.")
+    if own_rates:
+        print(f"Ratio of the medians: {statistics.median(own_rates) / statistics.median(peer_rates):.1f}")
+        print(f"Our worst against JanusGraph's best: {min(own_rates) / max(peer_rates):.1f}")
 
 
 if __name__ == "__main__":

@@ -2,7 +2,7 @@
 # Usage: fresh-run.sh CHECKOUT NEW_DIRECTORY STEP...
 # Starts 4 front, 6 storage and 4 index nodes from CHECKOUT, loads 2 million edges, and prints one line per STEP.
 # A STEP is RATE:WARM_UP_SECONDS:DURATION_SECONDS. A RATE of the form A/B is A if the previous step was within the limits,
-# and B otherwise. The reports stay in NEW_DIRECTORY. Needs jq.
+# and B otherwise. The reports and the nodes' logs stay in NEW_DIRECTORY. Needs jq.
 # Environment: BASE_PORT, NODE_OPTION, FINAL_CHECKS (per step), GENERATOR_CHECKOUT (of `bench run`; default CHECKOUT).
 set -euo pipefail
 stratagraph=${1:?CHECKOUT is required}/bin/stratagraph
@@ -11,8 +11,14 @@ directory=${2:?NEW_DIRECTORY is required}
 base_port=${BASE_PORT:-8182}
 endpoints=$(seq -s, -f '127.0.0.1:%.0f' "$base_port" $((base_port + 3)))
 
+remove_cluster() {
+  "$stratagraph" cluster stop --directory "$directory/cluster" >&2
+  mv "$directory/cluster/logs" "$directory"
+  rm -r "$directory/cluster"
+}
+
 mkdir "$directory"
-trap '"$stratagraph" cluster stop --directory "$directory/cluster" >&2 && rm -r "$directory/cluster"' EXIT
+trap remove_cluster EXIT
 "$stratagraph" cluster start --directory "$directory/cluster" --front 4 --storage 6 --index 4 --base-port "$base_port" \
   ${NODE_OPTION:+"--node-option=$NODE_OPTION"} >&2
 "$stratagraph" bench load --endpoints "$endpoints" --edges 2000000 >&2
