@@ -1,9 +1,10 @@
 #!/usr/bin/env bash
 # Usage: compare.sh NEW_DIRECTORY
-# Builds, loads and warms JanusGraph, finds its peak, and then drives it and Stratagraph alternately on 2 million edges.
-# JanusGraph's peak allows a p99 of 2 s, failures and wrong answers. It stays up, so that it stays warm. Stratagraph gets
-# a fresh load in each round, because one of its rounds writes more than all of JanusGraph's.
-# Environment: ROUNDS, PEER_RATE (skips the search), OWN_STEPS (measured steps of fresh-run.sh), BASE_PORT (ours), and
+# Builds, loads and warms JanusGraph, and then drives it and Stratagraph alternately on 2 million edges.
+# JanusGraph's peak is a round's best step, at any latency and with wrong answers.
+# It stays up, so that it stays warm. Stratagraph gets a fresh load in each round,
+# because one of its rounds writes more than all of JanusGraph's.
+# Environment: ROUNDS, PEER_RATE (JanusGraph's first rate), OWN_STEPS (measured steps of fresh-run.sh), BASE_PORT (ours), and
 #   those of peer.sh.
 # Needs a Java 17 runtime beside the JDK 25, Maven, jq, python3 and about 60 GiB of memory.
 set -euo pipefail
@@ -12,7 +13,7 @@ work_directory=${1:?NEW_DIRECTORY is required}
 checkout=$source_directory/../..
 peer=("$source_directory/peer.sh" "$work_directory/janusgraph")
 stratagraph=$checkout/bin/stratagraph
-read -r -a own_steps <<<"${OWN_STEPS:-35000:8:30 45000/30000:6:30}"
+read -r -a own_steps <<<"${OWN_STEPS:-35000:8:30}"
 export BASE_PORT=${BASE_PORT:-19600}
 
 start_peer() {
@@ -33,30 +34,27 @@ run_peer() {
     --rate "$2" --warm-up "$3" --duration "$4" >"$work_directory/janusgraph-$1.json"
 }
 
-# Prints the highest rate whose traversal p99 is at most 2 s. Only two consecutive misses end the search, so that one
-# pause does not lower the peak.
-find_peer_rate() {
-  local rate=900 peak_rate=900 miss_count=0
-  while [ "$miss_count" -lt 2 ]; do
-    run_peer "search-$rate" "$rate" 3 12
-    if jq -e '.categories.traversal.p99_ms <= 2000' "$work_directory/janusgraph-search-$rate.json" >/dev/null; then
-      peak_rate=$rate miss_count=0
-    else
-      miss_count=$((miss_count + 1))
-    fi
-    rate=$((rate * 9 / 8))
+# Raises peer_rate by an eighth until the traversal p99 exceeds 2 s, then steps back for the next round. Every round
+# searches, because JanusGraph keeps getting faster for minutes.
+run_peer_round() {
+  local step_number=0 name
+  while true; do
+    name=run-$1-step-$((++step_number))
+    run_peer "$name" "$peer_rate" 3 15
+    jq -e '.categories.traversal.p99_ms <= 2000' "$work_directory/janusgraph-$name.json" >/dev/null || break
+    peer_rate=$((peer_rate * 9 / 8))
   done
-  echo "$peak_rate"
+  peer_rate=$((peer_rate * 8 / 9))
 }
 
 mkdir "$work_directory"
 trap '"${peer[@]}" stop' EXIT
 start_peer
-run_peer warm-up-1 400 0 30
-run_peer warm-up-2 800 0 50
-peer_rate=${PEER_RATE:-$(find_peer_rate)}
+run_peer warm-up-1 500 0 25
+run_peer warm-up-2 800 0 90
+peer_rate=${PEER_RATE:-1000}
 for round in $(seq "${ROUNDS:-3}"); do
-  run_peer "run-$round" "$peer_rate" 5 30
+  run_peer_round "$round"
   "$source_directory/../scripts/fresh-run.sh" "$checkout" "$work_directory/stratagraph-run-$round" \
     12000:0:20 30000:0:15 "${own_steps[@]}" >&2
 done

@@ -24,13 +24,17 @@ def main():
     directory = Path(sys.argv[1])
     print("| Run | Offered/s | Completed/s | Cores | Per core | p99 ms: write / traversal / search | Failed | Wrong |")
     print("| --- | --- | --- | --- | --- | --- | --- | --- |")
-    peer_reports = [print_run(path.stem, path) for path in sorted(directory.glob("janusgraph-run-*.json"))]
+    peer_peaks = {}
+    for path in sorted(directory.glob("janusgraph-run-*.json")):
+        round_name = path.stem.partition("-step-")[0]
+        rate_per_core = print_run(path.stem, path)["operations_per_second_per_core"]
+        peer_peaks[round_name] = max(rate_per_core, peer_peaks.get(round_name, 0))
     own_reports = [
         print_run(run_directory.name, path)
         for run_directory in sorted(directory.glob("stratagraph-run-*"))
         for path in sorted(run_directory.glob("step-*.json"))[WARM_UP_STEP_COUNT:]
     ]
-    peer_rates = [report["operations_per_second_per_core"] for report in peer_reports]
+    peer_rates = list(peer_peaks.values())
     own_rates = [report["operations_per_second_per_core"] for report in own_reports if report["within_limits"]]
     print(f"\nStratagraph was within the limits in {len(own_rates)} of {len(own_reports)} steps. Only those count.")
     if own_rates:
