@@ -83,7 +83,6 @@ public final class NodeRunCommand implements Callable<Integer> {
     @Option(
             names = "--io-threads",
             paramLabel = "N",
-            defaultValue = "${sys:stratagraph.ioThreads:-0}",
             description = "Threads that take socket I/O off the event loop of a storage or index node. Use 1 or 2"
                     + " where that loop is saturated and cores are idle (default: ${DEFAULT-VALUE}).")
     private int ioThreadCount;

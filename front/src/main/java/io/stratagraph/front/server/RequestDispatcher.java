@@ -36,12 +36,13 @@ public final class RequestDispatcher {
     private final long defaultTimeoutMillis;
     private final RequestMetrics metrics;
     private final QueryExecutor executor;
-    private final AdmissionControl admission = new AdmissionControl();
+    private final AdmissionControl admission;
     private @Nullable CompletableFuture<Void> drained;
 
     public RequestDispatcher(NodeRuntime runtime, TransactionManager transactions, ServerOptions options) {
         this.loop = runtime.getLoop();
         this.transactions = transactions;
+        this.admission = new AdmissionControl(transactions::getSlowReadCount);
         this.defaultTimeoutMillis = options.defaultTimeout().toMillis();
         this.metrics = new RequestMetrics(runtime.getMeterRegistry(), options.slowQueryThreshold());
         this.executor = new QueryExecutor(transactions, metrics);

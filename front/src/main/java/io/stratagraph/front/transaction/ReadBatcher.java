@@ -14,6 +14,7 @@ import io.stratagraph.runtime.Rpc;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -27,6 +28,8 @@ final class ReadBatcher {
     private static final int FULL_BATCH_KEY_COUNT = 256;
 
     private static final int MAX_RETAINED_BYTES = 16 << 10;
+
+    private static final long SLOW_BATCH_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
     /** The reads for one partition that are not sent yet. */
     private static final class Batch {
@@ -47,6 +50,7 @@ final class ReadBatcher {
     private final List<Batch> batches = new ArrayList<>();
     private final Runnable flushTask = this::sendAll;
     private boolean isFlushScheduled;
+    private long slowBatchCount;
 
     ReadBatcher(NodeRuntime runtime, PartitionRouter router) {
         this.loop = runtime.getLoop();
@@ -81,6 +85,10 @@ final class ReadBatcher {
                 request.partition(), StorageMethods.READ, request, deadlineNanos, ReadResult::toRedirect);
     }
 
+    long getSlowBatchCount() {
+        return slowBatchCount;
+    }
+
     private void sendAll() {
         isFlushScheduled = false;
         for (int partition = 0; partition < batches.size(); partition++) {
@@ -100,8 +108,8 @@ final class ReadBatcher {
         if (request.reads().length > MAX_RETAINED_BYTES) {
             batch.writer = new ByteWriter();
         }
-        long remainingNanos = batch.earliestDeadlineNanos - loop.getNanos();
-        if (remainingNanos < PartitionRouter.FIRST_ATTEMPT_TIMEOUT_NANOS) {
+        long sendNanos = loop.getNanos();
+        if (batch.earliestDeadlineNanos - sendNanos < PartitionRouter.FIRST_ATTEMPT_TIMEOUT_NANOS) {
             // The batch's timeout would pass a deadline, and a shorter one would fail the other reads too.
             loop.execute(() -> parts.forEach(this::resend));
             return;
@@ -112,7 +120,10 @@ final class ReadBatcher {
                         StorageMethods.READ_BATCH,
                         request,
                         PartitionRouter.FIRST_ATTEMPT_TIMEOUT_NANOS)
-                .whenComplete((response, error) -> onResponse(request.partition(), nodeName, parts, response));
+                .whenComplete((response, error) -> {
+                    slowBatchCount += loop.getNanos() - sendNanos > SLOW_BATCH_NANOS ? 1 : 0;
+                    onResponse(request.partition(), nodeName, parts, response);
+                });
     }
 
     private void onResponse(

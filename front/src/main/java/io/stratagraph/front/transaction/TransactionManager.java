@@ -79,6 +79,11 @@ public final class TransactionManager {
         return loop;
     }
 
+    /** Returns how many requests for reads have taken so long that their storage node is probably overloaded. */
+    public long getSlowReadCount() {
+        return batcher.getSlowBatchCount();
+    }
+
     /** Runs {@code body} on a new read-only snapshot. */
     public <T> CompletableFuture<T> runRead(long deadlineNanos, Function<GraphTransaction, CompletableFuture<T>> body) {
         return new Execution<>(Mode.READ_ONLY, false, deadlineNanos, body).start();

@@ -9,7 +9,8 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class AdmissionControlTest {
-    private final AdmissionControl admission = new AdmissionControl();
+    private long slowReadCount;
+    private final AdmissionControl admission = new AdmissionControl(() -> slowReadCount);
 
     private long admitUpTo(int offeredCount, long nowNanos) {
         return IntStream.range(0, offeredCount)
@@ -43,5 +44,30 @@ class AdmissionControlTest {
         assertThat(admitUpTo(2 * SUSTAINED_LIMIT, BURST_NANOS + 2)).isEqualTo(SUSTAINED_LIMIT);
         releaseRequests(SUSTAINED_LIMIT);
         assertThat(admitUpTo(2 * SUSTAINED_LIMIT, 3 * BURST_NANOS)).isEqualTo(2 * SUSTAINED_LIMIT);
+    }
+
+    @Test
+    void lowersLimitWhileReadsAreSlowAndRaisesItAfterwards() {
+        AdmissionControl control = new AdmissionControl(() -> slowReadCount);
+        for (int step = 0; step < 30; step++) {
+            slowReadCount++;
+            refill(control, step);
+        }
+        assertThat(control.getActiveCount()).isEqualTo(AdmissionControl.MIN_LIMIT);
+
+        for (int step = 30; step < 45; step++) {
+            refill(control, step);
+        }
+        assertThat(control.getActiveCount()).isEqualTo(AdmissionControl.SUSTAINED_LIMIT);
+    }
+
+    /** Ends every request, and admits new ones until one is refused. */
+    private static void refill(AdmissionControl control, int step) {
+        while (control.getActiveCount() > 0) {
+            control.release(0);
+        }
+        while (control.tryAdmit(step * AdmissionControl.ADJUSTMENT_NANOS, 0)) {
+            assertThat(control.getActiveCount()).isLessThanOrEqualTo(AdmissionControl.BURST_LIMIT);
+        }
     }
 }
