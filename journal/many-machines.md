@@ -47,10 +47,28 @@ transaction recoveries where the others had 1,100 to 2,500, and no more stolen t
 130,000/s it served 78,000 reads a second, its loop was 57% busy against 70% at 200,000/s, and at 280,000/s it was
 saturated while the cluster's storage processes used 25 of their 240 cores. Moving leaders cannot split a partition.
 
-**That overload is not graceful.** Front servers refuse early when they are the bottleneck. A saturated storage loop refuses
+**That overload was not graceful.** Front servers refuse early when they are the bottleneck. A saturated storage loop refuses
 nothing: reads time out after 400 ms, each read of a batch is sent again alone, and the node serves all copies. Pending
 writes pile up on the hot keys, and 3.5 million reads blocked on that node. Completed operations fell to a quarter of the
 peak, and recovered when the load ended. No answer was wrong.
+
+Killing a storage node at 200,000/s tipped the cluster into that state, and 95 s later it had not left it. The fixed
+admission limit was the cause: 40 lanes of 1,024 requests can all queue at one node, which then serves fewer reads than
+it did before.
+
+| Option | Outcome |
+| --- | --- |
+| A lower fixed limit | Not built. A healthy lane had 500 requests in progress on this network |
+| Storage refuses reads that have queued too long | Not built. The queue is in the sockets, where the node cannot see a request's age |
+| While a lane refuses requests, its limit falls by a quarter every 150 ms in which a batch of reads took over 100 ms, and otherwise rises by a quarter | Chosen |
+
+| 120 machines | Fixed limit | Adaptive limit |
+| --- | --- | --- |
+| 280,000/s offered | 62,973 completed | 255,357 completed; all of them in the last 6 of 20 seconds |
+| A storage node killed | At 200,000/s, no recovery in 95 s | At 150,000/s, timeouts or refusals for 6 s |
+
+The rates of the second row differ, so it does not isolate the change. In the run at 150,000/s, the killed front server
+doubled p99 for one second, and the index node that was paused for 30 s changed nothing. No answer was wrong.
 
 Not tried: `--io-threads 1` at this size, which halved a loop's load in [storage-loop.md](storage-loop.md).
 
