@@ -7,7 +7,9 @@ import io.stratagraph.protocol.index.PullRequest;
 import io.stratagraph.protocol.index.PullResponse;
 import io.stratagraph.runtime.Cancellable;
 import io.stratagraph.runtime.EventLoop;
+import io.stratagraph.runtime.Futures;
 import io.stratagraph.runtime.NodeRuntime;
+import io.stratagraph.runtime.RpcException;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
@@ -54,6 +56,10 @@ final class IntentPuller {
         final PartitionFollower follower;
         boolean inFlight;
         int failureCount;
+
+        /** Only timeouts extend the next timeout: after many refusals, a lost pull would block searches for seconds. */
+        int timeoutCount;
+
         long retryNanos;
         boolean pollDue = true;
         boolean contacted;
@@ -179,7 +185,7 @@ final class IntentPuller {
     private void pull(String nodeName, List<Source> batch) {
         List<PullRequest.Partition> partitions = new ArrayList<>(batch.size());
         long readTimestamp = PullRequest.NO_TIMESTAMP;
-        int failureCount = 0;
+        int timeoutCount = 0;
         for (Source source : batch) {
             PartitionFollower follower = source.follower;
             int partitionId = follower.getPartitionId();
@@ -187,16 +193,22 @@ final class IntentPuller {
             partitions.add(new PullRequest.Partition(
                     partitionId, position, Math.min(position, store.getDurablePosition(partitionId))));
             readTimestamp = follower.needsBarrier(requiredTimestamp) ? requiredTimestamp : readTimestamp;
-            failureCount = Math.max(failureCount, source.failureCount);
+            timeoutCount = Math.max(timeoutCount, source.timeoutCount);
             source.inFlight = true;
             source.pollDue = false;
         }
         PullRequest request = new PullRequest(view.getConfig().name(), readTimestamp, MAX_RECORD_COUNT, partitions);
-        long timeoutNanos = FIRST_TIMEOUT_NANOS + failureCount * TIMEOUT_INCREMENT_NANOS;
+        long timeoutNanos = FIRST_TIMEOUT_NANOS + timeoutCount * TIMEOUT_INCREMENT_NANOS;
         metrics.pulls().increment();
         runtime.getRpc()
                 .call(view.getRouter().getAddress(nodeName), IndexMethods.PULL, request, timeoutNanos)
                 .handle((response, error) -> {
+                    if (error != null
+                            && Futures.unwrap(error) instanceof RpcException failure
+                            && failure.getKind() == RpcException.Kind.TIMEOUT) {
+                        batch.forEach(
+                                source -> source.timeoutCount = Math.min(source.timeoutCount + 1, MAX_COUNTED_FAILURES));
+                    }
                     onResponse(nodeName, batch, request, error == null ? response : null);
                     return null;
                 })
@@ -257,6 +269,7 @@ final class IntentPuller {
     private void recordSuccess(Source source, String nodeName) {
         view.getRouter().reportSuccess(source.follower.getPartitionId(), nodeName);
         source.failureCount = 0;
+        source.timeoutCount = 0;
         source.contacted = true;
     }
 

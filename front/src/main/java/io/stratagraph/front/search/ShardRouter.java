@@ -34,8 +34,8 @@ final class ShardRouter {
     /** Applies from a timeout of a shard until its next answer, so that searches do not accumulate meanwhile. */
     private static final long OUTAGE_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
-    /** After this long without a timeout, a shard has the full timeout again. */
-    private static final long OUTAGE_MEMORY_NANOS = TimeUnit.SECONDS.toNanos(1);
+    /** A search that starts this long after the last timeout has the full one: so few do not accumulate. */
+    private static final long OUTAGE_MEMORY_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
     private static final long MIN_HEDGE_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(8);
     private static final long MAX_HEDGE_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
@@ -70,9 +70,9 @@ final class ShardRouter {
         return search.result;
     }
 
-    private long getTimeoutNanos(int shardId) {
+    private long getTimeoutNanos(int shardId, long startNanos) {
         Long lastTimeoutNanos = lastTimeoutNanosByShard.get(shardId);
-        return lastTimeoutNanos != null && loop.getNanos() - lastTimeoutNanos < OUTAGE_MEMORY_NANOS
+        return lastTimeoutNanos != null && startNanos - lastTimeoutNanos < OUTAGE_MEMORY_NANOS
                 ? OUTAGE_TIMEOUT_NANOS
                 : SEARCH_TIMEOUT_NANOS;
     }
@@ -123,7 +123,7 @@ final class ShardRouter {
         private void askNext() {
             cancelTimer();
             long elapsedNanos = loop.getNanos() - startNanos;
-            if (elapsedNanos >= getTimeoutNanos(request.shardId())) {
+            if (elapsedNanos >= getTimeoutNanos(request.shardId(), startNanos)) {
                 lastTimeoutNanosByShard.put(request.shardId(), loop.getNanos());
                 awaited.forEach(replica -> failureReasons.put(replica.nodeName(), "no answer"));
                 result.completeExceptionally(StratagraphException.retryable(
