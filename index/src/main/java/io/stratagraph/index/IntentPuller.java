@@ -206,8 +206,8 @@ final class IntentPuller {
                     if (error != null
                             && Futures.unwrap(error) instanceof RpcException failure
                             && failure.getKind() == RpcException.Kind.TIMEOUT) {
-                        batch.forEach(
-                                source -> source.timeoutCount = Math.min(source.timeoutCount + 1, MAX_COUNTED_FAILURES));
+                        batch.forEach(source ->
+                                source.timeoutCount = Math.min(source.timeoutCount + 1, MAX_COUNTED_FAILURES));
                     }
                     onResponse(nodeName, batch, request, error == null ? response : null);
                     return null;
