@@ -229,24 +229,17 @@ final class ReadCache {
         return mixedHash << ADDRESS_BITS | address >> ALIGNMENT_BITS;
     }
 
-    /** A cache that has filled one segment allocates the others in the background: each takes many milliseconds. */
+    /** Ensures that segment {@code index} exists, and allocates the next in the background, as that takes milliseconds. */
     private void allocateSegment(int index) {
-        if (segments[index] != null) {
-            return;
+        if (segments[index] == null) {
+            segments[index] = new byte[segmentLength];
         }
-        segments[index] = new byte[segmentLength];
-        if (index == 1) {
-            allocateInBackground(2);
-        }
-    }
-
-    private void allocateInBackground(int index) {
-        if (index < segments.length) {
+        int nextIndex = index + 1;
+        if (nextIndex < segments.length && segments[nextIndex] == null) {
             loop.runInBackground(() -> new byte[segmentLength]).thenAccept(segment -> {
-                if (segments[index] == null) {
-                    segments[index] = segment;
+                if (segments[nextIndex] == null) {
+                    segments[nextIndex] = segment;
                 }
-                allocateInBackground(index + 1);
             });
         }
     }
