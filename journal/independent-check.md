@@ -13,6 +13,9 @@ figures are in [guarantees.md](../docs/guarantees.md#results).
 | 100,000 of `b81b52c` | 2 | In the one that was traced, with an intent log of 10 records, two transactions in a row each forced a rebuild of both replicas, and a search had only one retry. The other has the same message | Four retries |
 | 110 of `cdb5e61` | 34 | `readEdges` had begun to ignore a costly order. The traversal steps sort again, so no user saw it | The exact and the inexact read have two names |
 | 100,000 of `b0b2d9e` | 0 | | |
+| 100,000 of `a29c89a` | 2 | A search failed just after the faults. For 1 s after a timeout, a front server gave each search only 100 ms | That lasts 100 ms. Giving a lone search the full timeout was rejected: refusals during an outage would take 1.5 s |
+| The same, with that fix | 1 | The fix had treated a symptom in this seed. A pull was lost in a partition, and its timeout had grown with every earlier refusal, so the replica stayed stale until 1.5 s after the faults | Only timeouts extend the timeout |
+| The same, with both | 0 | | |
 
 For the drop, the alternative was to have a partition refuse a prepare once it has seen a timestamp from after the schema change.
 That needs a schema version in every read and commit message. Reusing the state "building" as the first step was rejected because
@@ -53,6 +56,23 @@ the first run, as before it, and 59 to 101 ms in the second, against 45 to 81 ms
 cases, among them both faults of an index node, mostly by one slow second 3 to 5 s after the fault. As a diagnosis, not as a result, it passed with the
 recorded clients at 100 steps/s instead of 600.
 
+## The first round of runs
+
+The whole set ran twice. The second round, in the documentation, had a higher rate on one machine and over a hundred other busy machines beside it.
+
+| Run | Commit | Result |
+| --- | --- | --- |
+| An hour at 1,500 operations/s | `ad28c05` with `6a5c66c` | 393 faults, 1.2 million requests, no violation |
+| 2 of 5, F1, F2, operations, bad disks | The same | No violation |
+| `node_failures`, `node_partitions` on one machine | The same | Keys writable within 0.75 s; p99 limit missed in 11 of 16 cases |
+| `index_pause` on one machine | The same, `3ccb1d1`, `ba6d436` | p99 limit missed in the first (144 ms against 121), met in the others |
+| `index_backlog` on one machine | The same three | 9.2 s after the benchmark had ended, then 12.3 and 11.8 s |
+| Kill and pause each role, on separate machines | `3ccb1d1`, `ba6d436` | p99 back within 2.1 and 2.2 s in all 7 cases; slowest request during a storage fault 1.43 and 1.04 s |
+| Power loss, partitions and clock jumps | `b81b52c` | 132,735 requests, no violation |
+
+In the second round p99 was back only after 6.7 s for the killed storage node, through one slow second 6 s after the kill. The same fault took 0.9 to 2.2 s
+in eight earlier cases. The cause of that second is not known, and the run was not repeated.
+
 ## Errors in the fault runner
 
 - `index_pause` counted 3 conflicts of `g.tx()` as writes that failed for lack of an index. Explicit transactions had been added to the workload after
@@ -70,7 +90,11 @@ recorded clients at 100 steps/s instead of 600.
 | A batched request may follow one whose id is taken | **No.** A refusal was accepted for any request behind a rejected one, and a `CONSTRAINT_VIOLATION` for any request that creates a vertex. The first is now a violation, and the second needs a commit that created the same id |
 | Combined operations test their targets first | Yes. It changes the workload, and removes only a sequence that no traversal produces |
 | A decommissioned node may exit | **No.** It could exit for any reason, a broken Raft invariant included. It must now exit with the decommission's message |
+| The benchmark matches required payments before optional ones | Yes. It differs only where the two are equal, and then the answer cannot tell them apart |
 | P4's 10 s start after a decommission has finished | Weaker in those seeds, by up to 15 s, and documented. The fault runner times P4 from the last write |
 
 Compared with the documents, the runner lacked power loss, clock faults, and the promise that reads by id and by unique value go on without any index
 replica. Those are covered now. Backups, scripts, HTTP and TLS still run only without faults.
+
+Three changes to tests were made by this check and have had no second reader: the outcome for conflicts of `g.tx()`, the driver's worker count, and the
+exemption for a dropping index.
