@@ -98,3 +98,8 @@ replica. Those are covered now. Backups, scripts, HTTP and TLS still run only wi
 
 Three changes to tests were made by this check and have had no second reader: the outcome for conflicts of `g.tx()`, the driver's worker count, and the
 exemption for a dropping index.
+
+## A second reading of three later corrections
+
+A reader who did not write them found `2723f39`, `f0b671b` and `3ccb1d1` as strict as before for P1 to P7. One progress check
+is weaker since `2723f39`: during an index pause, spurious conflicts that rejected every `g.tx()` would pass.

@@ -14,7 +14,23 @@ A temporary thread sampled each loop's stack whenever an iteration had lasted 5 
 | In allocations, on index nodes | First touches of a 1.7 GiB young generation. A page fault of this virtual machine also faults in its host | A fixed young generation, and a heap that never shrinks |
 | Removing old transaction outcomes, 5 to 10 ms once a second | All replicas of a node in one timer task | One task per replica |
 | Young collections of 15 to 55 ms on storage | Objects that live for seconds were copied up to 15 times | `MaxTenuringThreshold=2`: 4 to 8 ms |
-| Allocating a cache segment | Page faults | Segments after the second are allocated on a background thread |
+| Allocating a cache segment | Page faults | The next segment is allocated on a background thread; see below |
+
+## Allocating the cache
+
+My first version allocated all remaining segments in the background once one was full. On three fresh machines, the first
+cluster then refused 1.8 to 4.5% of its requests with no fault, and later clusters none. I infer that six nodes were
+touching 15 GB for the first time during traffic, and that clearing an array delays the collector's safepoint. Now only the
+next segment is allocated. 2 million edges at 35,000/s, alternating on a fresh machine, with the new version first:
+
+| | Per core | p99 of traversals, ms | Failed |
+| --- | --- | --- | --- |
+| One segment ahead | 3,824, 3,732, 3,909 | 33, 17, 33 | 0, 0, 0 |
+| All at once | 3,326, 3,532, 3,781 | timeouts, 48, 27 | 46,555, 0, 0 |
+
+The runs on 200 million edges are from before this change; their caches were full before they began. Their stalls of 30 to
+200 ms are not safepoints, which were logged. A probe of `fdatasync` and of scheduling saw none in a period with stalls.
+Next I would look at the log's `pwrite`, which runs on the loop, and at the host reclaiming cold memory.
 
 ## Collectors
 
