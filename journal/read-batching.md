@@ -44,7 +44,12 @@ Those three went in with the batches and have no run of their own. Their shares 
 | Followers warm their vertex rows | Row loads while applying: 2% | Below the profile's 0.9% cut-off |
 
 A counting filter in front of the lock table did not help: hot keys are the locked ones, and `findBlockingWriter` stayed
-at 2 to 3%.
+at 2 to 3%. It was removed again; the recorded runs include it.
+
+Three small changes have no measurement of their own, only the share of a loop's samples that they address: a claim that
+the transaction read as absent is written without a look-up (1.7% of storage, and 23% in the vertex phase of a load); a
+transaction that creates a vertex loads its id in the background (1.3%); and `dedup` uses an open-addressing set (1.5% of
+the front server).
 
 I expected a factor of two. Allocation on storage fell only to 25 KB per operation, with no site above 12%, and the
 profile is now flat: the cache probe 9%, `send` 5 to 7%, nothing else above 4%.

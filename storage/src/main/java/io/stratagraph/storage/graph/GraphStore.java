@@ -136,8 +136,8 @@ public final class GraphStore implements AutoCloseable {
      * Returns a test that accepts only edges whose addition cannot change the answer to {@code read} at {@code timestamp},
      * because its limit is reached before them. It is valid until the next commit.
      */
-    public Predicate<EdgeRecord> createLimitTest(ReadOperation.Adjacency read, long timestamp) {
-        return new LimitTest(read, timestamp, adjacency, edges);
+    public Predicate<EdgeRecord> createPastLimitPredicate(ReadOperation.Adjacency read, long timestamp) {
+        return new PastLimitPredicate(read, timestamp, adjacency, edges);
     }
 
     /** Returns whether the vertex exists after all applied commits. */

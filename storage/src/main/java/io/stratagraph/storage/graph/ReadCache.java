@@ -60,9 +60,8 @@ final class ReadCache {
         long setCount = Math.clamp(capacityBytes / CAPACITY_BYTES_PER_SLOT / SLOTS_PER_SET, 1, 1 << 27);
         slots = new long[(int) setCount * SLOTS_PER_SET];
         long dataBytes = Math.max(1, capacityBytes - (long) slots.length * Long.BYTES);
-        // Segments are few and large. Every access reads its array's length, and the headers of many arrays would evict
-        // each
-        // other from the processor's cache, since they are all page-aligned.
+        // Segments are few and large. Every access reads its array's length, and the page-aligned headers of many
+        // arrays would evict each other from the processor's cache.
         segmentBits = Math.clamp(59 - Long.numberOfLeadingZeros(dataBytes), MIN_SEGMENT_BITS, MAX_SEGMENT_BITS);
         segmentLength = (1 << segmentBits) - ARRAY_HEADER_BYTES;
         maxEntryLength = Math.min(segmentLength, Character.MAX_VALUE);

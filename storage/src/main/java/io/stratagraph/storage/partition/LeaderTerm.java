@@ -36,7 +36,7 @@ final class LeaderTerm {
         this.state = state;
         this.group = group;
         this.pollListener = pollListener;
-        this.locks = new LockTable(state.getGraph()::createLimitTest);
+        this.locks = new LockTable(state.getGraph()::createPastLimitPredicate);
         this.batcher = new CommandBatcher(context, group);
         this.clock = new LeaderClock(context, batcher, state.getLeaseTimestamp());
         this.proposedSchemaVersion = state.getSchema().version();

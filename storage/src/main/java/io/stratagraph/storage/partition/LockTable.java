@@ -19,20 +19,16 @@ import org.jspecify.annotations.Nullable;
  * new leader builds it from the prepare records.
  */
 final class LockTable {
-    private static final int FILTER_SIZE = 512;
 
     private final Long2ObjectMap<PendingTransaction> transactions = new Long2ObjectLinkedOpenHashMap<>();
 
     private final Map<Object, KeyLocks> locksByKey = new HashMap<>();
 
-    /** The number of footprints per hash of their key. It stays in the processor's cache, and clears most reads. */
-    private final int[] footprintCounts = new int[FILTER_SIZE];
+    private final BiFunction<ReadOperation.Adjacency, Long, Predicate<EdgeRecord>> pastLimitFactory;
 
-    private final BiFunction<ReadOperation.Adjacency, Long, Predicate<EdgeRecord>> limitTestFactory;
-
-    /** @param limitTestFactory see {@link GraphStore#createLimitTest} */
-    LockTable(BiFunction<ReadOperation.Adjacency, Long, Predicate<EdgeRecord>> limitTestFactory) {
-        this.limitTestFactory = limitTestFactory;
+    /** @param pastLimitFactory see {@link GraphStore#createPastLimitPredicate} */
+    LockTable(BiFunction<ReadOperation.Adjacency, Long, Predicate<EdgeRecord>> pastLimitFactory) {
+        this.pastLimitFactory = pastLimitFactory;
     }
 
     /** Transactions are added in the order of their {@code minCommitTimestamp}. */
@@ -40,7 +36,6 @@ final class LockTable {
         transactions.put(transaction.prepared.getId(), transaction);
         for (Footprint footprint : transaction.footprints) {
             footprint.setOwner(transaction);
-            footprintCounts[getFilterIndex(footprint.key)]++;
             locksByKey.computeIfAbsent(footprint.key, _ -> new KeyLocks()).add(footprint);
         }
     }
@@ -50,7 +45,6 @@ final class LockTable {
         for (Footprint footprint : transaction.footprints) {
             KeyLocks locks = Objects.requireNonNull(locksByKey.get(footprint.key));
             locks.remove(footprint);
-            footprintCounts[getFilterIndex(footprint.key)]--;
             if (locks.isEmpty()) {
                 locksByKey.remove(footprint.key);
             }
@@ -83,7 +77,7 @@ final class LockTable {
     /** Returns a transaction whose commit could change the result of {@code operation}, or null. */
     @Nullable
     PendingTransaction findBlockingWriter(ReadOperation operation, long readTimestamp) {
-        if (transactions.isEmpty() || areKeysUnlocked(operation.getKeys())) {
+        if (transactions.isEmpty()) {
             return null;
         }
         return switch (operation) {
@@ -94,7 +88,7 @@ final class LockTable {
                         readTimestamp,
                         held -> held.changes(read.query()));
             case ReadOperation.Adjacency read -> {
-                Predicate<EdgeRecord> isPastLimit = limitTestFactory.apply(read, readTimestamp);
+                Predicate<EdgeRecord> isPastLimit = pastLimitFactory.apply(read, readTimestamp);
                 yield findWriter(
                         read.ids(),
                         Footprint.getKinds(read.query()),
@@ -129,19 +123,5 @@ final class LockTable {
             }
         }
         return null;
-    }
-
-    /** Returns true only if there are {@code keys} and none has a footprint. */
-    private boolean areKeysUnlocked(List<?> keys) {
-        for (int index = 0; index < keys.size(); index++) {
-            if (footprintCounts[getFilterIndex(keys.get(index))] > 0) {
-                return false;
-            }
-        }
-        return !keys.isEmpty();
-    }
-
-    private static int getFilterIndex(Object key) {
-        return key.hashCode() & (FILTER_SIZE - 1);
     }
 }

@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
  * Tests whether a pending edge lies past the limit of an unordered read, so that the read need not wait for its commit.
  * A vertex with many edges is also the one that most often has a pending write. False is always a safe answer.
  */
-final class LimitTest implements Predicate<EdgeRecord> {
+final class PastLimitPredicate implements Predicate<EdgeRecord> {
     /** While a participant stalls, a hot vertex has thousands of pending edges; waiting is then cheaper. */
     private static final int MAX_TEST_COUNT = 32;
 
@@ -25,7 +25,7 @@ final class LimitTest implements Predicate<EdgeRecord> {
     private @Nullable ElementId scannedVertex;
     private byte @Nullable [] limitKey;
 
-    LimitTest(ReadOperation.Adjacency read, long timestamp, AdjacencyReader adjacency, EdgeTable edges) {
+    PastLimitPredicate(ReadOperation.Adjacency read, long timestamp, AdjacencyReader adjacency, EdgeTable edges) {
         this.read = read;
         this.timestamp = timestamp;
         this.adjacency = adjacency;
