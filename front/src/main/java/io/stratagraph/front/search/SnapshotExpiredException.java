@@ -5,7 +5,7 @@ import io.stratagraph.model.StratagraphException;
 
 /** The index tier can no longer serve a search at its snapshot, and probably can at a new one. */
 public final class SnapshotExpiredException extends StratagraphException {
-    SnapshotExpiredException(String detail) {
+    public SnapshotExpiredException(String detail) {
         super(ErrorCode.RETRYABLE, detail);
     }
 }

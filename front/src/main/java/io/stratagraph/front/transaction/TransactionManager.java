@@ -188,6 +188,7 @@ public final class TransactionManager {
         private final Function<GraphTransaction, CompletableFuture<T>> body;
         private int retryCount;
         private int refusedReadCount;
+        private int expiredSearchCount;
 
         /** Once set, no later failure proves that nothing was applied. */
         private boolean hadUnknownOutcome;
@@ -264,7 +265,7 @@ public final class TransactionManager {
             boolean canRetry = switch (error) {
                 case AbortedException aborted -> aborted.abort.reason() != AbortReason.OVERLOADED;
                 case StorageRefusedException _ -> refusedReadCount++ < MAX_REFUSED_READ_RETRY_COUNT;
-                case SnapshotExpiredException _ -> refusedReadCount++ < MAX_EXPIRED_SEARCH_RETRY_COUNT;
+                case SnapshotExpiredException _ -> expiredSearchCount++ < MAX_EXPIRED_SEARCH_RETRY_COUNT;
                 default -> isUnknown && isIdempotent;
             };
             long backoffNanos = getBackoffNanos();

@@ -3,6 +3,8 @@ package io.stratagraph.verification.transaction;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.stratagraph.front.search.SnapshotExpiredException;
+import io.stratagraph.front.transaction.StorageRefusedException;
 import io.stratagraph.front.transaction.TransactionLimits;
 import io.stratagraph.model.ElementId;
 import io.stratagraph.verification.index.Front;
@@ -45,6 +47,26 @@ class GraphTransactionTest {
                         : runner.front.startTransaction(other -> runner.startScript(other, interleavedScript)))));
 
         assertThat(attemptCount).hasValue(expectedAttemptCount);
+    }
+
+    /** Each letter fails one attempt: E with an expired search, R with a refused read. */
+    @ParameterizedTest
+    @CsvSource({"ER, true", "REEEE, true", "EEEER, true", "RR, false", "EEEEE, false"})
+    void limitsRetriesOfExpiredSearchesAndRefusedReadsSeparately(String failures, boolean expectsSuccess) {
+        AtomicInteger attemptCount = new AtomicInteger();
+        CompletableFuture<Boolean> succeeded = runner.front
+                .startTransaction(_ -> {
+                    int attempt = attemptCount.getAndIncrement();
+                    if (attempt < failures.length()) {
+                        throw failures.charAt(attempt) == 'E'
+                                ? new SnapshotExpiredException("expired")
+                                : new StorageRefusedException("refused");
+                    }
+                    return CompletableFuture.completedFuture(true);
+                })
+                .exceptionally(_ -> false);
+
+        assertThat(runner.simulation.await(succeeded)).isEqualTo(expectsSuccess);
     }
 
     @Test
