@@ -6,6 +6,7 @@ import io.stratagraph.model.query.Operator;
 import io.stratagraph.model.query.PropertyFilter;
 import io.stratagraph.model.query.PropertyOrder;
 import io.stratagraph.model.query.ValuePredicate;
+import io.stratagraph.model.value.GremlinValues;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
@@ -22,7 +23,7 @@ import org.jspecify.annotations.Nullable;
  * they yield a superset, which the caller tests.
  */
 final class WrittenValueIndex {
-    /** The vertices that were given a value of one key. Only strings and integers are told apart. */
+    /** The vertices that were given a value of one key. Only values with an equality key are told apart. */
     private static final class Table {
         final Set<ElementId> allIds = new LinkedHashSet<>();
         final Map<Object, Set<ElementId>> idsByValue = new HashMap<>();
@@ -31,10 +32,10 @@ final class WrittenValueIndex {
         void addValues(ElementId id, List<PropertyValue> values) {
             allIds.add(id);
             for (PropertyValue value : values) {
-                Object canonical = toCanonical(value.value());
-                (canonical == null
+                Object equalityKey = GremlinValues.findEqualityKey(value.value());
+                (equalityKey == null
                                 ? idsWithOtherValues
-                                : idsByValue.computeIfAbsent(canonical, _ -> new LinkedHashSet<>()))
+                                : idsByValue.computeIfAbsent(equalityKey, _ -> new LinkedHashSet<>()))
                         .add(id);
             }
         }
@@ -49,11 +50,11 @@ final class WrittenValueIndex {
             for (Object operand : predicate.operator() == Operator.EQ
                     ? List.of(predicate.operand())
                     : (Collection<?>) predicate.operand()) {
-                Object canonical = toCanonical(operand);
-                if (canonical == null) {
+                Object equalityKey = GremlinValues.findEqualityKey(operand);
+                if (equalityKey == null) {
                     return allIds;
                 }
-                ids.addAll(idsByValue.getOrDefault(canonical, Set.of()));
+                ids.addAll(idsByValue.getOrDefault(equalityKey, Set.of()));
             }
             return ids;
         }
@@ -100,14 +101,5 @@ final class WrittenValueIndex {
             }
             return table;
         });
-    }
-
-    /** Returns {@code value} in a form for which Gremlin's equality is Java's, or null. */
-    private static @Nullable Object toCanonical(@Nullable Object value) {
-        return switch (value) {
-            case String _, Long _ -> value;
-            case Integer number -> number.longValue();
-            case null, default -> null;
-        };
     }
 }

@@ -19,6 +19,27 @@ public final class GremlinValues {
         return GremlinValueComparator.COMPARABILITY.equals(left, right);
     }
 
+    /**
+     * Returns a hash key for {@code value}: two values that have keys are equal exactly if their keys are. Strings and
+     * integers have one, and so does a whole floating-point number to which only one integer rounds. A value without a key
+     * may still equal one with a key, if both are numbers.
+     */
+    public static @Nullable Object findEqualityKey(@Nullable Object value) {
+        return switch (value) {
+            case String _, Long _ -> value;
+            case Integer _, Short _, Byte _ -> ((Number) value).longValue();
+            case Double number -> findWholeValue(number, 0x1p53);
+            case Float number -> findWholeValue(number, 0x1p24);
+            case null, default -> null;
+        };
+    }
+
+    private static @Nullable Long findWholeValue(double number, double exclusiveLimit) {
+        return Math.abs(number) < exclusiveLimit && Double.compare(number, (double) (long) number) == 0
+                ? (long) number
+                : null;
+    }
+
     /** Compares in the total order of {@code order()}, which spans all types. */
     public static int compareForOrder(Object left, Object right) {
         return isIntegral(left) && isIntegral(right)

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.stratagraph.cli.AdminClient;
 import io.stratagraph.verification.cluster.TestCluster;
+import java.math.BigInteger;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -17,6 +18,7 @@ import org.apache.tinkerpop.gremlin.process.traversal.dsl.graph.GraphTraversal;
 import org.apache.tinkerpop.gremlin.process.traversal.dsl.graph.GraphTraversalSource;
 import org.apache.tinkerpop.gremlin.process.traversal.strategy.optimization.EarlyLimitStrategy;
 import org.apache.tinkerpop.gremlin.structure.T;
+import org.apache.tinkerpop.gremlin.structure.VertexProperty.Cardinality;
 import org.apache.tinkerpop.gremlin.tinkergraph.process.traversal.strategy.optimization.TinkerGraphStepStrategy;
 import org.apache.tinkerpop.gremlin.tinkergraph.structure.TinkerGraph;
 import org.junit.jupiter.api.AfterAll;
@@ -120,6 +122,30 @@ class DifferentialTest {
         for (String source : List.of("g", "g.withSideEffect('unused',0)")) {
             assertThat(client.runQuery(source + steps)).hasToString(expectedIds);
         }
+    }
+
+    /** The first upsert reads the matches of all rows ahead, and each upsert changes those of a later row. */
+    @ParameterizedTest
+    @ValueSource(strings = {"3", "3L", "3.0d", "3.0f", "3n", "3m"})
+    void upsertsOverRowsSeeEarlierWritesOfAnyNumberType(String writtenAge) throws Exception {
+        GraphTraversalSource reference = createReference();
+        for (GraphTraversalSource g : List.of(reference, fastPath)) {
+            g.V().drop().iterate();
+            g.addV("account").property(T.id, 1L).property("age", 1).iterate();
+            g.addV("account")
+                    .property(T.id, 2L)
+                    .property(Cardinality.list, "age", 2L)
+                    .property(Cardinality.list, "age", 2)
+                    .property(Cardinality.list, "age", BigInteger.valueOf(4))
+                    .iterate();
+        }
+        String script = "g.inject([1,2,3,4]).unfold().local(mergeV(project('age').by().merge([(label):'account']))"
+                + ".sideEffect(V(1L).property(single,'age',%s))).id().order()".formatted(writtenAge);
+        Traversal<?, ?> expected =
+                (Traversal<?, ?>) GremlinQueryParser.parse(script, new GremlinAntlrToJava(reference));
+
+        assertThat(expected.toList()).hasToString("[1, 1, 2, 2]");
+        assertThat(new AdminClient(cluster.getEndpoint(0)).runQuery(script)).hasToString("[1,1,2,2]");
     }
 
     /**
