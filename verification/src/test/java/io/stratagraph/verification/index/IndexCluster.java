@@ -9,6 +9,7 @@ import io.stratagraph.raft.RaftOptions;
 import io.stratagraph.runtime.Cancellable;
 import io.stratagraph.runtime.NodeAddress;
 import io.stratagraph.runtime.NodeRuntime;
+import io.stratagraph.runtime.RpcHandler;
 import io.stratagraph.runtime.RpcMethod;
 import io.stratagraph.simulation.SimulatedMessage;
 import io.stratagraph.simulation.SimulatedNode;
@@ -95,6 +96,10 @@ public final class IndexCluster {
                 .getMeterRegistry()
                 .counter("stratagraph.index." + name)
                 .count();
+    }
+
+    <Q, R> void replaceHandler(SimulatedNode node, RpcMethod<Q, R> method, RpcHandler<Q, R> handler) {
+        runtimes.get(node.getName()).getRpc().register(method, handler);
     }
 
     HeldMessages hold(RpcMethod<?, ?> method, Predicate<SimulatedMessage> filter) {

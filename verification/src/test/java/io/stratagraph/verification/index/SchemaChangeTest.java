@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.stratagraph.front.admin.schema.SchemaStore;
 import io.stratagraph.front.transaction.GraphTransaction;
 import io.stratagraph.model.ElementId;
+import io.stratagraph.model.StratagraphException;
 import io.stratagraph.model.graph.EdgeKey;
 import io.stratagraph.model.graph.EdgeRecord;
 import io.stratagraph.model.schema.EdgeOrder;
@@ -179,7 +180,7 @@ class SchemaChangeTest {
         grants.release();
 
         GraphTransaction transaction = cluster.simulation.await(started);
-        assertThat(transaction.getSchema().indexes()).allMatch(IndexDefinition::isDropping);
+        assertThat(transaction.getSchema().indexes()).singleElement().matches(IndexDefinition::isDropping);
         assertThat(transaction.getTimestamp()).isGreaterThan(searchTimestamp);
     }
 
@@ -209,6 +210,16 @@ class SchemaChangeTest {
 
         assertThat(listIndexes()).isEmpty();
         front.set(1, "value2");
+    }
+
+    @Test
+    void dropReportsScanErrorThatIsNotRetryable() {
+        front.applySchema(UNIQUE_INDEX);
+        cluster.replaceHandler(cluster.getLeader(0), IndexMethods.SCAN_POSTINGS, (_, _) -> {
+            throw StratagraphException.invalidRequest("unreadable store");
+        });
+
+        assertThatThrownBy(front::applySchema).hasMessage("INVALID_REQUEST: unreadable store");
     }
 
     @Test

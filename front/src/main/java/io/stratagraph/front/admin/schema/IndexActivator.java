@@ -5,6 +5,7 @@ import io.stratagraph.front.search.IndexClient;
 import io.stratagraph.front.transaction.ClaimBackfill;
 import io.stratagraph.front.transaction.TransactionManager;
 import io.stratagraph.model.ElementId;
+import io.stratagraph.model.ErrorCode;
 import io.stratagraph.model.StratagraphException;
 import io.stratagraph.model.codec.Codec;
 import io.stratagraph.model.codec.Codecs;
@@ -29,6 +30,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -138,13 +140,20 @@ public final class IndexActivator {
                         false, "Dropping unique indexes: waiting for earlier transactions", List.of(), continuation));
     }
 
-    /** A partition refuses a scan until it has resolved every transaction of an earlier schema. */
+    /** A partition refuses a scan as retryable until it has resolved every transaction of an earlier schema. */
     private CompletableFuture<Boolean> testSettled(int partitionId, Schema schema) {
         PostingScan scan = new PostingScan(runtime, view, partitionId, schema.version(), List.of());
         return scan.readPage(1).handle((page, error) -> {
             scan.close();
-            return error == null;
+            if (error == null || isRetryable(Futures.unwrap(error))) {
+                return error == null;
+            }
+            throw new CompletionException(Futures.unwrap(error));
         });
+    }
+
+    private static boolean isRetryable(Throwable error) {
+        return error instanceof StratagraphException refusal && refusal.getCode() == ErrorCode.RETRYABLE;
     }
 
     private CompletableFuture<BuildProgress> advanceIfBuilt(
