@@ -1,12 +1,11 @@
 package io.stratagraph.bench.features;
 
+import io.stratagraph.bench.shapes.LatencySampler;
 import io.stratagraph.bench.shapes.QueryShape;
-import java.util.ArrayList;
-import java.util.HashMap;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
-import java.util.concurrent.TimeUnit;
 import org.apache.tinkerpop.gremlin.driver.Client;
 import org.apache.tinkerpop.gremlin.driver.Cluster;
 
@@ -17,13 +16,13 @@ public final class FeatureBenchmark {
 
     private final Cluster driver;
     private final Client client;
-    private final long sampleNanos;
+    private final LatencySampler sampler;
 
     /** Each figure is sampled for {@code sampleMillis}, after one run as a warm-up. */
     public FeatureBenchmark(Cluster driver, long sampleMillis) {
         this.driver = driver;
         this.client = driver.connect();
-        this.sampleNanos = TimeUnit.MILLISECONDS.toNanos(sampleMillis);
+        this.sampler = new LatencySampler(Duration.ofMillis(sampleMillis), MIN_SAMPLE_COUNT);
     }
 
     public static List<QueryShape> readFeatures() {
@@ -31,18 +30,10 @@ public final class FeatureBenchmark {
     }
 
     public double measureMedianMillis(QueryShape feature, FeatureGraph graph) {
-        Map<String, Object> bindings = new HashMap<>(graph.getBindings());
-        bindings.keySet().retainAll(List.of(feature.script().split("\\W+")));
-        runOnce(feature.script(), bindings, graph.size());
-        List<Long> latencies = new ArrayList<>();
-        long endNanos = System.nanoTime() + sampleNanos;
-        while (latencies.size() < MIN_SAMPLE_COUNT || System.nanoTime() - endNanos < 0) {
-            long startNanos = System.nanoTime();
-            runOnce(feature.script(), bindings, graph.size());
-            latencies.add(System.nanoTime() - startNanos);
-        }
-        latencies.sort(null);
-        return latencies.get(latencies.size() / 2) / 1e6;
+        Map<String, Object> bindings = feature.selectBindings(graph.getBindings());
+        Runnable request = () -> runOnce(feature.script(), bindings, graph.size());
+        request.run();
+        return sampler.measureMedianMillis(request);
     }
 
     private void runOnce(String script, Map<String, Object> bindings, int size) {

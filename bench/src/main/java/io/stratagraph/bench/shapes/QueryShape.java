@@ -4,10 +4,10 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.stream.Collectors;
 import org.apache.tinkerpop.gremlin.driver.Client;
 import org.apache.tinkerpop.gremlin.process.traversal.util.TraversalMetrics;
 
@@ -32,16 +32,16 @@ public record QueryShape(String name, String script) {
         }
     }
 
-    /** Returns the bindings of {@code graph} that the script names. */
-    Map<String, Object> selectBindings(ShapeGraph graph) {
-        return graph.getBindings().entrySet().stream()
-                .filter(binding -> script.contains("(" + binding.getKey() + ")"))
-                .collect(Collectors.toMap(Map.Entry::getKey, Map.Entry::getValue));
+    /** Returns a modifiable map of the {@code bindings} that the script names. */
+    public Map<String, Object> selectBindings(Map<String, Object> bindings) {
+        Map<String, Object> selected = new HashMap<>(bindings);
+        selected.keySet().retainAll(List.of(script.split("\\W+")));
+        return selected;
     }
 
     /** Runs the script with {@code profile()}, and so on the general path, and returns its batches of reads. */
     public long countRoundTrips(Client client, ShapeGraph graph) {
-        TraversalMetrics profile = client.submit(script + ".profile()", selectBindings(graph))
+        TraversalMetrics profile = client.submit(script + ".profile()", selectBindings(graph.getBindings()))
                 .one()
                 .get(TraversalMetrics.class);
         return (Long) profile.getMetrics("storage").getAnnotation("roundTrips");

@@ -2,11 +2,11 @@ package io.stratagraph.bench.shapes;
 
 import io.stratagraph.front.query.Query;
 import io.stratagraph.runtime.NodeAddress;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import org.apache.tinkerpop.gremlin.driver.Channelizer;
 import org.apache.tinkerpop.gremlin.driver.Client;
@@ -33,7 +33,7 @@ public final class ShapeBenchmark implements AutoCloseable {
     private final Cluster httpDriver;
     private final Client webSocket;
     private final Client http;
-    private final long sampleNanos;
+    private final LatencySampler sampler;
 
     /** Connects to {@code endpoint}; each figure is sampled for {@code sampleMillis}, after as long a warm-up. */
     public ShapeBenchmark(NodeAddress endpoint, long sampleMillis) {
@@ -43,7 +43,7 @@ public final class ShapeBenchmark implements AutoCloseable {
                 .create();
         this.webSocket = webSocketDriver.connect().alias("g");
         this.http = httpDriver.connect();
-        this.sampleNanos = TimeUnit.MILLISECONDS.toNanos(sampleMillis);
+        this.sampler = new LatencySampler(Duration.ofMillis(sampleMillis), MIN_SAMPLE_COUNT);
     }
 
     private static Cluster.Builder buildDriver(NodeAddress endpoint) {
@@ -72,7 +72,7 @@ public final class ShapeBenchmark implements AutoCloseable {
         graph.load(webSocket);
         List<Row> rows = new ArrayList<>();
         for (QueryShape shape : shapes) {
-            Map<String, Object> bindings = shape.selectBindings(graph);
+            Map<String, Object> bindings = shape.selectBindings(graph.getBindings());
             rows.add(new Row(
                     shape.name(),
                     shape.countRoundTrips(webSocket, graph),
@@ -96,21 +96,10 @@ public final class ShapeBenchmark implements AutoCloseable {
     }
 
     private double measureMedianMillis(Supplier<ResultSet> request) {
-        sampleLatencies(request);
-        List<Long> latencies = sampleLatencies(request);
-        latencies.sort(null);
-        return latencies.get(latencies.size() / 2) / 1e6;
-    }
-
-    private List<Long> sampleLatencies(Supplier<ResultSet> request) {
-        List<Long> latencies = new ArrayList<>();
-        long endNanos = System.nanoTime() + sampleNanos;
-        while (latencies.size() < MIN_SAMPLE_COUNT || System.nanoTime() < endNanos) {
-            long startNanos = System.nanoTime();
-            request.get().all().join();
-            latencies.add(System.nanoTime() - startNanos);
-        }
-        return latencies;
+        Runnable roundTrip = () -> request.get().all().join();
+        // The first sample is the warm-up.
+        sampler.measureMedianMillis(roundTrip);
+        return sampler.measureMedianMillis(roundTrip);
     }
 
     @Override
