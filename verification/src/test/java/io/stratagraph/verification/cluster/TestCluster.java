@@ -28,10 +28,10 @@ import picocli.CommandLine;
 /** A running cluster of real processes on free loopback ports, with stock drivers connected on demand. */
 public final class TestCluster implements AutoCloseable {
     /** Below the ephemeral range, so that no outgoing connection takes a port while its node is down. */
-    private static final int FIRST_PORT = 21_000;
+    private static final int FIRST_PORT = Integer.getInteger("cluster.firstPort", 21_000);
 
     private static final int PORTS_PER_BLOCK = 50;
-    private static final int BLOCK_COUNT = 220;
+    private static final int BLOCK_COUNT = Integer.getInteger("cluster.portCount", 11_000) / PORTS_PER_BLOCK;
     private static final AtomicInteger NEXT_BLOCK =
             new AtomicInteger((int) (ProcessHandle.current().pid() * 7 % BLOCK_COUNT));
 
