@@ -162,14 +162,13 @@ public final class FaultRunCommand implements Callable<Integer> {
             String keyPrefix = runId + "." + number;
             log.printEvent("round " + number);
             Clients clients = clientOptions.startClients(connections, keyPrefix, scenario.getMix(), random.nextLong());
-            Round round = new Round(cluster, clients, log);
+            FaultRound round = new FaultRound(cluster, clients, log);
             Path historyFile = outputDirectory.resolve("history-" + number + ".jsonl.gz");
             int violationCount = log.getViolationCount();
             try {
                 stateHashes.put(
                         keyPrefix,
-                        round.run(
-                                cluster, scenario, isLast ? remaining : ROUND_DURATION, isLast || !verifiesOnlyAtEnd));
+                        round.run(scenario, isLast ? remaining : ROUND_DURATION, isLast || !verifiesOnlyAtEnd));
             } finally {
                 clients.stop();
                 round.checkHistory(historyFile);

@@ -1,9 +1,7 @@
 package io.stratagraph.verification.faults;
 
-import io.stratagraph.protocol.cluster.NodeRole;
 import io.stratagraph.verification.faults.client.Clients;
 import io.stratagraph.verification.faults.client.Requests;
-import io.stratagraph.verification.faults.cluster.ClusterUnderTest;
 import io.stratagraph.verification.faults.cluster.Commands;
 import io.stratagraph.verification.faults.cluster.Deployment;
 import io.stratagraph.verification.faults.history.HistoryChecker;
@@ -11,7 +9,6 @@ import io.stratagraph.verification.faults.history.HistoryFile;
 import io.stratagraph.verification.faults.history.Operation;
 import io.stratagraph.verification.faults.history.Promise;
 import io.stratagraph.verification.faults.scenario.EventLog;
-import io.stratagraph.verification.faults.scenario.Scenario;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -22,10 +19,10 @@ import java.util.Set;
 
 /**
  * One period of faults with its own vertices and its own history, so that memory does not grow with the length of a run.
- * After the faults every front server must serve again. Then one of them is killed as the writes stop, the index must
- * be exact in time without it, and a final read of everything completes the history.
+ * After the faults every front server must serve again. Then the writes stop, the index must be exact in time, and a
+ * final read of everything completes the history.
  */
-final class Round {
+sealed class Round permits FaultRound {
     private static final Duration PROGRESS_TIMEOUT = Duration.ofSeconds(30);
     private static final Duration POLL_INTERVAL = Duration.ofMillis(100);
 
@@ -33,7 +30,7 @@ final class Round {
     private static final double LAST_VERIFY_START_SECONDS = 7;
 
     private final Deployment deployment;
-    private final Clients clients;
+    final Clients clients;
     private final EventLog log;
 
     Round(Deployment deployment, Clients clients, EventLog log) {
@@ -55,29 +52,7 @@ final class Round {
                 .requireSuccess();
     }
 
-    /** Expects running clients; stops them, and returns the hash of the round's final state. */
-    long run(ClusterUnderTest cluster, Scenario scenario, Duration duration, boolean verifiesIndex) throws Exception {
-        List<String> lastFront = List.of(cluster.getNames(NodeRole.FRONT).getLast());
-        try {
-            scenario.injectFaults(clients, duration);
-            cluster.waitUntilReady(cluster.getAllNames());
-            checkProgress();
-            if (verifiesIndex) {
-                cluster.killNodes(lastFront);
-            }
-        } finally {
-            clients.requestStop();
-        }
-        if (verifiesIndex) {
-            checkIndexConvergence();
-            cluster.launchNodes(lastFront);
-            cluster.waitUntilReady(lastFront);
-        }
-        clients.stop();
-        return clients.readFinalState(0);
-    }
-
-    /** Like {@link #run}, for faults that something else injects and undoes within {@code duration}. */
+    /** Expects running clients, and faults that something else injects and undoes within {@code duration}. */
     void observe(Duration duration) throws Exception {
         try {
             Thread.sleep(duration);
@@ -104,7 +79,7 @@ final class Round {
     }
 
     /** Every front server must complete a write and a search that were sent after the faults. */
-    private void checkProgress() throws InterruptedException {
+    void checkProgress() throws InterruptedException {
         long startNanos = System.nanoTime();
         Set<String> withoutWrite = new HashSet<>(deployment.getFrontAddresses().keySet());
         Set<String> withoutSearch = new HashSet<>(withoutWrite);
@@ -132,7 +107,7 @@ final class Round {
     }
 
     /** {@code index verify} compares as of its start, so the first clean run must start within the limit. */
-    private void checkIndexConvergence() throws IOException, InterruptedException {
+    void checkIndexConvergence() throws IOException, InterruptedException {
         long stopNanos = System.nanoTime();
         Commands.Result result;
         do {

@@ -188,7 +188,8 @@ public final class SeedRun {
     private void executeOperation(Operation operation) {
         List<FrontProcess> fronts = cluster.getReadyFronts();
         Request request = simulation.await(clients.send(fronts.get(random.nextInt(fronts.size())), operation));
-        if (request.getErrorCode() == ErrorCode.RETRYABLE || request.getErrorCode() == ErrorCode.UNKNOWN_OUTCOME) {
+        ErrorCode errorCode = request.getErrorCode();
+        if (errorCode != null && errorCode.isTransient()) {
             throw new Violation("Progress: without any fault, " + request);
         }
     }

@@ -146,6 +146,11 @@ public final class Clients {
         return recorder.copyHistory(fromIndex);
     }
 
+    /** Returns when the history has every request that was sent before this call. */
+    public void waitForRunningRequests() throws InterruptedException {
+        recorder.waitForRunningRequests();
+    }
+
     private void runStep(Mix mix, int frontIndex, Random random) throws InterruptedException {
         int choice = mix == Mix.REGISTERS ? 0 : random.nextInt(10);
         if (choice < 4) {

@@ -1,12 +1,16 @@
 package io.stratagraph.verification.faults.client;
 
+import io.stratagraph.verification.faults.history.ConflictChecker;
 import io.stratagraph.verification.faults.history.Operation;
 import io.stratagraph.verification.faults.history.Operation.Outcome;
 import io.stratagraph.verification.faults.history.Operation.Row;
 import io.stratagraph.verification.faults.history.Operation.View;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeoutException;
 import org.apache.tinkerpop.gremlin.driver.exception.ResponseException;
@@ -14,12 +18,9 @@ import org.apache.tinkerpop.gremlin.structure.T;
 
 /** Sends requests and keeps the history of one round. Thread-safe. */
 final class Recorder {
-    private static final List<String> CONFLICT_MESSAGES = List.of(
-            "RETRYABLE: Another transaction is committing the same keys",
-            "RETRYABLE: What the transaction read changed");
-
     private final FrontConnections connections;
     private final List<Operation> history = new ArrayList<>();
+    private final Set<Long> runningIds = new HashSet<>();
 
     Recorder(FrontConnections connections) {
         this.connections = connections;
@@ -57,6 +58,7 @@ final class Recorder {
                 request.kind(),
                 decisive.front(),
                 request.keys(),
+                request.readOnlyKeys(),
                 request.value(),
                 first.startNanos(),
                 decisive.endNanos(),
@@ -69,12 +71,31 @@ final class Recorder {
         return List.copyOf(history.subList(fromIndex, history.size()));
     }
 
+    /** Returns when the history has every request that was sent before this call. */
+    synchronized void waitForRunningRequests() throws InterruptedException {
+        Set<Long> awaitedIds = Set.copyOf(runningIds);
+        while (!Collections.disjoint(awaitedIds, runningIds)) {
+            wait();
+        }
+    }
+
+    private synchronized void markRunning(Request request) {
+        runningIds.add(request.id());
+    }
+
+    private synchronized void markEnded(long requestId) {
+        runningIds.remove(requestId);
+        notifyAll();
+    }
+
     private synchronized Operation record(Operation operation) {
         history.add(operation);
+        markEnded(operation.id());
         return operation;
     }
 
     private Operation send(int frontIndex, Request request, boolean usesSession) throws InterruptedException {
+        markRunning(request);
         long startNanos = System.nanoTime();
         List<Object> results = List.of();
         Outcome outcome = Outcome.OK;
@@ -83,6 +104,9 @@ final class Recorder {
             results = usesSession
                     ? connections.submitInSession(frontIndex, request.traversal())
                     : connections.submit(frontIndex, request.traversal());
+        } catch (InterruptedException e) {
+            markEnded(request.id());
+            throw e;
         } catch (ExecutionException | TimeoutException | RuntimeException e) {
             Throwable cause = e;
             while (!(cause instanceof ResponseException) && cause.getCause() != null) {
@@ -90,7 +114,7 @@ final class Recorder {
             }
             error = cause instanceof ResponseException ? String.valueOf(cause.getMessage()) : cause.toString();
             outcome = cause instanceof ResponseException ? classifyError(error) : Outcome.UNKNOWN;
-            if (usesSession && CONFLICT_MESSAGES.stream().anyMatch(error::startsWith)) {
+            if (usesSession && ConflictChecker.isConflictMessage(error)) {
                 outcome = Outcome.CONFLICT;
             }
         }
@@ -100,6 +124,7 @@ final class Recorder {
                 request.kind(),
                 connections.getFrontName(frontIndex),
                 request.keys(),
+                request.readOnlyKeys(),
                 request.value(),
                 startNanos,
                 endNanos,

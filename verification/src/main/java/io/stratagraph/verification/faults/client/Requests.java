@@ -79,6 +79,7 @@ public final class Requests {
                 id,
                 Kind.APPEND,
                 List.copyOf(items.subList(0, writeCount)),
+                List.copyOf(items.subList(writeCount, items.size())),
                 value,
                 projectRow(traversal.V(items.toArray()), View.VALUE, "log"));
     }

@@ -6,6 +6,7 @@ import java.util.List;
  * One request as its client saw it. Times are nanoseconds of the runner's monotonic clock.
  *
  * @param keys the vertex ids that {@link Kind} describes
+ * @param readOnlyKeys the items that an append reads and does not write
  * @param error the error's message, or an empty string
  */
 public record Operation(
@@ -13,6 +14,7 @@ public record Operation(
         Kind kind,
         String front,
         List<String> keys,
+        List<String> readOnlyKeys,
         String value,
         long startNanos,
         long endNanos,
@@ -78,7 +80,7 @@ public record Operation(
         return outcome == Outcome.OK;
     }
 
-    /** A refusal that another client's write has caused is a correct answer, not a failure. */
+    /** A refusal that another write has caused is no failure; {@link ConflictChecker} tests that there is such a write. */
     public boolean isFailure() {
         return !isOk() && outcome != Outcome.CONFLICT && outcome != Outcome.CONSTRAINT_VIOLATION;
     }

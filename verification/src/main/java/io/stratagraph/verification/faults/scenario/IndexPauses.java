@@ -6,6 +6,7 @@ import io.stratagraph.verification.faults.client.Clients;
 import io.stratagraph.verification.faults.client.Probe;
 import io.stratagraph.verification.faults.client.Probe.RequestClass;
 import io.stratagraph.verification.faults.cluster.ClusterUnderTest;
+import io.stratagraph.verification.faults.history.ConflictChecker;
 import io.stratagraph.verification.faults.history.Operation;
 import io.stratagraph.verification.faults.history.Promise;
 import java.time.Duration;
@@ -106,9 +107,13 @@ record IndexPauses(ClusterUnderTest cluster, EventLog log) {
                 faultNanos,
                 Operation::isReadWithoutIndex);
         cluster.sendSignal("CONT", nodes);
-        List<Operation> searches = history.stream()
-                .filter(operation ->
-                        operation.startNanos() > faultNanos && operation.kind() == Operation.Kind.SEARCH_GROUP)
+        clients.waitForRunningRequests();
+        List<Operation> pausedOperations = history.stream()
+                .filter(operation -> operation.startNanos() > faultNanos)
+                .toList();
+        ConflictChecker.findViolations(pausedOperations, clients.copyHistory(0)).forEach(log::reportViolation);
+        List<Operation> searches = pausedOperations.stream()
+                .filter(operation -> operation.kind() == Operation.Kind.SEARCH_GROUP)
                 .toList();
         if (searches.isEmpty()
                 || searches.stream().anyMatch(search -> search.outcome() != Operation.Outcome.RETRYABLE)) {
