@@ -82,8 +82,8 @@ public final class GraphSonFormat implements WireFormat {
 
     /** Decodes the body of an HTTP request: a JSON object whose values are plain JSON or typed GraphSON. */
     public static Map<?, ?> decodeHttpArguments(ByteBuf input) {
-        try (InputStream stream = openChecked(input)) {
-            return HttpArguments.decode(UNTYPED.mapper.readTree(stream), TYPED.mapper);
+        try (JsonParser parser = UNTYPED.mapper.createParser(openChecked(input))) {
+            return HttpArguments.decode(parser, TYPED.mapper);
         } catch (IOException | RuntimeException e) {
             throw new MalformedRequestException(null, e);
         }

@@ -42,6 +42,7 @@ import org.apache.tinkerpop.gremlin.util.ser.Serializers;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class WireFormatTest {
     private static final GraphTraversalSource G = EmptyGraph.instance().traversal();
@@ -185,6 +186,31 @@ class WireFormatTest {
                   "step": [["V"]]}}}}""".formatted(REQUEST_ID);
         Bytecode bytecode = (Bytecode) Format.GRAPH_SON.decodeGremlin(message.getBytes(StandardCharsets.UTF_8));
         assertThat(Query.fromBytecode(bytecode).getOptions()).isEqualTo(Map.of("idempotencyKey", "k"));
+    }
+
+    @Test
+    void keepsEveryDigitOfNumbersInHttpArguments() {
+        byte[] body = """
+                {"decimal": {"@type": "gx:BigDecimal", "@value": 12345678901234567890.10},
+                 "long": {"@value": 7, "@type": "g:Int64"},
+                 "plain": [0.1, -0.0, 1, 3000000000, null, true, "a"]}""".getBytes(StandardCharsets.UTF_8);
+
+        assertThat(GraphSonFormat.decodeHttpArguments(Unpooled.wrappedBuffer(body)))
+                .isEqualTo(Map.of(
+                        "decimal",
+                        new BigDecimal("12345678901234567890.10"),
+                        "long",
+                        7L,
+                        "plain",
+                        Arrays.asList(0.1, -0.0, 1, 3_000_000_000L, null, true, "a")));
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"", "[]", "1.5", "{", "{\"gremlin\":", "{\"gremlin\": [1,"})
+    void refusesHttpBodyThatIsNoWholeObject(String body) {
+        assertThatThrownBy(
+                        () -> GraphSonFormat.decodeHttpArguments(Unpooled.copiedBuffer(body, StandardCharsets.UTF_8)))
+                .isInstanceOf(MalformedRequestException.class);
     }
 
     @Test
