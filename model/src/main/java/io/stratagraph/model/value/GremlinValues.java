@@ -1,5 +1,6 @@
 package io.stratagraph.model.value;
 
+import io.stratagraph.model.schema.IndexType;
 import java.util.Objects;
 import org.apache.tinkerpop.gremlin.util.GremlinValueComparator;
 import org.jspecify.annotations.Nullable;
@@ -20,24 +21,15 @@ public final class GremlinValues {
     }
 
     /**
-     * Returns a hash key for {@code value}: two values that have keys are equal exactly if their keys are. Strings and
-     * integers have one, and so does a whole floating-point number to which only one integer rounds. A value without a key
-     * may still equal one with a key, if both are numbers.
+     * Returns a hash key for {@code value}: two values that have keys are equal exactly if their keys are. Strings have one,
+     * and so do the numbers that fit a {@code long} index. Another number may still equal one of those after rounding.
      */
     public static @Nullable Object findEqualityKey(@Nullable Object value) {
         return switch (value) {
             case String _, Long _ -> value;
-            case Integer _, Short _, Byte _ -> ((Number) value).longValue();
-            case Double number -> findWholeValue(number, 0x1p53);
-            case Float number -> findWholeValue(number, 0x1p24);
+            case Number number when IndexType.LONG.fits(number) -> number.longValue();
             case null, default -> null;
         };
-    }
-
-    private static @Nullable Long findWholeValue(double number, double exclusiveLimit) {
-        return Math.abs(number) < exclusiveLimit && Double.compare(number, (double) (long) number) == 0
-                ? (long) number
-                : null;
     }
 
     /** Compares in the total order of {@code order()}, which spans all types. */

@@ -109,9 +109,9 @@ public final class MetadataService {
 
     private CompletableFuture<TimestampResponse> answerTimestamp(TimestampRequest request) {
         if (replica == null && !view.isReady()) {
-            // The caller takes this node for a voter. After an old or empty disk, only a map could confirm that, but
-            // the
-            // election that must precede a map may need this node's vote. The first map removes an unlisted replica.
+            // The caller takes this node for a voter. After an old or empty disk, only a map could confirm that,
+            // but the election that must precede a map may need this node's vote. The first map removes an unlisted
+            // replica.
             openReplica(List.of());
         }
         // A replica that started with an empty disk learns from its log where its own node must ask for a map.

@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.stratagraph.cli.AdminClient;
 import io.stratagraph.verification.cluster.TestCluster;
-import java.math.BigInteger;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -126,21 +125,22 @@ class DifferentialTest {
 
     /** The first upsert reads the matches of all rows ahead, and each upsert changes those of a later row. */
     @ParameterizedTest
-    @ValueSource(strings = {"3", "3L", "3.0d", "3.0f", "3n", "3m"})
-    void upsertsOverRowsSeeEarlierWritesOfAnyNumberType(String writtenAge) throws Exception {
+    @ValueSource(strings = {"", "L", "d", "f", "n", "m"})
+    void upsertsOverRowsSeeEarlierWritesOfAnyNumberType(String typeSuffix) throws Exception {
         GraphTraversalSource reference = createReference();
         for (GraphTraversalSource g : List.of(reference, fastPath)) {
             g.V().drop().iterate();
-            g.addV("account").property(T.id, 1L).property("age", 1).iterate();
+            g.addV("account").property(T.id, 1L).property("score", 1).iterate();
             g.addV("account")
                     .property(T.id, 2L)
-                    .property(Cardinality.list, "age", 2L)
-                    .property(Cardinality.list, "age", 2)
-                    .property(Cardinality.list, "age", BigInteger.valueOf(4))
+                    .property(Cardinality.list, "score", 2L)
+                    .property(Cardinality.list, "score", 2)
+                    .property(Cardinality.list, "score", 33_554_432f)
                     .iterate();
         }
-        String script = "g.inject([1,2,3,4]).unfold().local(mergeV(project('age').by().merge([(label):'account']))"
-                + ".sideEffect(V(1L).property(single,'age',%s))).id().order()".formatted(writtenAge);
+        String script =
+                "g.inject([1,2,16777216,33554432]).unfold().local(mergeV(project('score').by().merge([(label):'account']))"
+                        + ".sideEffect(V(1L).property(single,'score',16777216%s))).id().order()".formatted(typeSuffix);
         Traversal<?, ?> expected =
                 (Traversal<?, ?>) GremlinQueryParser.parse(script, new GremlinAntlrToJava(reference));
 
