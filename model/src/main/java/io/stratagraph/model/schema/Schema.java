@@ -33,15 +33,6 @@ public record Schema(long version, int nextIndexId, List<IndexDefinition> indexe
         return found;
     }
 
-    public @Nullable EdgeOrder findEdgeOrder(String label) {
-        for (EdgeOrder order : edgeOrders) {
-            if (order.label().equals(label)) {
-                return order;
-            }
-        }
-        return null;
-    }
-
     /** Returns this version without its dropping indexes. */
     public Schema withoutDroppingIndexes() {
         return new Schema(

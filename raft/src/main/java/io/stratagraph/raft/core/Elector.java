@@ -140,7 +140,7 @@ final class Elector {
                 ? replica.getLeaderName() == null
                 : candidate.equals(state.votedFor()) && state.votedForIncarnation() == message.fromIncarnation();
         if (!isCurrentTerm || !isVoteFree || logOrder < 0) {
-            replica.reply(candidate, message, new VoteResponse(false, false, replica.isActive()));
+            replica.sendResponse(candidate, message, new VoteResponse(false, false, replica.isActive()));
             return;
         }
         election = null;
@@ -189,7 +189,7 @@ final class Elector {
         if (isBetterCandidate && (election == null ? lastContact == null || hasLeaderContact : election.isPreVote())) {
             campaignTick = Math.min(campaignTick, currentTick + 1);
         }
-        replica.reply(candidate, message, new VoteResponse(true, false, replica.isActive()));
+        replica.sendResponse(candidate, message, new VoteResponse(true, false, replica.isActive()));
     }
 
     private boolean claimPriority() {

@@ -40,7 +40,7 @@ final class Follower {
         if (!log.contains(index, append.previousTerm())) {
             long hintIndex = Math.max(log.getBaseIndex(), log.findLastIndex(index, append.previousTerm()));
             LogPosition hint = new LogPosition(log.getTerm(hintIndex), hintIndex);
-            replica.send(leaderName, leaderIncarnation, new AppendRejected(index, hint, replica.isActive()));
+            replica.sendMessage(leaderName, leaderIncarnation, new AppendRejected(index, hint, replica.isActive()));
             return;
         }
         for (LogEntry entry : append.entries()) {
@@ -64,7 +64,7 @@ final class Follower {
         if (isResponseDue || matchIndex > reportedMatchIndex) {
             isResponseDue = false;
             reportedMatchIndex = matchIndex;
-            replica.send(
+            replica.sendMessage(
                     leaderName,
                     leaderIncarnation,
                     new AppendAccepted(

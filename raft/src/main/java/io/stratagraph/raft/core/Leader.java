@@ -9,6 +9,7 @@ import io.stratagraph.raft.core.Message.TimeoutNow;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -64,7 +65,7 @@ public final class Leader {
         if (repairedConfiguration != null) {
             appendConfiguration(repairedConfiguration);
         } else {
-            append(LogEntry.createInternal(term, firstIndex == 1 ? replica.getConfiguration() : null));
+            appendEntry(LogEntry.createInternal(term, firstIndex == 1 ? replica.getConfiguration() : null));
         }
         sendEntries();
     }
@@ -78,7 +79,7 @@ public final class Leader {
     }
 
     public long appendCommand(byte[] command) {
-        return append(new LogEntry(term, null, command));
+        return appendEntry(new LogEntry(term, null, command));
     }
 
     /** Single-server changes are safe only one at a time, and only after an entry of this term is committed. */
@@ -87,23 +88,14 @@ public final class Leader {
     }
 
     public long appendConfiguration(GroupConfiguration configuration) {
-        long index = append(LogEntry.createInternal(term, configuration));
+        long index = appendEntry(LogEntry.createInternal(term, configuration));
         updateFollowers(index);
         return index;
     }
 
     /** Returns true if responsive replicas that are active, or need only catch up to be, are a majority. */
     public boolean hasActiveMajority(GroupConfiguration configuration) {
-        int count = configuration.isVoter(replica.getName()) ? 1 : 0;
-        for (Progress follower : followers) {
-            boolean mayBeActive = follower.isActive
-                    || follower.incarnation == Message.ANY_INCARNATION
-                    || follower.getEffectiveActivationIndex(replica.getCommitIndex()) > 0;
-            if (mayBeActive && isResponsive(follower) && configuration.isVoter(follower.name)) {
-                count++;
-            }
-        }
-        return count >= configuration.getMajoritySize();
+        return hasMajority(configuration, true, follower -> mayBeActive(follower) && isResponsive(follower));
     }
 
     public boolean isResponsive(String nodeName) {
@@ -141,7 +133,7 @@ public final class Leader {
                 && replica.getAppliedIndex() == log.getLastIndex()) {
             isTimeoutNowSent = true;
             sendHeartbeat(transferTarget, false);
-            replica.send(transferTarget.name, transferTarget.incarnation, new TimeoutNow());
+            replica.sendMessage(transferTarget.name, transferTarget.incarnation, new TimeoutNow());
         }
     }
 
@@ -251,7 +243,7 @@ public final class Leader {
             onRejected(follower, rejected);
         }
         if (!follower.isActive && follower.activationIndex == 0) {
-            follower.activationIndex = append(LogEntry.createInternal(term, null));
+            follower.activationIndex = appendEntry(LogEntry.createInternal(term, null));
         }
         effects.requestFlush();
     }
@@ -288,14 +280,10 @@ public final class Leader {
         if (index <= replica.getCommitIndex() || index < firstIndex) {
             return;
         }
-        GroupConfiguration configuration = replica.getConfiguration();
-        int count = log.getDurableIndex() >= index && configuration.isVoter(replica.getName()) ? 1 : 0;
-        for (Progress follower : followers) {
-            if (follower.isActive && follower.matchIndex >= index && configuration.isVoter(follower.name)) {
-                count++;
-            }
-        }
-        if (count >= configuration.getMajoritySize()) {
+        if (hasMajority(
+                replica.getConfiguration(),
+                log.getDurableIndex() >= index,
+                follower -> follower.isActive && follower.matchIndex >= index)) {
             replica.raiseCommitIndex(index);
         }
     }
@@ -324,7 +312,7 @@ public final class Leader {
         }
     }
 
-    private long append(LogEntry entry) {
+    private long appendEntry(LogEntry entry) {
         long index = log.getLastIndex() + 1;
         replica.appendEntry(index, entry);
         effects.requestFlush();
@@ -343,7 +331,7 @@ public final class Leader {
 
     private void sendAppend(Progress follower, long previousIndex, List<LogEntry> entries, boolean isResponseRequired) {
         long commitIndex = replica.getCommitIndex();
-        replica.send(
+        replica.sendMessage(
                 follower.name,
                 follower.incarnation,
                 new Append(
@@ -357,14 +345,27 @@ public final class Leader {
     }
 
     private boolean hasHeardMajority() {
-        GroupConfiguration configuration = replica.getConfiguration();
-        int count = configuration.isVoter(replica.getName()) ? 1 : 0;
+        return hasMajority(
+                replica.getConfiguration(),
+                true,
+                follower -> hasRespondedWithin(follower, Timing.SILENT_MAJORITY_TICKS));
+    }
+
+    /** Counts the voters among the followers that pass {@code condition}, and this replica if {@code countsSelf}. */
+    private boolean hasMajority(GroupConfiguration configuration, boolean countsSelf, Predicate<Progress> condition) {
+        int voterCount = countsSelf && configuration.isVoter(replica.getName()) ? 1 : 0;
         for (Progress follower : followers) {
-            if (configuration.isVoter(follower.name) && hasRespondedWithin(follower, Timing.SILENT_MAJORITY_TICKS)) {
-                count++;
+            if (condition.test(follower) && configuration.isVoter(follower.name)) {
+                voterCount++;
             }
         }
-        return count >= configuration.getMajoritySize();
+        return voterCount >= configuration.getMajoritySize();
+    }
+
+    private boolean mayBeActive(Progress follower) {
+        return follower.isActive
+                || follower.incarnation == Message.ANY_INCARNATION
+                || follower.getEffectiveActivationIndex(replica.getCommitIndex()) > 0;
     }
 
     private boolean isResponsive(Progress follower) {

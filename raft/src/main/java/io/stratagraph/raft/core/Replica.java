@@ -85,7 +85,7 @@ public final class Replica {
                     }
                     current.onAppend(append, isAddressed);
                 } else {
-                    reply(sender, message, new AppendRejected(append.previousIndex(), LogPosition.ZERO, false));
+                    sendResponse(sender, message, new AppendRejected(append.previousIndex(), LogPosition.ZERO, false));
                 }
             }
             case VoteRequest request -> {
@@ -296,7 +296,7 @@ public final class Replica {
         leader.start(election.getRepairedConfiguration());
     }
 
-    void send(String nodeName, long toIncarnation, Message.Body body) {
+    void sendMessage(String nodeName, long toIncarnation, Message.Body body) {
         sendInTerm(nodeName, getTerm(), toIncarnation, body);
     }
 
@@ -304,8 +304,8 @@ public final class Replica {
         effects.send(nodeName, new Message(groupId, term, incarnation, toIncarnation, body));
     }
 
-    void reply(String sender, Message request, Message.Body body) {
-        send(sender, request.fromIncarnation(), body);
+    void sendResponse(String sender, Message request, Message.Body body) {
+        sendMessage(sender, request.fromIncarnation(), body);
     }
 
     /** Returns the follower role for a message from the leader of {@code term}, or null if that term has passed. */

@@ -76,7 +76,7 @@ final class MetadataLeader {
             return CompletableFuture.failedFuture(createNotLeaderError(config));
         }
         MetadataState state = stateSupplier.get();
-        long timestamp = oracle.issue(request.floor(), state.reservedTimestamp(), loop.getNanos());
+        long timestamp = oracle.issueTimestamp(request.floor(), state.reservedTimestamp(), loop.getNanos());
         if (oracle.needsReservation(state.reservedTimestamp()) && reservation.isDone()) {
             reservation = replicateCommand(new MetadataCommand.ReserveTimestamps(oracle.getNextReservation()));
         }

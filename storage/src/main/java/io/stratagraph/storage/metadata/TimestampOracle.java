@@ -9,7 +9,7 @@ import io.stratagraph.model.Timestamps;
  * log first and therefore starts above everything issued here. The clock only sets the pace.
  */
 final class TimestampOracle {
-    /** The result of {@link #issue} when the reservation must be extended first. */
+    /** The result of {@link #issueTimestamp} when the reservation must be extended first. */
     static final long EXHAUSTED = 0;
 
     private static final long RESERVATION_LENGTH = Timestamps.fromMillis(3_000);
@@ -25,7 +25,7 @@ final class TimestampOracle {
     }
 
     /** Returns a timestamp above {@code floor} and all earlier ones, or {@link #EXHAUSTED}. */
-    long issue(long floor, long reservedTimestamp, long nowNanos) {
+    long issueTimestamp(long floor, long reservedTimestamp, long nowNanos) {
         long elapsed = Timestamps.fromNanos(Math.max(0, nowNanos - positionNanos));
         positionNanos = nowNanos;
         position = Math.max(position + elapsed, floor & -Timestamps.ISSUE_STEP) + Timestamps.ISSUE_STEP;

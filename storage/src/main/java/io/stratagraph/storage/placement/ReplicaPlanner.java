@@ -163,12 +163,12 @@ final class ReplicaPlanner {
     }
 
     private void retireReplica(ReplicaSet set, String source) {
-        set.retire(source);
+        set.retireTarget(source);
         replicaCounts.merge(source, -1, Integer::sum);
     }
 
     private void addReplica(ReplicaSet set, String target) {
-        set.add(target);
+        set.addTarget(target);
         replicaCounts.merge(target, 1, Integer::sum);
         incomingCounts.merge(target, 1, Integer::sum);
     }

@@ -29,12 +29,12 @@ final class ReplicaSet {
         return !retiring.isEmpty();
     }
 
-    void add(String nodeName) {
+    void addTarget(String nodeName) {
         retiring.remove(nodeName);
         targets.add(nodeName);
     }
 
-    void retire(String nodeName) {
+    void retireTarget(String nodeName) {
         targets.remove(nodeName);
         retiring.add(nodeName);
     }

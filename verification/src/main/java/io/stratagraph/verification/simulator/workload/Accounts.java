@@ -99,7 +99,7 @@ public final class Accounts {
         return random.nextBoolean() ? Integer.MAX_VALUE : random.nextInt(1, 4);
     }
 
-    long getNextSerialNumber() {
+    long allocateSerialNumber() {
         return nextSerialNumber++;
     }
 

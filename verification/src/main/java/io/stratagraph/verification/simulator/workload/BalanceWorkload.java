@@ -48,7 +48,7 @@ record BalanceWorkload(Accounts accounts) implements Workload {
 
     private Operation overwriteBalance() {
         List<ElementId> ids = accounts.drawDistinctIds(accounts.getRandom().nextInt(1, 3));
-        long balance = 1000 * accounts.getNextSerialNumber();
+        long balance = 1000 * accounts.allocateSerialNumber();
         return Operation.blindWrite("overwrite", transaction -> ids.forEach(id -> setBalance(transaction, id, balance)))
                 .withTargets(ids)
                 .withFollowUp(Operation.read("readBack", transaction -> transaction.readVertices(ids, BALANCES)));

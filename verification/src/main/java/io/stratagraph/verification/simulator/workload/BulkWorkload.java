@@ -35,7 +35,7 @@ final class BulkWorkload implements Workload {
                                 accounts.drawFrom(sources),
                                 label,
                                 hub,
-                                ElementId.of(accounts.getNextSerialNumber()),
+                                ElementId.of(accounts.allocateSerialNumber()),
                                 false),
                         Map.of(Accounts.CREATED_AT, accounts.drawScore())))
                 .limit(edgeCount)

@@ -145,7 +145,7 @@ record EdgeWorkload(Accounts accounts) implements Workload {
 
     private EdgeRecord drawEdge() {
         boolean isSupplied = accounts.getRandom().nextInt(4) == 0;
-        ElementId localId = isSupplied ? drawSuppliedId() : ElementId.of(accounts.getNextSerialNumber());
+        ElementId localId = isSupplied ? drawSuppliedId() : ElementId.of(accounts.allocateSerialNumber());
         return new EdgeRecord(
                 new EdgeKey(accounts.drawId(), accounts.drawFrom(LABELS), accounts.drawId(), localId, isSupplied),
                 drawProperties());

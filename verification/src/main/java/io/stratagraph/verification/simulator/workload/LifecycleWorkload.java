@@ -26,7 +26,7 @@ record LifecycleWorkload(Accounts accounts) implements Workload {
     /** Creates every account that is absent, with an email that only this operation uses. */
     Operation createMissing() {
         List<VertexRecord> all = accounts.getIds().stream()
-                .map(id -> accounts.createAccount(id, "new" + accounts.getNextSerialNumber()))
+                .map(id -> accounts.createAccount(id, "new" + accounts.allocateSerialNumber()))
                 .toList();
         return Operation.write(
                 "createMissing",

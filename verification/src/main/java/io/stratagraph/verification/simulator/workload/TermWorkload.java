@@ -31,7 +31,7 @@ record TermWorkload(Accounts accounts) implements Workload {
     private Operation addTag() {
         List<ElementId> ids = List.of(accounts.drawId());
         PropertyValue tag =
-                new PropertyValue(accounts.drawFrom(WORDS), null, Map.of("since", accounts.getNextSerialNumber()));
+                new PropertyValue(accounts.drawFrom(WORDS), null, Map.of("since", accounts.allocateSerialNumber()));
         return Operation.write(
                 "addTag",
                 transaction -> transaction
