@@ -103,3 +103,8 @@ exemption for a dropping index.
 
 A reader who did not write them found `2723f39`, `f0b671b` and `3ccb1d1` as strict as before for P1 to P7. One progress check
 is weaker since `2723f39`: during an index pause, spurious conflicts that rejected every `g.tx()` would pass.
+
+That gap is closed: `ConflictChecker` requires, for each conflict during the pause, another append that overlapped it on one of its items. Only a read lock, or
+the lock of a failed append, may be up to 1 s older, since locks are released after the response. One run of `index_pause`, on 7 processes and 4 cores,
+passed. Had each of the 842 appends of its second round been refused, the rule would have reported 743 of them as changed reads, or 354 as lock conflicts.
+The writer of this check did not write `2723f39`; the check itself has had no second reader.

@@ -58,8 +58,44 @@ read conditions, and five classes that implemented `AdminOperation`, which is no
 About 140 private methods got a noun. The tests without an assertion of their own call a method that asserts or times out;
 one that checked too little now asserts both sides of its deadline.
 
+## Second review
+
+Another model that wrote none of it read the parts that the first had only scanned: `raft.core`, `storage.metadata`,
+`storage.placement`, `front.server.wire`, `front.search`, the simulator's workloads, and most of `storage.partition` and
+`storage.graph` (not the key and edge formats, the cursors or the cache warmer). It found no safety bug in Raft, timestamps,
+locks or search plans.
+
+| Area | Bug | Fix |
+| --- | --- | --- |
+| HTTP | The body became a tree of doubles before its type tags were read, so the `gx:BigDecimal` 12345678901234567890.10 arrived as 1.2345678901234567E+19 | The tree keeps the text of fractions. Parsing all of them as decimals would have lost -0.0 |
+| Retries | Expired searches and refused reads shared a counter, so one expiry used up the only retry of a refused read | Two counters |
+| Schema | While a unique index was dropped, any scan error counted as "not yet", so `schema apply` polled forever | Only a retryable one does |
+| Upserts | A read-ahead tested up to 2,047 hits against each of 256 values, on the event loop | One pass, by a hash key that the index of written values shares |
+| Tests | Spurious conflicts passed `index_pause`; one assertion passed on an empty list; nothing tested the drain on SIGTERM | [`ConflictChecker`](independent-check.md); `singleElement`; `ShutdownTest` |
+
+Two costs of `GraphStore.apply` were quadratic within the documented limits, on every replica and again at each replay
+(one run each, on a busy host):
+
+| One commit | Cost | Cause |
+| --- | --- | --- |
+| Sets 1,000, 2,000 or 4,000 integer properties of an existing vertex | 21, 87 and 350 MiB of history | Each mutation logged the whole row before and after |
+| Sets 200 properties of 20,000 characters | 767 MiB | The same |
+| Removes 5,000, 10,000, 20,000 or 50,000 outgoing edges of one vertex, on an ordered label | 0.6, 1.9, 6.3 and 42 s on the loop | Each looked for a parallel edge through all unwritten changes of the vertex |
+
+Merged: two latency samplers, two selections of bindings, and three counts of a majority. The longer repeated passages that remain are
+mostly command options and test set-up.
+
+The first version's acceptance checks were repeated: the demo from a fresh clone (no wrong answer), air-routes through the
+stock driver and HTTP (3,749 vertices, 57,645 edges, and 98 and 1,044 airports from `AUS`), `ConsistencyTest`,
+`DurabilityTest` and `DifferentialTest`.
+
 ## Open
 
+- **The guard for a partition's last replica counts a learner.** With one replica per partition, a node that dies while it
+  drains can be declared lost, and its partitions never get a leader again; the simulator shows it. Refusing during every
+  move would instead strand a learner that was already promoted. Heartbeats would have to say whether a replica is a voter.
+- By reading: a partition expires at most 4,096 idempotency keys per watermark, about once a second, so a higher sustained rate
+  accumulates them. And a crash while a replica is removed can leave its data in the store until the partition returns.
 - **A heavy query delays writes.** With `in().out().count()` looping on a hub of degree 400,000, the p99 of a sequential
   `addE` went from 14, 16 and 11 ms to 40, 46 and 59 ms. The host's load average was over 100 and the cluster had 8 cores, so
   this may be CPU shortage alone. Nothing gives short requests priority, and it has not been measured on idle cores.
