@@ -51,7 +51,10 @@ final class GraphStepCompiler {
             arguments = DeclinedException.castOrDecline(
                     PropertyFilters.tryEnumerate(filter.idTests.removeFirst()), List.class);
         }
-        List<ElementId> ids = arguments.stream().map(StepCursor::toVertexId).toList();
+        List<ElementId> ids = new ArrayList<>(arguments.size());
+        for (Object argument : arguments) {
+            ids.add(StepCursor.toVertexId(argument));
+        }
         declineUnless(!ids.isEmpty(), "V() has an empty list of ids");
         declineUnless(step.getArguments().length > 0 || new HashSet<>(ids).size() == ids.size(), "An id is repeated");
         stages.add(VertexSteps.createLookup(ids));
@@ -169,9 +172,12 @@ final class GraphStepCompiler {
             return isExpansion(steps.peekName());
         }
         List<Instruction> childSteps = child.getStepInstructions();
-        return !childSteps.isEmpty()
-                && isExpansion(childSteps.getFirst().getOperator())
-                && childSteps.stream().map(Instruction::getOperator).allMatch(GraphStepCompiler::keepsEmptyInputEmpty);
+        for (Instruction childStep : childSteps) {
+            if (!keepsEmptyInputEmpty(childStep.getOperator())) {
+                return false;
+            }
+        }
+        return !childSteps.isEmpty() && isExpansion(childSteps.getFirst().getOperator());
     }
 
     private static boolean keepsEmptyInputEmpty(String name) {

@@ -4,6 +4,7 @@ import io.stratagraph.front.transaction.GraphTransaction;
 import io.stratagraph.model.ElementId;
 import io.stratagraph.model.query.VertexQuery;
 import io.stratagraph.runtime.Futures;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.random.RandomGenerator;
@@ -33,9 +34,8 @@ public final class QueryPlan {
         Bytecode.Instruction start = bytecode.getStepInstructions().getFirst();
         this.waitsForPrefetch = !start.getOperator().equals("mergeV")
                 && !(start.getOperator().equals("V") && start.getArguments().length == 0);
-        List<ElementId> ids = compiler.isMutating()
-                ? compiler.getLiteralIds().stream().distinct().toList()
-                : List.of();
+        List<ElementId> ids =
+                compiler.isMutating() ? List.copyOf(new LinkedHashSet<>(compiler.getLiteralIds())) : List.of();
         this.prefetchedIds = waitsForPrefetch && ids.size() == 1 ? List.of() : ids;
     }
 

@@ -105,11 +105,7 @@ final class StepCursor {
                 case "limit", "range", "skip", "dedup", "order", "identity" -> null;
                 case "by" ->
                     arguments.length > 0 && arguments[0] instanceof String key && sortKeys.add(key) ? null : unknown;
-                case "values", "valueMap", "elementMap" ->
-                    KeyDemand.ofArguments(Arrays.stream(arguments)
-                            .filter(String.class::isInstance)
-                            .map(String.class::cast)
-                            .toList());
+                case "values", "valueMap", "elementMap" -> KeyDemand.ofArguments(selectStrings(arguments));
                 case "label" -> KeyDemand.LABEL;
                 case "id", "count", "inV", "outV", "otherV", "bothV", "discard" -> KeyDemand.NONE;
                 case END -> resultKeys.needsRecord() ? resultKeys : unknown;
@@ -119,6 +115,16 @@ final class StepCursor {
                 return sortKeys.isEmpty() ? demand : demand.addKeys(sortKeys);
             }
         }
+    }
+
+    private static List<String> selectStrings(Object[] arguments) {
+        List<String> strings = new ArrayList<>(arguments.length);
+        for (Object argument : arguments) {
+            if (argument instanceof String text) {
+                strings.add(text);
+            }
+        }
+        return strings;
     }
 
     private long peekLimit(int startOffset) {

@@ -12,9 +12,9 @@ import org.jspecify.annotations.Nullable;
  * buffer for each. Any other message goes to that encoder, in order.
  */
 final class FrameBatcher extends ChannelOutboundHandlerAdapter {
-    private static final int FINAL_BINARY_FRAME = 0x82;
+    static final int FINAL_BINARY_FRAME = 0x82;
     /** The length byte that announces a 16-bit length (RFC 6455, section 5.2). */
-    private static final int EXTENDED_LENGTH = 126;
+    static final int EXTENDED_LENGTH = 126;
 
     private static final int MAX_HEADER_BYTES = 4;
     private static final int BATCH_BYTES = 16 << 10;

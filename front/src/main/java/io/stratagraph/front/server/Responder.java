@@ -8,14 +8,18 @@ import io.stratagraph.front.server.wire.WireResponse;
 import io.stratagraph.model.StratagraphException;
 import java.io.IOException;
 import java.util.List;
+import java.util.Map;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.apache.tinkerpop.gremlin.util.message.ResponseStatusCode;
+import org.jspecify.annotations.Nullable;
 
 /** The reply channel of one request: any number of partial messages, then one final message or one error. */
 abstract class Responder {
-    private static final int INITIAL_MESSAGE_BYTES = 256;
+    private static final int TYPICAL_HEADER_BYTES = 64;
+    private static final int TYPICAL_VALUE_BYTES = 24;
+    private static final int MAX_INITIAL_BYTES = 16 << 10;
     private static final int MAX_MESSAGE_BYTES = 256 << 20;
 
     private final WireFormat format;
@@ -84,10 +88,20 @@ abstract class Responder {
         return format.getMimeType();
     }
 
+    /** A buffer that is too small is copied as it grows. */
+    private static int estimateSize(@Nullable List<?> results) {
+        if (results == null || results.isEmpty()) {
+            return TYPICAL_HEADER_BYTES;
+        }
+        long valuesPerResult = results.getFirst() instanceof Map<?, ?> map ? 2L + map.size() : 1;
+        return (int) Math.min(
+                MAX_INITIAL_BYTES, TYPICAL_HEADER_BYTES + TYPICAL_VALUE_BYTES * valuesPerResult * results.size());
+    }
+
     private ByteBuf encodeResponse(WireResponse response) {
         // A heap buffer costs less than a pooled one, and needs no release if the attempt is abandoned.
-        ByteBuf message =
-                new UnpooledHeapByteBuf(UnpooledByteBufAllocator.DEFAULT, INITIAL_MESSAGE_BYTES, MAX_MESSAGE_BYTES);
+        ByteBuf message = new UnpooledHeapByteBuf(
+                UnpooledByteBufAllocator.DEFAULT, estimateSize(response.results()), MAX_MESSAGE_BYTES);
         try {
             format.encodeResponse(response, message);
             return message;

@@ -14,6 +14,7 @@ import io.netty.handler.codec.http.websocketx.TextWebSocketFrame;
 import io.netty.handler.codec.http.websocketx.WebSocketCloseStatus;
 import io.netty.handler.codec.http.websocketx.WebSocketFrame;
 import io.netty.handler.codec.http.websocketx.WebSocketFrameAggregator;
+import io.netty.handler.codec.http.websocketx.WebSocketFrameDecoder;
 import io.netty.handler.codec.http.websocketx.WebSocketHandshakeException;
 import io.netty.handler.codec.http.websocketx.WebSocketServerHandshaker13;
 import io.stratagraph.front.query.QueryLimits;
@@ -60,8 +61,7 @@ final class WebSocketHandler extends SimpleChannelInboundHandler<WebSocketFrame>
             ClientConnection connection,
             @Nullable Login login) {
         try {
-            new WebSocketServerHandshaker13(request.uri(), null, false, MAX_FRAME_BYTES)
-                    .handshake(context.channel(), request);
+            new Handshaker(request.uri()).handshake(context.channel(), request);
         } catch (WebSocketHandshakeException e) {
             throw StratagraphException.invalidRequest("invalid WebSocket handshake: " + e.getMessage());
         }
@@ -138,6 +138,17 @@ final class WebSocketHandler extends SimpleChannelInboundHandler<WebSocketFrame>
                     "the limit is " + QueryLimits.MAX_REQUEST_BYTES + " bytes");
         } else {
             context.close();
+        }
+    }
+
+    private static final class Handshaker extends WebSocketServerHandshaker13 {
+        Handshaker(String uri) {
+            super(uri, null, false, MAX_FRAME_BYTES);
+        }
+
+        @Override
+        protected WebSocketFrameDecoder newWebsocketDecoder() {
+            return new RequestFrameDecoder(decoderConfig());
         }
     }
 

@@ -7,12 +7,13 @@ import io.stratagraph.front.query.AllowedClasses;
 import io.stratagraph.front.query.Predicates;
 import io.stratagraph.front.query.QueryLimits;
 import io.stratagraph.model.StratagraphException;
+import io.stratagraph.model.codec.ByteReader;
+import io.stratagraph.model.codec.StringCache;
 import java.io.IOException;
 import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.net.InetAddress;
 import java.nio.ByteBuffer;
-import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -47,30 +48,30 @@ final class GraphBinaryDecoder extends GraphBinaryReader {
         }
     }
 
-    /** A copy of the message: a string is decoded from an array without a further copy. */
-    private final byte[] bytes;
-
-    private final ByteBuf input;
+    private final ByteReader input;
     private int depth;
     private int valueCount;
 
     GraphBinaryDecoder(ByteBuf message) {
-        this.bytes = ByteBufUtil.getBytes(message);
-        this.input = Unpooled.wrappedBuffer(bytes);
+        this.input = message.hasArray()
+                ? new ByteReader(
+                        message.array(), message.arrayOffset() + message.readerIndex(), message.readableBytes())
+                : new ByteReader(ByteBufUtil.getBytes(message));
     }
 
     WireRequest decodeRequest() {
+        int byteCount = input.getRemaining();
         UUID requestId = null;
         try {
-            int version = input.readUnsignedByte();
+            int version = input.readByte();
             if (version != 0x81) {
                 throw new IOException("GraphBinary version byte is " + version + ", expected 129");
             }
             requestId = new UUID(input.readLong(), input.readLong());
             String operation = readString();
             // The processor is implied by the operation and the session argument.
-            input.skipBytes(readLength());
-            return new WireRequest(requestId, operation, readMap(), bytes.length);
+            input.skip(readLength());
+            return new WireRequest(requestId, operation, readMap(), byteCount);
         } catch (IOException | RuntimeException e) {
             throw new MalformedRequestException(requestId, e);
         }
@@ -79,16 +80,25 @@ final class GraphBinaryDecoder extends GraphBinaryReader {
     @Override
     @SuppressWarnings({"unchecked", "TypeParameterUnusedInFormals"})
     public <T> @Nullable T read(Buffer buffer) throws IOException {
-        return (T) readQualifiedValue();
+        input.skip(buffer.readerIndex() - input.getPosition());
+        T value = (T) readQualifiedValue();
+        buffer.readerIndex(input.getPosition());
+        return value;
     }
 
     @Override
     public <T> @Nullable T readValue(Buffer buffer, Class<T> type, boolean nullable) throws IOException {
-        return type == String.class && !nullable ? type.cast(readString()) : super.readValue(buffer, type, nullable);
+        if (type != String.class || nullable) {
+            return super.readValue(buffer, type, nullable);
+        }
+        input.skip(buffer.readerIndex() - input.getPosition());
+        String value = readString();
+        buffer.readerIndex(input.getPosition());
+        return type.cast(value);
     }
 
     private @Nullable Object readQualifiedValue() throws IOException {
-        int code = input.readUnsignedByte();
+        int code = input.readByte();
         DataType type = TYPES_BY_CODE[code];
         if (type == null || type == DataType.CUSTOM) {
             throw new IOException("unknown GraphBinary type code " + code);
@@ -125,33 +135,35 @@ final class GraphBinaryDecoder extends GraphBinaryReader {
             case LAMBDA -> throw StratagraphException.invalidRequest("lambdas are not supported");
             case GRAPH, TREE, BULKSET, TRAVERSER, METRICS, TRAVERSALMETRICS ->
                 throw StratagraphException.invalidRequest("a value of type " + type + " is not supported in a request");
-            default ->
-                TypeSerializerRegistry.INSTANCE
-                        .getSerializer(type)
-                        .readValue(BUFFER_FACTORY.create(input), this, false);
+            default -> readWithSerializer(type);
         };
+    }
+
+    /** The serializer reads from a second view of the message, whose position each call into this class aligns. */
+    private @Nullable Object readWithSerializer(DataType type) throws IOException {
+        Buffer view = BUFFER_FACTORY.create(Unpooled.wrappedBuffer(input.getBuffer())
+                .setIndex(input.getPosition(), input.getPosition() + input.getRemaining()));
+        Object value = TypeSerializerRegistry.INSTANCE.getSerializer(type).readValue(view, this, false);
+        input.skip(view.readerIndex() - input.getPosition());
+        return value;
     }
 
     /** Reads a count of bytes or items. An item takes at least one byte. */
     private int readLength() throws IOException {
         int length = input.readInt();
-        if (length < 0 || length > input.readableBytes()) {
-            throw new IOException("length " + length + " exceeds the remaining " + input.readableBytes() + " bytes");
+        if (length < 0 || length > input.getRemaining()) {
+            throw new IOException("length " + length + " exceeds the remaining " + input.getRemaining() + " bytes");
         }
         return length;
     }
 
     private byte[] readBytes() throws IOException {
-        byte[] value = new byte[readLength()];
-        input.readBytes(value);
-        return value;
+        return input.readRaw(readLength());
     }
 
     private String readString() throws IOException {
         int length = readLength();
-        int start = input.readerIndex();
-        input.readerIndex(start + length);
-        return new String(bytes, start, length, StandardCharsets.UTF_8);
+        return StringCache.decode(input.getBuffer(), input.skip(length), length);
     }
 
     private BigInteger readBigInteger() throws IOException {
@@ -168,7 +180,10 @@ final class GraphBinaryDecoder extends GraphBinaryReader {
     }
 
     private List<@Nullable Object> readList() throws IOException {
-        int itemCount = readLength();
+        return readItems(readLength());
+    }
+
+    private List<@Nullable Object> readItems(int itemCount) throws IOException {
         List<@Nullable Object> items = new ArrayList<>(Math.min(itemCount, MAX_INITIAL_CAPACITY));
         for (int index = 0; index < itemCount; index++) {
             items.add(readQualifiedValue());
@@ -189,12 +204,24 @@ final class GraphBinaryDecoder extends GraphBinaryReader {
     private Bytecode readBytecode() throws IOException {
         Bytecode bytecode = new Bytecode();
         for (int remaining = readInstructionCount(); remaining > 0; remaining--) {
-            bytecode.addStep(readString(), readList().toArray());
+            bytecode.getStepInstructions().add(Instructions.create(readString(), readArguments()));
         }
         for (int remaining = readInstructionCount(); remaining > 0; remaining--) {
-            bytecode.addSource(readString(), readList().toArray());
+            bytecode.addSource(readString(), readArguments());
         }
         return bytecode;
+    }
+
+    private @Nullable Object[] readArguments() throws IOException {
+        int count = readLength();
+        if (count > MAX_INITIAL_CAPACITY) {
+            return readItems(count).toArray();
+        }
+        @Nullable Object[] arguments = new Object[count];
+        for (int index = 0; index < count; index++) {
+            arguments[index] = readQualifiedValue();
+        }
+        return arguments;
     }
 
     private int readInstructionCount() throws IOException {

@@ -1,0 +1,81 @@
+package io.stratagraph.front.server;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.UnpooledByteBufAllocator;
+import io.netty.buffer.UnpooledHeapByteBuf;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.handler.codec.http.websocketx.BinaryWebSocketFrame;
+import io.netty.handler.codec.http.websocketx.CloseWebSocketFrame;
+import io.netty.handler.codec.http.websocketx.PingWebSocketFrame;
+import io.netty.handler.codec.http.websocketx.PongWebSocketFrame;
+import io.netty.handler.codec.http.websocketx.WebSocket13FrameDecoder;
+import io.netty.handler.codec.http.websocketx.WebSocketDecoderConfig;
+import io.netty.handler.codec.http.websocketx.WebSocketFrame;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.nio.ByteOrder;
+import java.util.List;
+
+/**
+ * Unmasks each small binary frame that has arrived whole into a heap array, from which the request is decoded without a
+ * further copy. Netty's decoder, which takes a pooled buffer per frame, reads all other frames and reports violations.
+ */
+final class RequestFrameDecoder extends WebSocket13FrameDecoder {
+    private static final VarHandle LONG = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.BIG_ENDIAN);
+    private static final int MASKED = 0x80;
+
+    /** The first two bytes and a 16-bit length, or those two and half of the masking key. */
+    private static final int PREFIX_BYTES = 4;
+
+    /** Whether Netty's decoder is within a frame, or has seen the end of the connection. */
+    private boolean isDelegating;
+
+    private boolean isWithinFragmentedMessage;
+
+    RequestFrameDecoder(WebSocketDecoderConfig config) {
+        super(config);
+    }
+
+    @Override
+    protected void decode(ChannelHandlerContext context, ByteBuf input, List<Object> output) throws Exception {
+        if (!isDelegating && !isWithinFragmentedMessage && tryDecodeSmallFrame(input, output)) {
+            return;
+        }
+        isDelegating = true;
+        super.decode(context, input, output);
+        if (!output.isEmpty() && output.getLast() instanceof WebSocketFrame frame) {
+            isDelegating = frame instanceof CloseWebSocketFrame;
+            if (!(frame instanceof PingWebSocketFrame || frame instanceof PongWebSocketFrame)) {
+                isWithinFragmentedMessage = !frame.isFinalFragment();
+            }
+        }
+    }
+
+    private static boolean tryDecodeSmallFrame(ByteBuf input, List<Object> output) {
+        if (input.readableBytes() < PREFIX_BYTES) {
+            return false;
+        }
+        int prefix = input.getInt(input.readerIndex());
+        int lengthByte = ((prefix >>> 16) & 0xFF) - MASKED;
+        boolean isExtended = lengthByte == FrameBatcher.EXTENDED_LENGTH;
+        int length = isExtended ? prefix & 0xFFFF : lengthByte;
+        int keyOffset = isExtended ? PREFIX_BYTES : Short.BYTES;
+        if (prefix >>> 24 != FrameBatcher.FINAL_BINARY_FRAME
+                || length < 0
+                || isExtended != (length >= FrameBatcher.EXTENDED_LENGTH)
+                || input.readableBytes() < keyOffset + Integer.BYTES + length) {
+            return false;
+        }
+        long key = input.skipBytes(keyOffset).readUnsignedInt();
+        long mask = key << Integer.SIZE | key;
+        int paddedLength = Math.ceilDiv(length, Long.BYTES) * Long.BYTES;
+        ByteBuf payload = new UnpooledHeapByteBuf(UnpooledByteBufAllocator.DEFAULT, paddedLength, paddedLength);
+        byte[] bytes = payload.array();
+        input.readBytes(bytes, 0, length);
+        for (int offset = 0; offset < length; offset += Long.BYTES) {
+            LONG.set(bytes, offset, (long) LONG.get(bytes, offset) ^ mask);
+        }
+        output.add(new BinaryWebSocketFrame(payload.writerIndex(length)));
+        return true;
+    }
+}
