@@ -7,6 +7,7 @@ import io.stratagraph.model.codec.MalformedDataException;
 import io.stratagraph.model.codec.UnicodeText;
 import io.stratagraph.model.value.GremlinValues;
 import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -67,33 +68,26 @@ public final class ElementId implements Comparable<ElementId> {
 
     public static ElementId readFrom(ByteReader reader) {
         int tag = reader.readByte();
-        if (tag == STRING_TAG) {
-            return fromUtf8(reader.readBytes());
-        }
-        int byteCount = getIntegerByteCount(tag);
-        byte[] buffer = reader.getBuffer();
-        int start = reader.skip(byteCount);
-        long value = 0;
-        for (int i = start; i < start + byteCount; i++) {
-            value = (value << 8) | (buffer[i] & 0xFF);
-        }
-        return of(value);
+        return tag == STRING_TAG ? fromUtf8(reader.readBytes()) : of(reader.readBigEndian(getIntegerByteCount(tag)));
     }
 
-    /** Reads what {@link #writeList} wrote. Unlike {@link ByteReader#readList}, it makes no virtual call per id. */
-    public static List<ElementId> readList(ByteReader reader) {
-        ElementId[] ids = new ElementId[reader.readCount()];
-        for (int index = 0; index < ids.length; index++) {
-            ids[index] = readFrom(reader);
+    /** Returns the {@link #getHash} of the next id without allocating. */
+    public static long readHash(ByteReader reader) {
+        int tag = reader.readByte();
+        if (tag != STRING_TAG) {
+            return Slots.hash(reader.readBigEndian(getIntegerByteCount(tag)));
         }
-        return Arrays.asList(ids);
+        int length = reader.readVarInt();
+        return Slots.hash(reader.getBuffer(), reader.skip(length), length);
     }
 
-    public static void writeList(ByteWriter writer, List<ElementId> ids) {
-        writer.writeVarInt(ids.size());
-        for (int index = 0; index < ids.size(); index++) {
-            ids.get(index).writeTo(writer);
+    /** Reads {@code count} ids. Unlike {@link ByteReader#readList}, it makes no virtual call per id. */
+    public static List<ElementId> readList(ByteReader reader, int count) {
+        List<ElementId> ids = new ArrayList<>(Math.min(count, reader.getRemaining()));
+        for (int index = 0; index < count; index++) {
+            ids.add(readFrom(reader));
         }
+        return ids;
     }
 
     /** Advances {@code reader} past one id without allocating. */

@@ -30,6 +30,15 @@ public interface DiskFile extends AutoCloseable {
     /** Completes when every write made before this call is durable. Syncs of one file complete in call order. */
     CompletableFuture<Void> sync();
 
+    /**
+     * Like {@link #write} and then {@link #sync}, but the write too may happen on another thread. Until the future
+     * completes, the caller must neither change {@code source} nor read the range.
+     */
+    default CompletableFuture<Void> writeAndSync(long position, byte[] source, int length) {
+        write(position, source, 0, length);
+        return sync();
+    }
+
     /** Releases the handle after syncs in progress have finished. Does not sync. */
     @Override
     void close();

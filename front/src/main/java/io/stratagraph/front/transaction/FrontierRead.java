@@ -4,7 +4,9 @@ import io.stratagraph.model.ElementId;
 import io.stratagraph.model.ErrorCode;
 import io.stratagraph.model.Slots;
 import io.stratagraph.model.StratagraphException;
+import io.stratagraph.model.codec.ByteReader;
 import io.stratagraph.model.codec.ByteWriter;
+import io.stratagraph.model.codec.MalformedDataException;
 import io.stratagraph.model.graph.ClaimKey;
 import io.stratagraph.protocol.storage.ReadBatch;
 import io.stratagraph.protocol.storage.ReadOperation;
@@ -13,8 +15,9 @@ import io.stratagraph.protocol.storage.ReadResult;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Function;
+import java.util.function.BiFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,36 +27,39 @@ import org.jspecify.annotations.Nullable;
  * @param <K> {@link ElementId} or {@link ClaimKey}
  */
 final class FrontierRead<K, V extends @Nullable Object> extends CompletableFuture<List<V>> {
+
     private final List<K> keys;
     private final long timestamp;
     private final long deadlineNanos;
-    private final Function<List<K>, ReadOperation> operationOf;
-    private final Function<ReadResult, List<V>> valuesOf;
+    private final ReadOperation operation;
+    private final BiFunction<ByteReader, K, V> answerReader;
     private final byte[] template;
 
     /** Sorted (partition, key index) pairs, which group the keys at a cost that is independent of the partition count. */
     private final long[] routes;
 
-    private final V[] values;
-    private int missingCount;
+    /** The parts are linked through {@code previous}. */
+    private @Nullable Part lastPart;
 
-    /** @param valuesOf returns one value per key of the operation that a result answers */
-    @SuppressWarnings("unchecked")
+    private int unansweredPartCount;
+
+    /**
+     * @param operation the read, without keys
+     * @param answerReader decodes the answer for one key
+     */
     FrontierRead(
             List<K> keys,
             long timestamp,
             long deadlineNanos,
-            Function<List<K>, ReadOperation> operationOf,
-            Function<ReadResult, List<V>> valuesOf) {
+            ReadOperation operation,
+            BiFunction<ByteReader, K, V> answerReader) {
         this.keys = keys;
         this.timestamp = timestamp;
         this.deadlineNanos = deadlineNanos;
-        this.operationOf = operationOf;
-        this.valuesOf = valuesOf;
-        this.template = ReadBatch.encodeTemplate(operationOf.apply(List.of()));
+        this.operation = operation;
+        this.answerReader = answerReader;
+        this.template = ReadBatch.encodeTemplate(operation);
         this.routes = new long[keys.size()];
-        this.values = (V[]) new Object[keys.size()];
-        this.missingCount = keys.size();
     }
 
     /** Returns {@code result} unless the leader refused the read. */
@@ -77,16 +83,44 @@ final class FrontierRead<K, V extends @Nullable Object> extends CompletableFutur
             while (end < routes.length && routes[end] >>> Integer.SIZE == routes[start] >>> Integer.SIZE) {
                 end++;
             }
-            batcher.add(new Part(start, end));
+            lastPart = new Part(start, end, lastPart);
+            unansweredPartCount++;
+            batcher.add(lastPart);
         }
+    }
+
+    /** Decodes all answers at once, so that the steps that follow find the values in the processor's cache. */
+    @SuppressWarnings("unchecked")
+    void decodeAndComplete() {
+        Object[] values = new Object[routes.length];
+        try {
+            for (Part part = lastPart; part != null; part = part.previous) {
+                ByteReader reader = Objects.requireNonNull(part.answers).newReader();
+                for (int index = part.start; index < part.end; index++) {
+                    int keyIndex = (int) routes[index];
+                    values[keyIndex] = answerReader.apply(reader, keys.get(keyIndex));
+                }
+                if (reader.hasRemaining()) {
+                    throw new MalformedDataException("The answers of partition=%d have extraBytes=%d"
+                            .formatted(part.getPartition(), reader.getRemaining()));
+                }
+            }
+        } catch (RuntimeException e) {
+            completeExceptionally(e);
+            return;
+        }
+        complete((List<V>) Arrays.asList(values));
     }
 
     /** The keys of one partition: {@code routes[start]} to {@code routes[end - 1]}. */
     final class Part {
         private final int start;
         private final int end;
+        private final @Nullable Part previous;
+        private ReadResult.@Nullable Answers answers;
 
-        private Part(int start, int end) {
+        private Part(int start, int end, @Nullable Part previous) {
+            this.previous = previous;
             this.start = start;
             this.end = end;
         }
@@ -115,23 +149,22 @@ final class FrontierRead<K, V extends @Nullable Object> extends CompletableFutur
             for (int index = start; index < end; index++) {
                 partitionKeys.add(keys.get((int) routes[index]));
             }
-            return new ReadRequest(getPartition(), timestamp, operationOf.apply(partitionKeys));
+            return new ReadRequest(getPartition(), timestamp, operation.withKeys(partitionKeys));
         }
 
-        void acceptResult(ReadResult result) {
+        FrontierRead<K, V> getRead() {
+            return FrontierRead.this;
+        }
+
+        /** Returns whether the read now has all its answers; the caller then calls {@link #decodeAndComplete}. */
+        boolean acceptResult(ReadResult result) {
             try {
-                List<V> partitionValues = valuesOf.apply(requireServed(result));
-                for (int index = start; index < end; index++) {
-                    values[(int) routes[index]] = partitionValues.get(index - start);
-                }
+                answers = (ReadResult.Answers) requireServed(result);
             } catch (RuntimeException e) {
                 fail(e);
-                return;
+                return false;
             }
-            missingCount -= getKeyCount();
-            if (missingCount == 0) {
-                complete(Arrays.asList(values));
-            }
+            return --unansweredPartCount == 0;
         }
 
         void fail(Throwable error) {

@@ -4,6 +4,7 @@ import io.stratagraph.model.codec.ByteWriter;
 import io.stratagraph.protocol.cluster.PartitionRouter;
 import io.stratagraph.protocol.cluster.PartitionRouter.Redirect;
 import io.stratagraph.protocol.storage.ReadBatch;
+import io.stratagraph.protocol.storage.ReadBatchResponse;
 import io.stratagraph.protocol.storage.ReadRequest;
 import io.stratagraph.protocol.storage.ReadResult;
 import io.stratagraph.protocol.storage.StorageMethods;
@@ -127,35 +128,35 @@ final class ReadBatcher {
     }
 
     private void onResponse(
-            int partition,
-            String nodeName,
-            List<FrontierRead<?, ?>.Part> parts,
-            ReadBatch.@Nullable Response response) {
-        Redirect redirect = response == null
-                ? new Redirect(null)
-                : response.results().getFirst().toRedirect();
-        if (response == null || redirect != null) {
-            router.reportFailure(partition, nodeName, redirect == null ? null : redirect.leaderHint());
+            int partition, String nodeName, List<FrontierRead<?, ?>.Part> parts, @Nullable ReadBatchResponse response) {
+        List<ReadResult> results = response == null ? List.of() : response.decodeResults();
+        Redirect redirect =
+                response == null ? new Redirect(null) : results.getFirst().toRedirect();
+        if (redirect != null) {
+            router.reportFailure(partition, nodeName, redirect.leaderHint());
             parts.forEach(this::resend);
             return;
         }
         router.reportSuccess(partition, nodeName);
+        // The parts have left the processor's cache since they were sent. In a short loop, their loads overlap.
+        List<FrontierRead<?, ?>> answeredReads = new ArrayList<>();
         for (int index = 0; index < parts.size(); index++) {
-            ReadResult result = response.results().get(index);
+            ReadResult result = results.get(index);
             if (result instanceof ReadResult.Deferred || result instanceof ReadResult.NotLeader) {
                 resend(parts.get(index));
-            } else {
-                parts.get(index).acceptResult(result);
+            } else if (parts.get(index).acceptResult(result)) {
+                answeredReads.add(parts.get(index).getRead());
             }
         }
+        answeredReads.forEach(FrontierRead::decodeAndComplete);
     }
 
     private void resend(FrontierRead<?, ?>.Part part) {
         readAlone(part.toRequest(), part.getDeadlineNanos()).whenComplete((result, error) -> {
-            if (error == null) {
-                part.acceptResult(result);
-            } else {
+            if (error != null) {
                 part.fail(Futures.unwrap(error));
+            } else if (part.acceptResult(result)) {
+                part.getRead().decodeAndComplete();
             }
         });
     }

@@ -2,6 +2,7 @@ package io.stratagraph.front.transaction;
 
 import io.stratagraph.model.ElementId;
 import io.stratagraph.model.StratagraphException;
+import io.stratagraph.model.codec.ByteReader;
 import io.stratagraph.model.graph.ClaimKey;
 import io.stratagraph.model.graph.Direction;
 import io.stratagraph.model.graph.EdgeRecord;
@@ -14,11 +15,13 @@ import io.stratagraph.protocol.cluster.ClusterView;
 import io.stratagraph.protocol.storage.ReadOperation;
 import io.stratagraph.protocol.storage.ReadRequest;
 import io.stratagraph.protocol.storage.ReadResult;
+import io.stratagraph.protocol.storage.VertexAnswers;
 import io.stratagraph.runtime.Futures;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiFunction;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -90,30 +93,16 @@ final class Snapshot {
 
     /** Returns, for each of {@code ids}, its record or null if it is absent or does not match. */
     CompletableFuture<List<@Nullable VertexRecord>> readVertices(List<ElementId> ids, VertexQuery query) {
-        return readBatch(ids, keys -> new ReadOperation.Vertices(query, keys), result -> {
-            ReadResult.Vertices vertices = (ReadResult.Vertices) result;
-            List<@Nullable VertexRecord> records = new ArrayList<>(vertices.matches().length);
-            int recordIndex = 0;
-            for (byte match : vertices.matches()) {
-                records.add(match == 0 ? null : vertices.records().get(recordIndex++));
-            }
-            return records;
-        });
+        BiFunction<ByteReader, ElementId, @Nullable VertexRecord> answerReader = VertexAnswers::readRecord;
+        return readBatch(ids, new ReadOperation.Vertices(query, List.of()), answerReader);
     }
 
     CompletableFuture<List<Boolean>> testVertices(List<ElementId> ids, VertexQuery query) {
-        return readBatch(ids, keys -> new ReadOperation.Vertices(query, keys), result -> {
-            byte[] matches = ((ReadResult.Vertices) result).matches();
-            List<Boolean> flags = new ArrayList<>(matches.length);
-            for (byte match : matches) {
-                flags.add(match != 0);
-            }
-            return flags;
-        });
+        return readBatch(ids, new ReadOperation.Vertices(query, List.of()), (reader, _) -> reader.readBoolean());
     }
 
     CompletableFuture<List<byte[]>> readClaims(List<ClaimKey> keys) {
-        return readBatch(keys, ReadOperation.Claims::new, result -> ((ReadResult.Claims) result).values());
+        return readBatch(keys, new ReadOperation.Claims(List.of()), (reader, _) -> reader.readBytes());
     }
 
     CompletableFuture<List<Page<EdgeRecord>>> readEdges(List<ElementId> ids, AdjacencyQuery query) {
@@ -129,13 +118,7 @@ final class Snapshot {
                     .map(target -> readAtSource(source, target, query, itemsOf))
                     .toList());
         }
-        return readAdjacencyPages(ids, query, null).thenApply(storedPages -> {
-            List<Page<T>> pages = new ArrayList<>(storedPages.size());
-            for (int index = 0; index < storedPages.size(); index++) {
-                pages.add(toPage(ids.get(index), query, storedPages.get(index), itemsOf));
-            }
-            return pages;
-        });
+        return readPages(ids, query, null, itemsOf);
     }
 
     /** Sends one request to the leader of {@code partition}, and fails if the leader refuses it. */
@@ -171,35 +154,33 @@ final class Snapshot {
                 .thenApply(List::getFirst);
     }
 
-    private <T> Page<T> toPage(
-            ElementId id, AdjacencyQuery query, AdjacencyPage page, Function<AdjacencyPage, List<T>> itemsOf) {
-        if (page.cursor() == null) {
-            return Page.ofLast(itemsOf.apply(page));
-        }
-        return new Page<>(
-                itemsOf.apply(page),
-                () -> readAdjacencyPages(List.of(id), query, page.cursor())
-                        .thenApply(next -> toPage(id, query, next.getFirst(), itemsOf)));
-    }
-
-    private CompletableFuture<List<AdjacencyPage>> readAdjacencyPages(
-            List<ElementId> ids, AdjacencyQuery query, byte @Nullable [] cursor) {
-        return readBatch(
-                ids,
-                keys -> new ReadOperation.Adjacency(query, keys, cursor),
-                result -> ((ReadResult.Adjacency) result).pages());
+    private <T> CompletableFuture<List<Page<T>>> readPages(
+            List<ElementId> ids,
+            AdjacencyQuery query,
+            byte @Nullable [] cursor,
+            Function<AdjacencyPage, List<T>> itemsOf) {
+        return readBatch(ids, new ReadOperation.Adjacency(query, List.of(), cursor), (reader, id) -> {
+            AdjacencyPage page = AdjacencyPage.CODEC.decode(reader);
+            byte[] nextCursor = page.cursor();
+            return new Page<>(
+                    itemsOf.apply(page),
+                    nextCursor == null
+                            ? null
+                            : () -> readPages(List.of(id), query, nextCursor, itemsOf)
+                                    .thenApply(List::getFirst));
+        });
     }
 
     private <K, V extends @Nullable Object> CompletableFuture<List<V>> readBatch(
-            List<K> keys, Function<List<K>, ReadOperation> operationOf, Function<ReadResult, List<V>> valuesOf) {
+            List<K> keys, ReadOperation operation, BiFunction<ByteReader, K, V> answerReader) {
         int keyCount = keys.size();
         if (keyCount == 0) {
             return CompletableFuture.completedFuture(List.of());
         }
         int maxBatchSize = Math.max(MIN_BATCH_LIMIT, MAX_KEYS_PER_PARTITION * partitionCount);
         if (keyCount > maxBatchSize) {
-            return readBatch(keys.subList(0, maxBatchSize), operationOf, valuesOf)
-                    .thenCompose(head -> readBatch(keys.subList(maxBatchSize, keyCount), operationOf, valuesOf)
+            return readBatch(keys.subList(0, maxBatchSize), operation, answerReader)
+                    .thenCompose(head -> readBatch(keys.subList(maxBatchSize, keyCount), operation, answerReader)
                             .thenApply(tail -> {
                                 List<V> values = new ArrayList<>(keyCount);
                                 values.addAll(head);
@@ -209,7 +190,7 @@ final class Snapshot {
         }
         counters.roundTripCount++;
         counters.keyReadCount += keyCount;
-        FrontierRead<K, V> read = new FrontierRead<>(keys, timestamp, deadlineNanos, operationOf, valuesOf);
+        FrontierRead<K, V> read = new FrontierRead<>(keys, timestamp, deadlineNanos, operation, answerReader);
         read.start(batcher, partitionCount);
         return read;
     }

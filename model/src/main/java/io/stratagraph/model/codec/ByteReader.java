@@ -88,6 +88,25 @@ public final class ByteReader {
         return new String(buffer, skip(length), length, StandardCharsets.UTF_8);
     }
 
+    /** Like {@link #readString}, for a string that is likely to recur. */
+    public String readName() {
+        int length = readVarInt();
+        return StringCache.decode(buffer, skip(length), length);
+    }
+
+    /** Reads an unsigned big-endian integer of at most eight bytes. */
+    public long readBigEndian(int byteCount) {
+        int start = skip(byteCount);
+        if (byteCount > 0 && start <= buffer.length - Long.BYTES) {
+            return (long) ByteWriter.LONG.get(buffer, start) >>> (Long.SIZE - Byte.SIZE * byteCount);
+        }
+        long value = 0;
+        for (int offset = start; offset < position; offset++) {
+            value = value << Byte.SIZE | (buffer[offset] & 0xFF);
+        }
+        return value;
+    }
+
     public byte[] readRaw(int length) {
         int start = skip(length);
         return Arrays.copyOfRange(buffer, start, start + length);

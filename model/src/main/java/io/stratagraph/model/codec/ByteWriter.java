@@ -57,7 +57,11 @@ public final class ByteWriter {
 
     /** Writes any int; a negative one takes five bytes. */
     public void writeVarInt(int value) {
-        writeVarLong(Integer.toUnsignedLong(value));
+        if ((value & ~0x7F) == 0) {
+            writeByte(value);
+        } else {
+            writeVarLong(Integer.toUnsignedLong(value));
+        }
     }
 
     /** Writes any long; a negative one takes ten bytes. */
@@ -92,7 +96,15 @@ public final class ByteWriter {
 
     public void writeRaw(byte[] bytes, int offset, int length) {
         ensureCapacity(length);
-        System.arraycopy(bytes, offset, buffer, size, length);
+        if (length >= 0
+                && length <= Long.BYTES
+                && size <= buffer.length - Long.BYTES
+                && offset <= bytes.length - Long.BYTES) {
+            // One load and one store instead of a call. The bytes past the new size are not part of the content.
+            LONG.set(buffer, size, (long) LONG.get(bytes, offset));
+        } else {
+            System.arraycopy(bytes, offset, buffer, size, length);
+        }
         size += length;
     }
 

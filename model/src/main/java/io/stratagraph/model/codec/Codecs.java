@@ -25,7 +25,7 @@ import org.jspecify.annotations.Nullable;
  * <p>The order of components, constants and subtypes is therefore part of the format. Types must not be recursive.
  */
 public final class Codecs {
-    public static final Codec<String> STRING = Codec.of(ByteWriter::writeString, ByteReader::readString);
+    public static final Codec<String> STRING = Codec.of(ByteWriter::writeString, ByteReader::readName);
 
     private static final Codec<Boolean> BOOLEAN = Codec.of(ByteWriter::writeBoolean, ByteReader::readBoolean);
     private static final Codec<Integer> INT = Codec.of(ByteWriter::writeVarInt, ByteReader::readVarInt);

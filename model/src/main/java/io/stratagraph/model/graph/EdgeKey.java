@@ -24,7 +24,7 @@ public record EdgeKey(ElementId outVertex, String label, ElementId inVertex, Ele
             },
             reader -> new EdgeKey(
                     ElementId.readFrom(reader),
-                    reader.readString(),
+                    reader.readName(),
                     ElementId.readFrom(reader),
                     ElementId.readFrom(reader),
                     reader.readBoolean()));

@@ -4,6 +4,7 @@ import io.stratagraph.model.codec.ByteReader;
 import io.stratagraph.model.codec.ByteWriter;
 import io.stratagraph.model.codec.Codec;
 import io.stratagraph.model.codec.ValueCodec;
+import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
@@ -24,6 +25,25 @@ public record PropertyValue(Object value, @Nullable Object id, Map<String, Objec
         return new PropertyValue(value, null, Map.of());
     }
 
+    /** Reads one property value and returns its {@link #value}. */
+    public static Object readValue(ByteReader reader) {
+        int flags = reader.readByte();
+        return flags == 0 ? ValueCodec.INSTANCE.decode(reader) : readProperty(reader, flags).value;
+    }
+
+    /** Reads an immutable list of values. */
+    public static List<PropertyValue> readList(ByteReader reader) {
+        int count = reader.readCount();
+        if (count == 1) {
+            return List.of(readProperty(reader));
+        }
+        PropertyValue[] values = new PropertyValue[count];
+        for (int index = 0; index < count; index++) {
+            values[index] = readProperty(reader);
+        }
+        return List.of(values);
+    }
+
     private static void writeProperty(ByteWriter writer, PropertyValue property) {
         boolean hasMetaProperties = !property.metaProperties.isEmpty();
         writer.writeByte((property.id == null ? 0 : HAS_ID) | (hasMetaProperties ? HAS_META_PROPERTIES : 0));
@@ -37,7 +57,10 @@ public record PropertyValue(Object value, @Nullable Object id, Map<String, Objec
     }
 
     private static PropertyValue readProperty(ByteReader reader) {
-        int flags = reader.readByte();
+        return readProperty(reader, reader.readByte());
+    }
+
+    private static PropertyValue readProperty(ByteReader reader, int flags) {
         return new PropertyValue(
                 ValueCodec.INSTANCE.decode(reader),
                 (flags & HAS_ID) == 0 ? null : ValueCodec.INSTANCE.decode(reader),

@@ -21,8 +21,7 @@ public record VertexRecord(ElementId id, String label, Map<String, List<Property
                 writer.writeString(vertex.label);
                 PROPERTIES_CODEC.encode(writer, vertex.properties);
             },
-            reader ->
-                    new VertexRecord(ElementId.readFrom(reader), reader.readString(), PROPERTIES_CODEC.decode(reader)));
+            reader -> new VertexRecord(ElementId.readFrom(reader), reader.readName(), PROPERTIES_CODEC.decode(reader)));
 
     public List<PropertyValue> getValues(String key) {
         return properties.getOrDefault(key, List.of());

@@ -25,13 +25,24 @@ public sealed interface ReadOperation
         };
     }
 
-    /** Answered by {@link ReadResult.Vertices}. */
+    /** Returns this read, which is not a scan, for other ids or claim keys. */
+    @SuppressWarnings("unchecked")
+    default ReadOperation withKeys(List<?> keys) {
+        return switch (this) {
+            case Vertices read -> new Vertices(read.query, (List<ElementId>) keys);
+            case Adjacency read -> new Adjacency(read.query, (List<ElementId>) keys, read.cursor);
+            case Claims _ -> new Claims((List<ClaimKey>) keys);
+            case VertexScan _, EdgeScan _ -> throw new IllegalStateException("A scan has no keys");
+        };
+    }
+
+    /** Each answer has the format of {@link VertexAnswers}. */
     record Vertices(VertexQuery query, List<ElementId> ids) implements ReadOperation {}
 
-    /** Answered by {@link ReadResult.Adjacency}. A {@code cursor} continues the read of a single vertex. */
+    /** Each answer is an {@code AdjacencyPage}. A {@code cursor} continues the read of a single vertex. */
     record Adjacency(AdjacencyQuery query, List<ElementId> ids, byte @Nullable [] cursor) implements ReadOperation {}
 
-    /** Answered by {@link ReadResult.Claims}. */
+    /** Each answer is a length and the value, which is empty for an absent claim. */
     record Claims(List<ClaimKey> keys) implements ReadOperation {}
 
     /** Examines at most {@code maxExamined} vertices; answered by {@link ReadResult.VertexScan}. */

@@ -1,18 +1,17 @@
 package io.stratagraph.protocol.storage;
 
 import io.stratagraph.model.ErrorCode;
+import io.stratagraph.model.codec.ByteReader;
+import io.stratagraph.model.codec.Codec;
 import io.stratagraph.model.graph.EdgeRecord;
 import io.stratagraph.model.graph.VertexRecord;
-import io.stratagraph.model.query.AdjacencyPage;
 import io.stratagraph.protocol.cluster.PartitionRouter.Redirect;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** The answer to one {@link ReadOperation}. */
 public sealed interface ReadResult
-        permits ReadResult.Vertices,
-                ReadResult.Adjacency,
-                ReadResult.Claims,
+        permits ReadResult.Answers,
                 ReadResult.VertexScan,
                 ReadResult.EdgeScan,
                 ReadResult.NotLeader,
@@ -23,19 +22,22 @@ public sealed interface ReadResult
         return this instanceof NotLeader notLeader ? new Redirect(notLeader.leaderHint()) : null;
     }
 
-    /**
-     * The vertices that exist and match.
-     *
-     * @param matches one byte per requested id: 1 when it exists and matches, otherwise 0
-     * @param records the matching vertices in request order, when the query returns records
-     */
-    record Vertices(byte[] matches, List<VertexRecord> records) implements ReadResult {}
+    /** One encoded answer per requested key, in order; each {@link ReadOperation} names the format. */
+    record Answers(byte[] array, int offset, int length) implements ReadResult {
+        static final Codec<Answers> CODEC = Codec.of(
+                (writer, answers) -> {
+                    writer.writeInt(answers.length);
+                    writer.writeRaw(answers.array, answers.offset, answers.length);
+                },
+                reader -> {
+                    byte[] array = reader.readRaw(reader.readInt());
+                    return new Answers(array, 0, array.length);
+                });
 
-    /** One page per requested id. */
-    record Adjacency(List<AdjacencyPage> pages) implements ReadResult {}
-
-    /** One value per requested key; an empty array stands for an absent claim. */
-    record Claims(List<byte[]> values) implements ReadResult {}
+        public ByteReader newReader() {
+            return new ByteReader(array, offset, length);
+        }
+    }
 
     /** A page of a scan; {@code cursor} is null after the last one. */
     record VertexScan(List<VertexRecord> vertices, int examinedCount, byte @Nullable [] cursor) implements ReadResult {}

@@ -23,8 +23,8 @@ public final class StorageMethods {
     public record EdgeOrderProgress(int percent, @Nullable Redirect redirect) {}
 
     /** Like {@link #READ} for each read that need not wait. */
-    public static final RpcMethod<ReadBatch, ReadBatch.Response> READ_BATCH =
-            RpcMethod.of(48, "storage.readBatch", ReadBatch.class, ReadBatch.Response.class);
+    public static final RpcMethod<ReadBatch, ReadBatchResponse> READ_BATCH =
+            RpcMethod.of(48, "storage.readBatch", ReadBatch.class, ReadBatchResponse.class);
 
     private StorageMethods() {}
 }

@@ -41,6 +41,10 @@ public final class WriteAheadLog implements AutoCloseable {
     private final SegmentAllocator allocator;
 
     private ByteWriter buffer = new ByteWriter(INITIAL_BUFFER_BYTES);
+
+    /** The frame of the last sync, which the file owns while {@code isSyncing}. */
+    private ByteWriter syncingBuffer = new ByteWriter(INITIAL_BUFFER_BYTES);
+
     private List<GroupLog> dirtyLogs = new ArrayList<>();
     private List<Runnable> syncTasks = new ArrayList<>();
 
@@ -125,7 +129,7 @@ public final class WriteAheadLog implements AutoCloseable {
             dropped = switchSegment(spare);
         }
         Segment segment = Objects.requireNonNull(current);
-        writeFrame(segment);
+        CompletableFuture<Void> synced = writeFrame(segment);
         List<GroupLog> logs = dirtyLogs;
         List<Runnable> tasks = syncTasks;
         List<Segment> released = dropped;
@@ -133,7 +137,7 @@ public final class WriteAheadLog implements AutoCloseable {
         syncTasks = new ArrayList<>();
         logs.forEach(GroupLog::onSyncStarted);
         isSyncing = true;
-        reportFailure(segment.file.sync().thenRun(() -> completeSync(logs, tasks, released)));
+        reportFailure(synced.thenRun(() -> completeSync(logs, tasks, released)));
         if (spare == null && !isAllocating && segment.length > currentCapacity / 2) {
             isAllocating = true;
             acceptSpare(allocator.allocate());
@@ -225,15 +229,20 @@ public final class WriteAheadLog implements AutoCloseable {
         return dropped;
     }
 
-    private void writeFrame(Segment segment) {
+    private CompletableFuture<Void> writeFrame(Segment segment) {
         Frames.writeHeader(buffer.getBuffer(), buffer.getSize(), segment.sequence, segment.length);
         while (buffer.getSize() % Frames.ALIGNMENT != 0) {
             buffer.writeByte(0);
         }
-        segment.file.write(segment.length, buffer.getBuffer(), 0, buffer.getSize());
+        CompletableFuture<Void> synced =
+                segment.file.writeAndSync(segment.length, buffer.getBuffer(), buffer.getSize());
         segment.length = Math.addExact(segment.length, buffer.getSize());
         framePosition = segment.getEndPosition();
+        ByteWriter frame = buffer;
+        buffer = syncingBuffer;
+        syncingBuffer = frame;
         clearBuffer();
+        return synced;
     }
 
     private void completeSync(List<GroupLog> logs, List<Runnable> tasks, List<Segment> dropped) {

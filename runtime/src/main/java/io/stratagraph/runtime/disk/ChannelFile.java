@@ -55,12 +55,15 @@ final class ChannelFile implements DiskFile {
 
     @Override
     public void write(long position, byte[] source, int offset, int length) {
-        disk.run("write", path, () -> {
-            int total = 0;
-            while (total < length) {
-                total += channel.write(sliceArray(source, offset + total, length - total), position + total);
-            }
-            return total;
+        disk.run("write", path, () -> writeFully(position, source, offset, length));
+    }
+
+    /** A write can block on a page that is being written back or has to be allocated, so it leaves the loop. */
+    @Override
+    public CompletableFuture<Void> writeAndSync(long position, byte[] source, int length) {
+        return enqueueOperation("write", () -> {
+            writeFully(position, source, 0, length);
+            forceContent();
         });
     }
 
@@ -92,6 +95,14 @@ final class ChannelFile implements DiskFile {
     @Override
     public void close() {
         lastOperation.whenComplete((ignored, error) -> disk.runBlocking("close", path, channel::close));
+    }
+
+    private int writeFully(long position, byte[] source, int offset, int length) throws IOException {
+        int total = 0;
+        while (total < length) {
+            total += channel.write(sliceArray(source, offset + total, length - total), position + total);
+        }
+        return total;
     }
 
     private void forceContent() throws IOException {

@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class Handshake extends ByteToMessageDecoder {
     private static final int MAGIC = 0x53475250;
-    private static final int WIRE_VERSION = 1;
+    private static final int WIRE_VERSION = 2;
     private static final int NONCE_BYTES = 32;
     private static final int PROOF_BYTES = 32;
     private static final int GREETING_BYTES = 2 * Integer.BYTES + NONCE_BYTES;

@@ -44,6 +44,11 @@ final class AdjacencyHead {
         return new Slice(reader.getBuffer(), keyOffset, keyLength);
     }
 
+    /** Returns whether the list's label is one of the encoded {@code labels}, or those are empty. */
+    boolean hasLabel(byte[][] labels) {
+        return NameDictionary.isAcceptedAt(reader.getBuffer(), keyOffset, labels);
+    }
+
     int getEntryCount() {
         return countAndComplete >>> 1;
     }
@@ -54,6 +59,42 @@ final class AdjacencyHead {
 
     Slice getEntries() {
         return new Slice(reader.getBuffer(), entriesOffset, reader.getPosition() - entriesOffset);
+    }
+
+    /**
+     * Returns the key of the {@code limit}th edge with one of the encoded {@code labels}, or null if {@code head} does not
+     * reach it.
+     */
+    static byte @Nullable [] findLimitKey(byte[] groupKey, Slice head, byte[][] labels, int limit) {
+        int remainingCount = limit;
+        for (AdjacencyHead lists = new AdjacencyHead(head); remainingCount > 0 && lists.nextList(); ) {
+            if (!lists.hasLabel(labels)) {
+                continue;
+            }
+            if (remainingCount <= lists.getEntryCount()) {
+                return lists.createEdgeKey(groupKey, remainingCount - 1);
+            }
+            remainingCount = lists.isComplete() ? remainingCount - lists.getEntryCount() : 0;
+        }
+        return null;
+    }
+
+    private byte[] createEdgeKey(byte[] groupKey, int entryIndex) {
+        ByteReader entries = getEntries().newReader();
+        for (int index = 0; index < entryIndex; index++) {
+            skipEntry(entries);
+        }
+        Slice entryKey = Slice.read(entries);
+        return KeyLayout.concatenate(
+                KeyLayout.concatenate(groupKey, reader.getBuffer(), keyOffset, keyLength),
+                entryKey.array(),
+                entryKey.offset(),
+                entryKey.length());
+    }
+
+    private static void skipEntry(ByteReader entries) {
+        entries.skip(entries.readVarInt());
+        entries.skip(entries.readVarInt());
     }
 
     /** Returns true if deletions have left so little of an incomplete list that it should be loaded again. */
@@ -106,8 +147,7 @@ final class AdjacencyHead {
             ByteReader reader = entries.newReader();
             keptLength = 0;
             for (keptCount = 0; keptCount < MAX_ENTRY_COUNT; keptCount++) {
-                reader.skip(reader.readVarInt());
-                reader.skip(reader.readVarInt());
+                skipEntry(reader);
                 if (reader.getPosition() - entries.offset() > MAX_LIST_BYTES) {
                     break;
                 }

@@ -5,8 +5,6 @@ import io.stratagraph.model.codec.ByteReader;
 import io.stratagraph.model.codec.ByteWriter;
 import io.stratagraph.model.query.AdjacencyPage;
 import io.stratagraph.model.query.AdjacencyQuery;
-import java.util.ArrayList;
-import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,7 +22,6 @@ final class AdjacencyReader {
     private final NameDictionary names;
     private final EdgeFormat format;
     private final EdgeLayouts edgeLayouts;
-    private final ByteWriter keyWriter = new ByteWriter();
 
     AdjacencyReader(VersionedStore store, KeyLayout layout, NameDictionary names, EdgeLayouts edgeLayouts) {
         this.store = store;
@@ -34,48 +31,21 @@ final class AdjacencyReader {
         this.edgeLayouts = edgeLayouts;
     }
 
-    List<AdjacencyPage> read(AdjacencyQuery query, List<ElementId> ids, byte @Nullable [] cursor, long timestamp) {
-        byte[][] labels = names.encodeAll(query.labels());
-        boolean isPlain = cursor == null
-                && query.filters().isEmpty()
-                && query.order() == null
-                && query.neighbor() == null
-                && query.output() != AdjacencyQuery.Output.EDGES;
-        List<AdjacencyPage> pages = new ArrayList<>(ids.size());
-        int budget = OPERATION_BUDGET;
-        for (ElementId id : ids) {
-            layout.writeGroupKey(keyWriter, KeySpace.of(query.direction()), id);
-            Slice head = store.getNewestGroup(Slice.of(keyWriter));
-            AdjacencyPage page = isPlain && !store.mayHaveChangeAfter(Slice.of(keyWriter), timestamp)
-                    ? readFromHead(query, labels, head)
-                    : null;
-            if (page == null) {
-                byte[] groupKey = keyWriter.toByteArray();
-                AdjacencyScan scan = new AdjacencyScan(
-                        query,
-                        format,
-                        new AdjacencySnapshot(store, groupKey, head, labels, timestamp),
-                        decodeCursor(groupKey, cursor),
-                        Math.max(MIN_VERTEX_BUDGET, budget));
-                page = scan.readPage(edgeLayouts.getEpoch(groupKey));
-                budget = Math.min(budget, scan.getRemainingBudget());
-            }
-            pages.add(page);
-        }
-        return pages;
+    KeyReader createReader(AdjacencyQuery query, byte @Nullable [] cursor) {
+        return new PageReader(query, cursor);
     }
 
-    /** Returns the key of the edge at which the unordered {@code query} reaches its limit in one page, or null. */
+    /** Returns the key of the edge at which the plain {@code query} reaches its limit, or null if the cache cannot tell. */
     byte @Nullable [] findLimitKey(AdjacencyQuery query, ElementId id, long timestamp) {
         byte[] groupKey = layout.getGroupKey(KeySpace.of(query.direction()), id);
         Slice head = store.getNewestGroup(Slice.of(groupKey));
-        AdjacencyScan scan = new AdjacencyScan(
-                query,
-                format,
-                new AdjacencySnapshot(store, groupKey, head, names.encodeAll(query.labels()), timestamp),
-                AdjacencyCursor.START,
-                MIN_VERTEX_BUDGET);
-        return scan.readPage(0).count() == query.limit() ? scan.getScannedKey() : null;
+        byte[] limitKey = AdjacencyHead.findLimitKey(groupKey, head, names.encodeAll(query.labels()), query.limit());
+        return hasChangeThrough(groupKey, limitKey, timestamp) ? null : limitKey;
+    }
+
+    /** Returns whether an edge up to {@code lastKey}, or any edge if that is null, may have changed after {@code timestamp}. */
+    private boolean hasChangeThrough(byte[] groupKey, byte @Nullable [] lastKey, long timestamp) {
+        return store.hasChangeAfter(groupKey, timestamp, change -> lastKey == null || change.compareKey(lastKey) <= 0);
     }
 
     private AdjacencyCursor decodeCursor(byte[] groupKey, byte @Nullable [] cursor) {
@@ -87,38 +57,96 @@ final class AdjacencyReader {
         return decoded;
     }
 
-    /** Returns null if the answer extends beyond the cached entries. */
-    private static @Nullable AdjacencyPage readFromHead(AdjacencyQuery query, byte[][] labels, Slice head) {
-        ArrayList<ElementId> neighbors = new ArrayList<>(0);
-        int count = 0;
-        AdjacencyHead lists = new AdjacencyHead(head);
-        while (count < query.limit() && lists.nextList()) {
-            Slice listKey = lists.getListKey();
-            if (!NameDictionary.isAcceptedAt(listKey.array(), listKey.offset(), labels)) {
-                continue;
-            }
-            int takenCount = Math.min(lists.getEntryCount(), query.limit() - count);
-            count += takenCount;
-            if (!lists.isComplete() && count < query.limit()) {
-                return null;
-            }
-            if (query.output() == AdjacencyQuery.Output.NEIGHBORS) {
-                OrderType orderType = EdgeFormat.readOrderType(listKey.newReader());
-                neighbors.ensureCapacity(count);
-                addNeighbors(neighbors, lists.getEntries().newReader(), orderType, takenCount);
+    private final class PageReader extends KeyReader {
+        private final AdjacencyQuery query;
+        private final byte @Nullable [] cursor;
+        private final byte[][] labels;
+        private final boolean isPlain;
+
+        PageReader(AdjacencyQuery query, byte @Nullable [] cursor) {
+            super(KeySpace.of(query.direction()));
+            this.query = query;
+            this.cursor = cursor;
+            this.labels = names.encodeAll(query.labels());
+            this.isPlain = cursor == null
+                    && query.filters().isEmpty()
+                    && query.order() == null
+                    && query.neighbor() == null
+                    && query.output() != AdjacencyQuery.Output.EDGES;
+        }
+
+        @Override
+        void writeAnswers(ProbedGroups groups, int firstKey, int endKey, long timestamp, ByteWriter output) {
+            int budget = OPERATION_BUDGET;
+            for (int key = firstKey; key < endKey; key++) {
+                Slice head = groups.getNewestGroup(key);
+                if (!isPlain
+                        || (groups.mayHaveChangeAfter(key, timestamp)
+                                && hasChangedAnswer(groups.createGroupKey(key), head, timestamp))
+                        || !tryWriteFromHead(head, output)) {
+                    budget = Math.min(
+                            budget, writeFromScan(groups.createGroupKey(key), head, timestamp, budget, output));
+                }
             }
         }
-        return count == 0 ? AdjacencyPage.EMPTY : new AdjacencyPage(count, neighbors, List.of(), null);
+
+        private boolean hasChangedAnswer(byte[] groupKey, Slice head, long timestamp) {
+            return hasChangeThrough(
+                    groupKey, AdjacencyHead.findLimitKey(groupKey, head, labels, query.limit()), timestamp);
+        }
+
+        /** Returns what remains of {@code budget}. */
+        private int writeFromScan(byte[] groupKey, Slice head, long timestamp, int budget, ByteWriter output) {
+            AdjacencyScan scan = new AdjacencyScan(
+                    query,
+                    format,
+                    new AdjacencySnapshot(store, groupKey, head, labels, timestamp),
+                    decodeCursor(groupKey, cursor),
+                    Math.max(MIN_VERTEX_BUDGET, budget));
+            AdjacencyPage.CODEC.encode(output, scan.readPage(edgeLayouts.getEpoch(groupKey)));
+            return scan.getRemainingBudget();
+        }
+
+        /** Writes nothing and returns false if the answer extends beyond the cached entries. */
+        private boolean tryWriteFromHead(Slice head, ByteWriter output) {
+            boolean returnsNeighbors = query.output() == AdjacencyQuery.Output.NEIGHBORS;
+            int pageOffset = AdjacencyPage.beginPage(output);
+            int count = 0;
+            AdjacencyHead lists = new AdjacencyHead(head);
+            while (count < query.limit() && lists.nextList()) {
+                if (!lists.hasLabel(labels)) {
+                    continue;
+                }
+                int takenCount = Math.min(lists.getEntryCount(), query.limit() - count);
+                count += takenCount;
+                if (!lists.isComplete() && count < query.limit()) {
+                    output.truncate(pageOffset);
+                    return false;
+                }
+                if (returnsNeighbors) {
+                    copyNeighbors(
+                            lists.getEntries(),
+                            EdgeFormat.readOrderType(lists.getListKey().newReader()),
+                            takenCount,
+                            output);
+                }
+            }
+            AdjacencyPage.endPage(output, pageOffset, returnsNeighbors ? count : 0, count);
+            return true;
+        }
     }
 
-    private static void addNeighbors(List<ElementId> neighbors, ByteReader entries, OrderType orderType, int count) {
+    private static void copyNeighbors(Slice packedEntries, OrderType orderType, int count, ByteWriter output) {
+        ByteReader entries = packedEntries.newReader();
         for (int index = 0; index < count; index++) {
             int keyLength = entries.readVarInt();
             int keyEnd = entries.getPosition() + keyLength;
             if (orderType != OrderType.NONE) {
                 orderType.decode(entries);
             }
-            neighbors.add(ElementId.readFrom(entries));
+            int neighborOffset = entries.getPosition();
+            ElementId.skip(entries);
+            output.writeRaw(entries.getBuffer(), neighborOffset, entries.getPosition() - neighborOffset);
             entries.skip(keyEnd - entries.getPosition());
             entries.skip(entries.readVarInt());
         }

@@ -84,11 +84,6 @@ final class AdjacencyScan {
                 pageCount, neighbors, edges, next == null ? null : AdjacencyCursor.CODEC.toBytes(next));
     }
 
-    /** Returns the key that {@link #readPage} examined last. */
-    byte[] getScannedKey() {
-        return scannedKey;
-    }
-
     int getRemainingBudget() {
         return budget;
     }

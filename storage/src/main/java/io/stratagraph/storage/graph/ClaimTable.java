@@ -73,23 +73,20 @@ final class ClaimTable {
         return store.hasChangeAfter(layout.getClaimKey(claim), timestamp, change -> true);
     }
 
-    /** Returns one value per claim; an empty array stands for an absent claim. */
-    List<byte[]> read(List<ClaimKey> claims, long timestamp) {
-        List<byte[]> values = new ArrayList<>(claims.size());
-        for (ClaimKey claim : claims) {
-            if (belongsToDroppedIndex(claim)) {
-                // Writes no longer maintain the claim, and the reader's schema is stale.
-                throw StratagraphException.retryable("The unique index with id=%d is not in schemaVersion=%d"
-                        .formatted(claim.getIndexId(), schema.version()));
+    KeyReader createReader() {
+        return new KeyReader(KeySpace.CLAIM) {
+            @Override
+            void writeAnswers(ProbedGroups groups, int firstKey, int endKey, long timestamp, ByteWriter output) {
+                for (int key = firstKey; key < endKey; key++) {
+                    checkMaintained(ClaimKey.CODEC.decode(groups.getOwner(key).newReader()));
+                    ByteReader reader = groups.getValue(key, timestamp).newReader();
+                    if (reader.hasRemaining()) {
+                        reader.readVarLong();
+                    }
+                    output.writeBytes(reader.readRaw(reader.getRemaining()));
+                }
             }
-            ByteReader reader = store.getValue(Slice.of(layout.getClaimKey(claim)), timestamp)
-                    .newReader();
-            if (reader.hasRemaining()) {
-                reader.readVarLong();
-            }
-            values.add(reader.readRaw(reader.getRemaining()));
-        }
-        return values;
+        };
     }
 
     /** Removes a bounded number of the claims that expire below {@code timestamp}, from all snapshots. */
@@ -115,6 +112,14 @@ final class ClaimTable {
             reader.skip(Long.BYTES);
             store.writeUnversioned(layout.getClaimKey(new ClaimKey(reader.readRaw(reader.getRemaining()))), null);
             store.writeUnversioned(expiryKey, null);
+        }
+    }
+
+    /** Refuses a claim that writes no longer maintain, whose reader has a stale schema. */
+    private void checkMaintained(ClaimKey claim) {
+        if (belongsToDroppedIndex(claim)) {
+            throw StratagraphException.retryable("The unique index with id=%d is not in schemaVersion=%d"
+                    .formatted(claim.getIndexId(), schema.version()));
         }
     }
 

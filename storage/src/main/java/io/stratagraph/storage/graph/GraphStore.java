@@ -4,6 +4,7 @@ import io.stratagraph.model.ElementId;
 import io.stratagraph.model.Version;
 import io.stratagraph.model.codec.ByteReader;
 import io.stratagraph.model.codec.ByteWriter;
+import io.stratagraph.model.codec.MalformedDataException;
 import io.stratagraph.model.graph.ClaimKey;
 import io.stratagraph.model.graph.EdgeRecord;
 import io.stratagraph.model.graph.IntentRecord;
@@ -11,7 +12,6 @@ import io.stratagraph.model.graph.Mutation;
 import io.stratagraph.model.graph.ReadCondition;
 import io.stratagraph.model.schema.Schema;
 import io.stratagraph.protocol.storage.ReadOperation;
-import io.stratagraph.protocol.storage.ReadRequest;
 import io.stratagraph.protocol.storage.ReadResult;
 import io.stratagraph.runtime.EventLoop;
 import io.stratagraph.runtime.KeyValueStore;
@@ -50,6 +50,7 @@ public final class GraphStore implements AutoCloseable {
     private final AdjacencyReader adjacency;
     private final EdgeOrderMigration migration;
     private final DroppedClaimSweep claimSweep;
+    private final BatchReader batchReader;
     private final GroupLoader loader;
     private final CacheWarmer warmer;
 
@@ -70,6 +71,7 @@ public final class GraphStore implements AutoCloseable {
         edges = new EdgeTable(store, layout, names, edgeLayouts);
         claims = new ClaimTable(store, layout);
         adjacency = new AdjacencyReader(store, layout, names, edgeLayouts);
+        batchReader = new BatchReader(store, cache, layout, names, this::compileTemplate);
         loader = new GroupLoader(loop, disk, layout, cache, store);
         warmer = new CacheWarmer(loop, disk, layout, store, engine.getWarmingBudget());
         migration = new EdgeOrderMigration(loop, store, layout, edgeLayouts, edges);
@@ -157,10 +159,8 @@ public final class GraphStore implements AutoCloseable {
     public ReadResult read(ReadOperation operation, long timestamp) {
         store.checkReadable(timestamp);
         return switch (operation) {
-            case ReadOperation.Vertices read -> vertices.read(read.query(), read.ids(), timestamp);
-            case ReadOperation.Adjacency read ->
-                new ReadResult.Adjacency(adjacency.read(read.query(), read.ids(), read.cursor(), timestamp));
-            case ReadOperation.Claims read -> new ReadResult.Claims(claims.read(read.keys(), timestamp));
+            case ReadOperation.Vertices _, ReadOperation.Adjacency _, ReadOperation.Claims _ ->
+                batchReader.readAlone(operation, timestamp);
             case ReadOperation.VertexScan scan -> createScanner(timestamp).scanVertices(scan);
             case ReadOperation.EdgeScan scan -> scanEdges(scan, timestamp);
         };
@@ -175,9 +175,8 @@ public final class GraphStore implements AutoCloseable {
         return loader.loadRequested();
     }
 
-    /** Returns for each of {@code reads} whether it is probably cached, and brings its entries into the processor's cache. */
-    public boolean[] probe(List<ReadRequest> reads) {
-        return loader.probe(reads);
+    public BatchReader getBatchReader() {
+        return batchReader;
     }
 
     /** Like {@link #prefetch(ReadOperation)}, for the existence checks of a transaction and for applying it. */
@@ -256,6 +255,16 @@ public final class GraphStore implements AutoCloseable {
 
     VersionedStore getVersionedStore() {
         return store;
+    }
+
+    private KeyReader compileTemplate(ReadOperation template) {
+        return switch (template) {
+            case ReadOperation.Vertices read -> new VertexReader(read.query(), names);
+            case ReadOperation.Adjacency read -> adjacency.createReader(read.query(), read.cursor());
+            case ReadOperation.Claims _ -> claims.createReader();
+            case ReadOperation.VertexScan _, ReadOperation.EdgeScan _ ->
+                throw new MalformedDataException("A batch of reads has a scan");
+        };
     }
 
     private GraphScanner createScanner(long timestamp) {

@@ -33,13 +33,20 @@ final class GroupCache {
     }
 
     /** See {@link ReadCache#probe}; each of {@code headers} is a {@link KeyLayout#getHeader}. */
-    boolean[] probe(long[] headers, int count) {
-        long[] mixedHashes = new long[count];
+    void probe(long[] headers, int count, long[] addresses) {
         for (int index = 0; index < count; index++) {
-            int namespace = firstNamespace + (int) (headers[index] >>> Integer.SIZE);
-            mixedHashes[index] = ReadCache.mixHash(namespace, headers[index]);
+            addresses[index] = ReadCache.mixHash(getNamespace(headers[index]), headers[index]);
         }
-        return cache.probe(mixedHashes);
+        cache.probe(addresses, count);
+    }
+
+    /** See {@link ReadCache#isEntryAt}. */
+    boolean isEntryAt(long address, long header, byte[] owner, int ownerOffset, int ownerLength) {
+        return cache.isEntryAt(address, getNamespace(header), owner, ownerOffset, ownerLength);
+    }
+
+    Slice getValueAt(long address) {
+        return cache.getValueAt(address);
     }
 
     void put(Slice groupKey, Slice value) {
@@ -90,6 +97,10 @@ final class GroupCache {
 
     private int getNamespace(Slice groupKey) {
         return firstNamespace + layout.getSpaceOrdinal(groupKey.array());
+    }
+
+    private int getNamespace(long header) {
+        return firstNamespace + (int) (header >>> Integer.SIZE);
     }
 
     private Slice getOwner(Slice groupKey) {

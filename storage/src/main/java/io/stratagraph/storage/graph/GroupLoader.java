@@ -3,7 +3,6 @@ package io.stratagraph.storage.graph;
 import io.stratagraph.model.ElementId;
 import io.stratagraph.model.graph.ClaimKey;
 import io.stratagraph.protocol.storage.ReadOperation;
-import io.stratagraph.protocol.storage.ReadRequest;
 import io.stratagraph.runtime.EventLoop;
 import io.stratagraph.runtime.KeyValueReader;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
@@ -36,7 +35,7 @@ final class GroupLoader {
     private final KeyLayout layout;
     private final GroupCache cache;
     private final VersionedStore store;
-    private final LongArrayList probedHeaders = new LongArrayList();
+
     private Batch batch = new Batch();
 
     GroupLoader(EventLoop loop, KeyValueReader disk, KeyLayout layout, GroupCache cache, VersionedStore store) {
@@ -58,30 +57,6 @@ final class GroupLoader {
         operation.getKeys().forEach(key -> request(space, key));
     }
 
-    /** Returns for each of {@code reads} whether all its groups are probably cached. See {@link ReadCache#probe}. */
-    boolean[] probe(List<ReadRequest> reads) {
-        probedHeaders.clear();
-        int[] endIndexes = new int[reads.size()];
-        for (int readIndex = 0; readIndex < endIndexes.length; readIndex++) {
-            ReadOperation operation = reads.get(readIndex).operation();
-            KeySpace space = getSpace(operation);
-            List<?> keys = operation.getKeys();
-            for (int index = 0; index < keys.size(); index++) {
-                probedHeaders.add(getHeader(space, keys.get(index)));
-            }
-            endIndexes[readIndex] = probedHeaders.size();
-        }
-        boolean[] isGroupCached = cache.probe(probedHeaders.elements(), probedHeaders.size());
-        boolean[] isReadCached = new boolean[endIndexes.length];
-        for (int readIndex = 0, index = 0; readIndex < endIndexes.length; readIndex++) {
-            isReadCached[readIndex] = true;
-            for (; index < endIndexes[readIndex]; index++) {
-                isReadCached[readIndex] &= isGroupCached[index];
-            }
-        }
-        return isReadCached;
-    }
-
     /**
      * Completes when the groups requested since the last call are cached: at the end of this iteration if none is
      * missing. Returns null if there were none. A failure surfaces when the group is read.
@@ -101,14 +76,15 @@ final class GroupLoader {
     private void finishBatch() {
         Batch finished = batch;
         batch = new Batch();
-        boolean[] isCached = cache.probe(finished.headers.elements(), finished.headers.size());
+        long[] addresses = new long[finished.headers.size()];
+        cache.probe(finished.headers.elements(), addresses.length, addresses);
         List<byte[]> missingKeys = new ArrayList<>();
         List<Waiter> blockedWaiters = new ArrayList<>();
         int index = 0;
         for (Waiter waiter : finished.waiters) {
             int earlierMissCount = missingKeys.size();
             for (; index < waiter.endIndex; index++) {
-                if (!isCached[index]) {
+                if (addresses[index] == ReadCache.ABSENT) {
                     missingKeys.add(getGroupKey(finished.headers.getLong(index), finished.owners.get(index)));
                 }
             }

@@ -44,6 +44,15 @@ final class KeyLayout {
         return writer.toByteArray();
     }
 
+    /** Returns the group key with a {@link #getHeader} and an encoded {@code owner}. */
+    byte[] getGroupKey(long header, Slice owner) {
+        byte[] key = Arrays.copyOf(prefix, getOwnerOffset() + owner.length());
+        key[prefix.length] = (byte) (header >>> Integer.SIZE);
+        INT.set(key, prefix.length + 1, (int) header);
+        System.arraycopy(owner.array(), owner.offset(), key, getOwnerOffset(), owner.length());
+        return key;
+    }
+
     byte[] getClaimKey(ClaimKey claim) {
         ByteWriter writer = new ByteWriter();
         startKey(writer, KeySpace.CLAIM);
@@ -115,7 +124,11 @@ final class KeyLayout {
 
     /** Returns the change log bucket of {@code key}. It never decreases with the key. */
     int getBucket(byte[] key) {
-        return (int) (getHeader(key) >>> (Integer.SIZE - BUCKET_BITS));
+        return getBucket(getHeader(key));
+    }
+
+    static int getBucket(long header) {
+        return (int) (header >>> (Integer.SIZE - BUCKET_BITS));
     }
 
     /** Returns the lowest key above {@code key}. */

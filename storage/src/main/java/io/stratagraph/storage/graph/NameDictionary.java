@@ -2,7 +2,9 @@ package io.stratagraph.storage.graph;
 
 import io.stratagraph.model.codec.ByteReader;
 import io.stratagraph.model.codec.ByteWriter;
+import io.stratagraph.model.codec.Codecs;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -20,6 +22,10 @@ final class NameDictionary {
     private static final int MAX_NAME_LENGTH = 256;
 
     private final List<String> names;
+
+    /** Each name as {@link ByteWriter#writeString} writes it. */
+    private final List<byte[]> wireNames = new ArrayList<>();
+
     private final Map<String, byte[]> encodings = new HashMap<>();
     private final ObjIntConsumer<String> onNewToken;
 
@@ -69,6 +75,21 @@ final class NameDictionary {
         return token == 0 ? reader.readString() : names.get(token - 1);
     }
 
+    /** Copies the name at the position of {@code reader} to {@code output} as a string. */
+    void copyName(ByteReader reader, ByteWriter output) {
+        int token = reader.readVarInt();
+        if (token == 0) {
+            output.writeBytes(reader.readBytes());
+        } else {
+            output.writeRaw(wireNames.get(token - 1));
+        }
+    }
+
+    /** Returns the number of tokens, which changes whenever an encoding does. */
+    int getSize() {
+        return names.size();
+    }
+
     /** Returns a read-only copy, which another thread may use. */
     NameDictionary copy() {
         return new NameDictionary(names, (name, token) -> {
@@ -84,12 +105,16 @@ final class NameDictionary {
 
     /** Returns true if the name at {@code offset} is {@code encoding}. Encodings are prefix-free. */
     static boolean isNameAt(byte[] array, int offset, byte[] encoding) {
-        for (int index = 0; index < encoding.length; index++) {
-            if (array[offset + index] != encoding[index]) {
-                return false;
-            }
-        }
-        return true;
+        // Most tokens are one byte, and setting up a loop costs several times that comparison.
+        return array[offset] == encoding[0]
+                && (encoding.length == 1
+                        || Arrays.equals(
+                                array,
+                                offset,
+                                Math.min(array.length, offset + encoding.length),
+                                encoding,
+                                0,
+                                encoding.length));
     }
 
     /** Returns true if {@code encodings} is empty, which stands for any name, or holds the name at {@code offset}. */
@@ -104,6 +129,7 @@ final class NameDictionary {
 
     private void addName(String name) {
         names.add(name);
+        wireNames.add(Codecs.STRING.toBytes(name));
         ByteWriter writer = new ByteWriter(16);
         writer.writeVarInt(names.size());
         encodings.put(name, writer.toByteArray());

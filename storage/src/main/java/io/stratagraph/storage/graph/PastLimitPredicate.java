@@ -1,7 +1,6 @@
 package io.stratagraph.storage.graph;
 
 import io.stratagraph.model.ElementId;
-import io.stratagraph.model.StratagraphException;
 import io.stratagraph.model.graph.EdgeRecord;
 import io.stratagraph.model.query.AdjacencyQuery;
 import io.stratagraph.protocol.storage.ReadOperation;
@@ -46,17 +45,9 @@ final class PastLimitPredicate implements Predicate<EdgeRecord> {
         ElementId vertex = edge.key().getVertex(query.direction());
         if (!vertex.equals(scannedVertex)) {
             scannedVertex = vertex;
-            limitKey = findLimitKey(vertex);
+            limitKey = adjacency.findLimitKey(query, vertex, timestamp);
         }
         byte[] key = limitKey == null ? null : edges.findKey(query.direction(), edge);
         return key != null && Arrays.compareUnsigned(key, limitKey) > 0;
-    }
-
-    private byte @Nullable [] findLimitKey(ElementId vertex) {
-        try {
-            return adjacency.findLimitKey(read.query(), vertex, timestamp);
-        } catch (StratagraphException historyCollected) {
-            return null;
-        }
     }
 }

@@ -18,6 +18,7 @@ import org.jspecify.annotations.Nullable;
  * <p>Invariant: at most one live slot refers to an entry with a given (namespace, key). Not thread-safe.
  */
 final class ReadCache {
+    private static final VarHandle LONG = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
     private static final VarHandle INT = MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.LITTLE_ENDIAN);
     private static final VarHandle CHAR = MethodHandles.byteArrayViewVarHandle(char[].class, ByteOrder.LITTLE_ENDIAN);
 
@@ -29,6 +30,10 @@ final class ReadCache {
 
     private static final int CACHE_LINE_BYTES = 64;
     private static final int SLOTS_PER_SET = 8;
+
+    /** A large array starts on a cache line, with a header of 16 bytes. After these slots, each set is one line. */
+    private static final int PADDING_SLOT_COUNT = 6;
+
     private static final int CAPACITY_BYTES_PER_SLOT = 64;
     private static final int ADDRESS_BITS = 48;
     private static final long ADDRESS_MASK = (1L << ADDRESS_BITS) - 1;
@@ -39,6 +44,9 @@ final class ReadCache {
     /** Keeps a segment with its object header within a power of two, which is the size of a G1 region. */
     private static final int ARRAY_HEADER_BYTES = 32;
 
+    /** An address below that of every entry. */
+    static final long ABSENT = 0;
+
     private final EventLoop loop;
     private final long[] slots;
     private final byte[][] segments;
@@ -46,6 +54,9 @@ final class ReadCache {
     private final int segmentLength;
     private final int maxEntryLength;
     private final long ringBytes;
+
+    /** 2^64 divided by the segment count, rounded up. */
+    private final long segmentCountReciprocal;
 
     /** {@code 0 < oldestAddress <= nextAddress <= oldestAddress + ringBytes}. */
     private long oldestAddress;
@@ -58,7 +69,7 @@ final class ReadCache {
     ReadCache(EventLoop loop, long capacityBytes) {
         this.loop = loop;
         long setCount = Math.clamp(capacityBytes / CAPACITY_BYTES_PER_SLOT / SLOTS_PER_SET, 1, 1 << 27);
-        slots = new long[(int) setCount * SLOTS_PER_SET];
+        slots = new long[PADDING_SLOT_COUNT + (int) setCount * SLOTS_PER_SET];
         long dataBytes = Math.max(1, capacityBytes - (long) slots.length * Long.BYTES);
         // Segments are few and large. Every access reads its array's length, and the page-aligned headers of many
         // arrays would evict each other from the processor's cache.
@@ -67,6 +78,7 @@ final class ReadCache {
         maxEntryLength = Math.min(segmentLength, Character.MAX_VALUE);
         segments = new byte[(int) Math.max(MIN_SEGMENT_COUNT, dataBytes >> segmentBits)][];
         ringBytes = (long) segments.length << segmentBits;
+        segmentCountReciprocal = Long.divideUnsigned(-1, segments.length) + 1;
         oldestAddress = ringBytes;
         nextAddress = ringBytes;
     }
@@ -79,11 +91,8 @@ final class ReadCache {
             return null;
         }
         long address = getAddress(slots[slot]);
-        byte[] segment = getSegment(address);
-        int offset = getOffset(address);
-        Slice value = new Slice(
-                segment, offset + KEY_OFFSET + key.length(), (char) CHAR.get(segment, offset + VALUE_LENGTH_OFFSET));
-        if (nextAddress - address > ringBytes - ringBytes / 4) {
+        Slice value = getValueAt(address);
+        if (isCloseToEviction(address)) {
             value = Slice.of(value.toByteArray());
             slots[slot] = append(namespace, mixHash(namespace, hash), key, value, value.length());
         }
@@ -95,17 +104,16 @@ final class ReadCache {
     }
 
     /**
-     * Returns for each {@link #mixHash} whether it probably has an entry, and brings those entries into the processor's
-     * cache. No branch depends on a load within its phase, so the loads of all keys overlap. Overwrites its argument.
+     * Replaces each of the first {@code count} {@link #mixHash}es by the address of the entry that it probably has, or by
+     * {@link #ABSENT}, and brings those entries into the processor's cache. No branch depends on a load within its phase,
+     * so the loads of all keys overlap.
      */
-    boolean[] probe(long[] mixedHashes) {
+    void probe(long[] mixedHashes, int count) {
         long checksum = 0;
-        for (long mixedHash : mixedHashes) {
-            int firstSlot = getFirstSlot(mixedHash);
-            checksum += slots[firstSlot] + slots[firstSlot + SLOTS_PER_SET - 1];
+        for (int index = 0; index < count; index++) {
+            checksum += slots[getFirstSlot(mixedHashes[index])];
         }
-        // Each hash is replaced by the address of its entry.
-        for (int index = 0; index < mixedHashes.length; index++) {
+        for (int index = 0; index < count; index++) {
             int firstSlot = getFirstSlot(mixedHashes[index]);
             long tag = mixedHashes[index] << ADDRESS_BITS;
             long address = 0;
@@ -116,8 +124,7 @@ final class ReadCache {
             }
             mixedHashes[index] = getAddress(address);
         }
-        boolean[] isPresent = new boolean[mixedHashes.length];
-        for (int index = 0; index < isPresent.length; index++) {
+        for (int index = 0; index < count; index++) {
             long address = mixedHashes[index];
             if (address >= oldestAddress) {
                 byte[] segment = getSegment(address);
@@ -125,11 +132,30 @@ final class ReadCache {
                 checksum += segment[offset]
                         + segment[Math.min(offset + CACHE_LINE_BYTES, segmentLength - 1)]
                         + segment[Math.min(offset + 2 * CACHE_LINE_BYTES, segmentLength - 1)];
-                isPresent[index] = true;
+            } else {
+                mixedHashes[index] = ABSENT;
             }
         }
         probeChecksum = checksum;
-        return isPresent;
+    }
+
+    /**
+     * Returns whether {@link #getValueAt} may take the place of {@link #get} for a key. {@code address} is from a {@link
+     * #probe} since which no value has changed.
+     */
+    boolean isEntryAt(long address, int namespace, byte[] key, int keyOffset, int keyLength) {
+        return !isCloseToEviction(address) && hasKey(address, namespace, key, keyOffset, keyLength);
+    }
+
+    Slice getValueAt(long address) {
+        byte[] segment = getSegment(address);
+        int offset = getOffset(address);
+        return new Slice(segment, offset + KEY_OFFSET + (char) CHAR.get(segment, offset + KEY_LENGTH_OFFSET), (char)
+                CHAR.get(segment, offset + VALUE_LENGTH_OFFSET));
+    }
+
+    private boolean isCloseToEviction(long address) {
+        return nextAddress - address > ringBytes - ringBytes / 4;
     }
 
     /** Sets the value of {@code key}, or removes the entry if it is too large. {@code value} is not part of the cache. */
@@ -176,23 +202,30 @@ final class ReadCache {
         int firstSlot = getFirstSlot(mixedHash);
         long tag = mixedHash << ADDRESS_BITS;
         for (int slot = firstSlot; slot < firstSlot + SLOTS_PER_SET; slot++) {
-            if ((slots[slot] & ~ADDRESS_MASK) == tag && hasKey(getAddress(slots[slot]), namespace, key)) {
+            if ((slots[slot] & ~ADDRESS_MASK) == tag
+                    && hasKey(getAddress(slots[slot]), namespace, key.array(), key.offset(), key.length())) {
                 return slot;
             }
         }
         return -1;
     }
 
-    private boolean hasKey(long address, int namespace, Slice key) {
+    private boolean hasKey(long address, int namespace, byte[] key, int keyOffset, int keyLength) {
         if (address < oldestAddress) {
             return false;
         }
         byte[] segment = getSegment(address);
         int offset = getOffset(address);
+        if ((int) INT.get(segment, offset) != namespace
+                || (char) CHAR.get(segment, offset + KEY_LENGTH_OFFSET) != keyLength) {
+            return false;
+        }
         int keyStart = offset + KEY_OFFSET;
-        int keyEnd = keyStart + (char) CHAR.get(segment, offset + KEY_LENGTH_OFFSET);
-        return (int) INT.get(segment, offset) == namespace
-                && Arrays.equals(segment, keyStart, keyEnd, key.array(), key.offset(), key.offset() + key.length());
+        if (keyLength < Long.BYTES && keyStart <= segment.length - Long.BYTES && keyOffset <= key.length - Long.BYTES) {
+            long difference = (long) LONG.get(segment, keyStart) ^ (long) LONG.get(key, keyOffset);
+            return (difference & ((1L << (Byte.SIZE * keyLength)) - 1)) == 0;
+        }
+        return Arrays.equals(segment, keyStart, keyStart + keyLength, key, keyOffset, keyOffset + keyLength);
     }
 
     private int chooseVictimSlot(long mixedHash) {
@@ -254,7 +287,8 @@ final class ReadCache {
     }
 
     private int getFirstSlot(long mixedHash) {
-        return (int) Math.unsignedMultiplyHigh(mixedHash, slots.length / SLOTS_PER_SET) * SLOTS_PER_SET;
+        return PADDING_SLOT_COUNT
+                + (int) Math.unsignedMultiplyHigh(mixedHash, slots.length / SLOTS_PER_SET) * SLOTS_PER_SET;
     }
 
     private static long getAddress(long slotContents) {
@@ -262,7 +296,9 @@ final class ReadCache {
     }
 
     private int getSegmentIndex(long address) {
-        return (int) (address >> segmentBits) % segments.length;
+        long number = address >> segmentBits;
+        // The remainder by the segment count, without a division.
+        return (int) Math.unsignedMultiplyHigh(number * segmentCountReciprocal, segments.length);
     }
 
     private byte[] getSegment(long address) {

@@ -61,7 +61,7 @@ final class VersionedStore {
 
     /** Returns the newest row, claim or {@link AdjacencyHead} of a group, loading it on a miss. Empty means absent. */
     Slice getNewestGroup(Slice groupKey) {
-        lookupCount++;
+        countLookup();
         Slice cached = cache.get(groupKey);
         if (cached != null) {
             return cached;
@@ -92,7 +92,7 @@ final class VersionedStore {
 
     /** Returns the row or claim {@code key} at {@code timestamp}. Empty means absent. */
     Slice getValue(Slice key, long timestamp) {
-        if (mayHaveChangeAfter(key, timestamp)) {
+        if (mayHaveChangeAfter(layout.getHeader(key.array()), timestamp)) {
             NavigableMap<byte[], byte @Nullable []> undone = undoGroup(key.toByteArray(), timestamp);
             if (!undone.isEmpty()) {
                 byte[] value = undone.firstEntry().getValue();
@@ -102,8 +102,9 @@ final class VersionedStore {
         return getNewestGroup(key);
     }
 
-    boolean mayHaveChangeAfter(Slice groupKey, long timestamp) {
-        return log.hasChangeAfter(layout.getBucket(groupKey.array()), timestamp);
+    /** {@code header} is the {@link KeyLayout#getHeader} of a group. */
+    boolean mayHaveChangeAfter(long header, long timestamp) {
+        return log.hasChangeAfter(KeyLayout.getBucket(header), timestamp);
     }
 
     /** Returns the values at {@code timestamp} of the keys of a group that changed after it. */
@@ -192,6 +193,10 @@ final class VersionedStore {
     void markWritten(DirtyState state) {
         writtenAddress = Math.max(writtenAddress, state.getEndAddress());
         writtenBytes = Math.max(writtenBytes, state.getAppendedBytes());
+    }
+
+    void countLookup() {
+        lookupCount++;
     }
 
     void countMiss(byte[] groupKey, byte[] loaded) {

@@ -38,7 +38,7 @@ final class VertexMatcher {
 
     private static boolean hasMatchingValue(ByteReader values, PropertyFilter filter) {
         for (int remaining = values.readVarInt(); remaining > 0; remaining--) {
-            if (filter.testValue(PropertyValue.CODEC.decode(values).value())) {
+            if (filter.testValue(PropertyValue.readValue(values))) {
                 return true;
             }
         }

@@ -6,6 +6,7 @@ import io.stratagraph.model.codec.ByteReader;
 import io.stratagraph.model.codec.ByteWriter;
 import io.stratagraph.model.graph.PropertyValue;
 import io.stratagraph.model.graph.VertexRecord;
+import io.stratagraph.protocol.storage.VertexAnswers;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -67,6 +68,21 @@ final class VertexRow {
         return new VertexRecord(id, label, properties);
     }
 
+    /** Like {@link #decode}, to the format of {@link VertexAnswers}. {@code keys} are encoded names. */
+    static void writeAnswer(Slice row, NameDictionary names, byte @Nullable [][] keys, ByteWriter output) {
+        ByteReader reader = row.newReader();
+        names.copyName(reader, output);
+        VertexRow fields = new VertexRow(reader);
+        while ((keys == null || keys.length > 0) && fields.nextField()) {
+            if (keys == null || NameDictionary.isAcceptedAt(row.array(), fields.fieldOffset, keys)) {
+                output.writeBoolean(true);
+                names.copyName(fields.newReaderAt(fields.fieldOffset), output);
+                output.writeRaw(row.array(), fields.valuesOffset, reader.getPosition() - fields.valuesOffset);
+            }
+        }
+        output.writeBoolean(false);
+    }
+
     /** Returns {@code row} with the field of {@code delta} replaced, unless the stored field is newer. */
     static byte[] applyDelta(Slice row, byte[] delta) {
         ByteReader nameReader = new ByteReader(delta);
@@ -108,7 +124,7 @@ final class VertexRow {
     }
 
     List<PropertyValue> decodeValues() {
-        return newValuesReader().readList(PropertyValue.CODEC);
+        return PropertyValue.readList(newValuesReader());
     }
 
     private boolean nextField() {

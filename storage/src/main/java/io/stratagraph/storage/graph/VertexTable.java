@@ -8,10 +8,8 @@ import io.stratagraph.model.graph.IntentRecord;
 import io.stratagraph.model.graph.Mutation;
 import io.stratagraph.model.graph.PropertyValue;
 import io.stratagraph.model.graph.VertexRecord;
-import io.stratagraph.model.query.VertexQuery;
 import io.stratagraph.model.schema.IndexDefinition;
 import io.stratagraph.model.schema.Schema;
-import io.stratagraph.protocol.storage.ReadResult;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -19,7 +17,7 @@ import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 
-/** Writes, reads and validates the vertex rows of one partition, and derives their intent records. */
+/** Writes and validates the vertex rows of one partition, and derives their intent records. */
 final class VertexTable {
     private final VersionedStore store;
     private final KeyLayout layout;
@@ -109,23 +107,6 @@ final class VertexTable {
             byte[] delta = change.copyDelta();
             return delta == null || isRead.test(names.read(new ByteReader(delta)));
         });
-    }
-
-    ReadResult.Vertices read(VertexQuery query, List<ElementId> ids, long timestamp) {
-        VertexMatcher matcher = new VertexMatcher(query, names);
-        byte[] matches = new byte[ids.size()];
-        List<VertexRecord> records = new ArrayList<>();
-        for (int index = 0; index < matches.length; index++) {
-            layout.writeGroupKey(keyWriter, KeySpace.VERTEX, ids.get(index));
-            Slice row = store.getValue(Slice.of(keyWriter), timestamp);
-            if (matcher.matches(row)) {
-                matches[index] = 1;
-                if (query.returnsRecord()) {
-                    records.add(VertexRow.decode(ids.get(index), row, names, query.propertyKeys()));
-                }
-            }
-        }
-        return new ReadResult.Vertices(matches, records);
     }
 
     /** Emits every posting of {@code vertex} in {@code indexes} as live or as retired. */

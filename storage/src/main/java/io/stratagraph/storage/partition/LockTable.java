@@ -19,10 +19,14 @@ import org.jspecify.annotations.Nullable;
  * new leader builds it from the prepare records.
  */
 final class LockTable {
+    private static final int WRITER_COUNTER_COUNT = 1024;
 
     private final Long2ObjectMap<PendingTransaction> transactions = new Long2ObjectLinkedOpenHashMap<>();
 
     private final Map<Object, KeyLocks> locksByKey = new HashMap<>();
+
+    /** Counts the footprints that write, by the low bits of their key's hash code. */
+    private final int[] writerCounts = new int[WRITER_COUNTER_COUNT];
 
     private final BiFunction<ReadOperation.Adjacency, Long, Predicate<EdgeRecord>> pastLimitFactory;
 
@@ -37,6 +41,7 @@ final class LockTable {
         for (Footprint footprint : transaction.footprints) {
             footprint.setOwner(transaction);
             locksByKey.computeIfAbsent(footprint.key, _ -> new KeyLocks()).add(footprint);
+            countWriter(footprint, 1);
         }
     }
 
@@ -45,6 +50,7 @@ final class LockTable {
         for (Footprint footprint : transaction.footprints) {
             KeyLocks locks = Objects.requireNonNull(locksByKey.get(footprint.key));
             locks.remove(footprint);
+            countWriter(footprint, -1);
             if (locks.isEmpty()) {
                 locksByKey.remove(footprint.key);
             }
@@ -72,6 +78,11 @@ final class LockTable {
             }
         }
         return null;
+    }
+
+    /** Returns false if no transaction writes a key whose hash code is {@code keyHash}. */
+    boolean mayHaveWriter(int keyHash) {
+        return writerCounts[keyHash & (WRITER_COUNTER_COUNT - 1)] > 0;
     }
 
     /** Returns a transaction whose commit could change the result of {@code operation}, or null. */
@@ -111,6 +122,12 @@ final class LockTable {
             }
         }
         return null;
+    }
+
+    private void countWriter(Footprint footprint, int delta) {
+        if (footprint.getWriteKinds() != 0) {
+            writerCounts[footprint.key.hashCode() & (WRITER_COUNTER_COUNT - 1)] += delta;
+        }
     }
 
     private @Nullable PendingTransaction findWriter(

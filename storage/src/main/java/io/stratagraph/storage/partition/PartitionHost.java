@@ -128,16 +128,12 @@ public final class PartitionHost implements AutoCloseable {
     /** Counts a request for {@code partition}, and returns its leader if that is on this node. */
     @Nullable
     PartitionLeader findLeader(int partition) {
-        return findLeader(partition, 1);
-    }
 
-    @Nullable
-    PartitionLeader findLeader(int partition, int requestCount) {
         PartitionReplica replica = replicas.get(partition);
         if (replica == null) {
             return null;
         }
-        replica.requestCount += requestCount;
+        replica.requestCount++;
         return replica.getLeader();
     }
 

@@ -40,7 +40,7 @@ final class PartitionReplica implements StateMachine {
     private @Nullable PartitionLeader leader;
     private long durableAppliedIndex;
 
-    /** Counted by {@link PartitionHost}, for balancing leaders by load. */
+    /** Counted by the request handlers, for balancing leaders by load. */
     long requestCount;
 
     private int installCount;

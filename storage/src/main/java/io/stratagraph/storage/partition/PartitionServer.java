@@ -12,6 +12,7 @@ import io.stratagraph.protocol.index.PostingScanResponse;
 import io.stratagraph.protocol.index.PullRequest;
 import io.stratagraph.protocol.index.PullResponse;
 import io.stratagraph.protocol.storage.ReadBatch;
+import io.stratagraph.protocol.storage.ReadBatchResponse;
 import io.stratagraph.protocol.storage.ReadRequest;
 import io.stratagraph.protocol.storage.ReadResult;
 import io.stratagraph.protocol.storage.StorageMethods;
@@ -33,7 +34,6 @@ final class PartitionServer {
 
     private final PartitionHost host;
     private final SnapshotScans scans;
-    private final ReadBatch.Decoder batchDecoder = new ReadBatch.Decoder();
 
     PartitionServer(PartitionHost host, SnapshotScans scans) {
         this.host = host;
@@ -46,7 +46,7 @@ final class PartitionServer {
         rpc.register(TransactionMethods.ACQUIRE_ADVISORY_LOCK, (_, lock) -> advisoryLocks.acquire(lock));
         rpc.registerOneWay(TransactionMethods.RELEASE_ADVISORY_LOCK, (_, lock) -> advisoryLocks.release(lock));
         rpc.register(StorageMethods.READ, (_, request) -> read(request));
-        rpc.register(StorageMethods.READ_BATCH, (_, batch) -> readBatch(batch).thenApply(ReadBatch.Response::new));
+        rpc.register(StorageMethods.READ_BATCH, (_, batch) -> readBatch(batch));
         rpc.register(
                 TransactionMethods.PREPARE,
                 (peer, request) -> callLeader(
@@ -79,12 +79,13 @@ final class PartitionServer {
                 : leader.reads.read(request.operation(), request.readTimestamp());
     }
 
-    private CompletableFuture<List<ReadResult>> readBatch(ReadBatch batch) {
-        List<ReadRequest> reads = batchDecoder.decodeReads(batch);
-        PartitionLeader leader = host.findLeader(batch.partition(), reads.size());
-        return leader == null
-                ? completedFuture(List.of(new ReadResult.NotLeader(host.getLeaderHint(batch.partition()))))
-                : leader.reads.readBatch(reads);
+    private CompletableFuture<ReadBatchResponse> readBatch(ReadBatch batch) {
+        PartitionReplica replica = host.findReplica(batch.partition());
+        PartitionLeader leader = replica == null ? null : replica.getLeader();
+        return replica == null || leader == null
+                ? completedFuture(ReadBatchResponse.encodeResults(
+                        List.of(new ReadResult.NotLeader(host.getLeaderHint(batch.partition())))))
+                : leader.reads.readBatch(batch.reads(), readCount -> replica.requestCount += readCount);
     }
 
     private CompletableFuture<TransactionStatus> callLeader(

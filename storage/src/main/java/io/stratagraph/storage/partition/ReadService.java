@@ -2,15 +2,19 @@ package io.stratagraph.storage.partition;
 
 import io.stratagraph.model.ErrorCode;
 import io.stratagraph.model.StratagraphException;
+import io.stratagraph.model.codec.ByteWriter;
+import io.stratagraph.protocol.storage.ReadBatchDecoder;
+import io.stratagraph.protocol.storage.ReadBatchResponse;
 import io.stratagraph.protocol.storage.ReadOperation;
 import io.stratagraph.protocol.storage.ReadRequest;
 import io.stratagraph.protocol.storage.ReadResult;
 import io.stratagraph.runtime.Futures;
+import io.stratagraph.storage.graph.BatchReader;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.IntConsumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -20,12 +24,14 @@ import org.jspecify.annotations.Nullable;
  */
 final class ReadService {
     private static final int MAX_BLOCKED_READ_COUNT = 16_384;
+    private static final int MAX_RETAINED_BYTES = 64 << 10;
 
     /** Longer than a failover of another participant plus the recovery of its transactions. */
     private static final long MAX_BLOCKED_NANOS = TimeUnit.SECONDS.toNanos(2);
 
     private final LeaderTerm term;
     private final PartitionMetrics metrics;
+    private ByteWriter output = new ByteWriter();
     private int blockedReadCount;
 
     ReadService(LeaderTerm term) {
@@ -48,38 +54,75 @@ final class ReadService {
 
     /**
      * Serves the {@code reads} that need not wait, and defers the others. The batch waits for cache misses only if they
-     * affect half of it, and for a pending write only if it has no other read.
+     * affect half of it, and for a pending write only if it has no other read. {@code readCounter} receives the number of reads.
      */
-    CompletableFuture<List<ReadResult>> readBatch(List<ReadRequest> reads) {
-        boolean[] isCached = term.state.getGraph().probe(reads);
-        int missCount = 0;
-        for (boolean isReadCached : isCached) {
-            missCount += isReadCached ? 0 : 1;
+    CompletableFuture<ReadBatchResponse> readBatch(byte[] reads, IntConsumer readCounter) {
+        BatchReader reader = term.state.getGraph().getBatchReader();
+        ReadBatchDecoder<?> batch = reader.openBatch(reads);
+        int readCount = batch.getReadCount();
+        readCounter.accept(readCount);
+        if (2 * countMisses(reader, readCount) >= readCount || (readCount == 1 && !admitRead(batch, 0))) {
+            return waitAndReadBatch(batch);
         }
-        ReadResult[] results = new ReadResult[reads.size()];
-        List<CompletableFuture<ReadResult>> loads = new ArrayList<>(0);
+        output.truncate(0);
         int servedCount = 0;
         int servedKeyCount = 0;
-        for (int index = 0; index < results.length; index++) {
-            ReadOperation operation = reads.get(index).operation();
-            long readTimestamp = reads.get(index).readTimestamp();
-            boolean isStable = admitRead(operation, readTimestamp);
-            if (isStable && isCached[index]) {
-                results[index] = readNow(operation, readTimestamp);
+        for (int read = 0; read < readCount; read++) {
+            if (admitRead(batch, read) && reader.isCached(read)) {
+                writeAnswers(reader, read);
                 servedCount++;
-                servedKeyCount += operation.getKeys().size();
-            } else if (isStable ? 2 * missCount >= results.length : results.length == 1) {
-                int resultIndex = index;
-                loads.add(read(operation, readTimestamp).thenApply(result -> results[resultIndex] = result));
+                servedKeyCount += batch.getFirstKey(read + 1) - batch.getFirstKey(read);
             } else {
-                results[index] = new ReadResult.Deferred();
+                ReadBatchResponse.writeResult(output, new ReadResult.Deferred());
             }
         }
         metrics.reads.increment(servedCount);
         metrics.readKeys.increment(servedKeyCount);
-        return loads.isEmpty()
-                ? CompletableFuture.completedFuture(Arrays.asList(results))
-                : Futures.collectAll(loads).thenApply(_ -> Arrays.asList(results));
+        ReadBatchResponse response = new ReadBatchResponse(output.toByteArray());
+        if (output.getSize() > MAX_RETAINED_BYTES) {
+            output = new ByteWriter();
+        }
+        return CompletableFuture.completedFuture(response);
+    }
+
+    private static int countMisses(BatchReader reader, int readCount) {
+        int missCount = 0;
+        for (int read = 0; read < readCount; read++) {
+            missCount += reader.isCached(read) ? 0 : 1;
+        }
+        return missCount;
+    }
+
+    private void writeAnswers(BatchReader reader, int read) {
+        int resultOffset = output.getSize();
+        try {
+            int answersOffset = ReadBatchResponse.beginAnswers(output);
+            reader.writeAnswers(read, output);
+            ReadBatchResponse.endAnswers(output, answersOffset);
+        } catch (StratagraphException e) {
+            output.truncate(resultOffset);
+            ReadBatchResponse.writeResult(output, refuse(e));
+        }
+    }
+
+    private CompletableFuture<ReadBatchResponse> waitAndReadBatch(ReadBatchDecoder<?> batch) {
+        // Every request is taken from the batch first, since a read replaces the batch.
+        List<@Nullable ReadRequest> requests = new ArrayList<>();
+        for (int read = 0; read < batch.getReadCount(); read++) {
+            requests.add(
+                    batch.getReadCount() == 1 || admitRead(batch, read)
+                            ? new ReadRequest(
+                                    term.state.getPartition(), batch.getTimestamp(read), batch.createOperation(read))
+                            : null);
+        }
+        List<CompletableFuture<ReadResult>> results = new ArrayList<>();
+        for (ReadRequest request : requests) {
+            results.add(
+                    request == null
+                            ? CompletableFuture.completedFuture(new ReadResult.Deferred())
+                            : read(request.operation(), request.readTimestamp()));
+        }
+        return Futures.collectAll(results).thenApply(ReadBatchResponse::encodeResults);
     }
 
     /**
@@ -145,7 +188,25 @@ final class ReadService {
 
     /** Registers a read, and returns whether it can be answered without waiting. */
     private boolean admitRead(ReadOperation operation, long readTimestamp) {
-        return term.clock.admitRead(readTimestamp) && term.locks.findBlockingWriter(operation, readTimestamp) == null;
+        return term.clock.admitRead(readTimestamp) && !isBlocked(operation, readTimestamp);
+    }
+
+    private boolean admitRead(ReadBatchDecoder<?> batch, int read) {
+        long readTimestamp = batch.getTimestamp(read);
+        if (!term.clock.admitRead(readTimestamp)) {
+            return false;
+        }
+        for (int key = batch.getFirstKey(read), endKey = batch.getFirstKey(read + 1); key < endKey; key++) {
+            if (term.locks.mayHaveWriter(batch.getKeyHash(key))
+                    && isBlocked(batch.createOperation(read, key, key + 1), readTimestamp)) {
+                return false;
+            }
+        }
+        return true;
+    }
+
+    private boolean isBlocked(ReadOperation operation, long readTimestamp) {
+        return term.locks.findBlockingWriter(operation, readTimestamp) != null;
     }
 
     private CompletableFuture<ReadResult> loadAndRead(ReadOperation operation, long readTimestamp) {
@@ -162,9 +223,13 @@ final class ReadService {
         try {
             return term.state.getGraph().read(operation, readTimestamp);
         } catch (StratagraphException e) {
-            metrics.refusedReads.increment();
-            return new ReadResult.Refused(e.getCode(), e.getDetail());
+            return refuse(e);
         }
+    }
+
+    private ReadResult refuse(StratagraphException error) {
+        metrics.refusedReads.increment();
+        return new ReadResult.Refused(error.getCode(), error.getDetail());
     }
 
     private ReadResult refuse(String cause) {

@@ -3,6 +3,7 @@ package io.stratagraph.storage.graph;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.stratagraph.model.ElementId;
+import io.stratagraph.model.codec.Codecs;
 import io.stratagraph.model.graph.Direction;
 import io.stratagraph.model.graph.EdgeKey;
 import io.stratagraph.model.graph.EdgeRecord;
@@ -15,6 +16,7 @@ import io.stratagraph.model.query.VertexQuery;
 import io.stratagraph.model.value.GremlinValues;
 import io.stratagraph.protocol.storage.ReadOperation;
 import io.stratagraph.protocol.storage.ReadResult;
+import io.stratagraph.storage.AnswerDecoder;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashSet;
@@ -28,11 +30,11 @@ import java.util.stream.Collectors;
 record SnapshotChecker(ReferenceGraph expected, RandomGraphData data) {
     void checkPointReads(Function<ReadOperation, ReadResult> reader) {
         VertexQuery query = data.createVertexQuery();
-        ReadResult.Vertices result =
-                (ReadResult.Vertices) reader.apply(new ReadOperation.Vertices(query, RandomGraphData.IDS));
-        assertThat(result.records()).containsExactlyInAnyOrderElementsOf(selectVertices(query));
-        ReadResult.Claims claims = (ReadResult.Claims) reader.apply(new ReadOperation.Claims(RandomGraphData.CLAIMS));
-        assertThat(claims.values())
+        ReadResult result = reader.apply(new ReadOperation.Vertices(query, RandomGraphData.IDS));
+        assertThat(AnswerDecoder.decodeVertices(result, RandomGraphData.IDS))
+                .containsExactlyInAnyOrderElementsOf(selectVertices(query));
+        ReadResult claims = reader.apply(new ReadOperation.Claims(RandomGraphData.CLAIMS));
+        assertThat(AnswerDecoder.decodeAnswers(claims, Codecs.forType(byte[].class)))
                 .containsExactlyElementsOf(RandomGraphData.CLAIMS.stream()
                         .map(key -> expected.claims.getOrDefault(key, new byte[0]))
                         .toList());

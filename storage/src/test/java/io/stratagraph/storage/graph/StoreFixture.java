@@ -14,6 +14,7 @@ import io.stratagraph.protocol.storage.ReadResult;
 import io.stratagraph.runtime.NodeRuntime;
 import io.stratagraph.runtime.WriteBatch;
 import io.stratagraph.simulation.Simulation;
+import io.stratagraph.storage.AnswerDecoder;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -72,7 +73,7 @@ final class StoreFixture {
 
     AdjacencyPage readPage(AdjacencyQuery query, ElementId vertex, byte[] cursor, long timestamp) {
         ReadResult result = graph.read(new ReadOperation.Adjacency(query, List.of(vertex), cursor), timestamp);
-        return ((ReadResult.Adjacency) result).pages().getFirst();
+        return AnswerDecoder.decodeAnswers(result, AdjacencyPage.CODEC).getFirst();
     }
 
     /** Returns all pages as one, and runs {@code betweenPages} after each but the last. */

@@ -63,7 +63,7 @@ class IsolationTest {
 
         assertThat(client.read(first, before)).isEqualTo(10L);
         assertThat(cluster.await(client.startRead(first, VertexQuery.LABEL, client.getTimestamp())))
-                .isInstanceOf(ReadResult.Vertices.class);
+                .isInstanceOf(ReadResult.Answers.class);
     }
 
     /** TiKV 8468: a new leader did not know its predecessor's highest read timestamp. */
@@ -120,7 +120,7 @@ class IsolationTest {
         cluster.runForMillis(10);
         deposed.resume();
 
-        assertThat(cluster.await(read)).isNotInstanceOf(ReadResult.Vertices.class);
+        assertThat(cluster.await(read)).isNotInstanceOf(ReadResult.Answers.class);
     }
 
     @Test

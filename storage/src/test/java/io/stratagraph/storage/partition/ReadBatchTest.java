@@ -9,12 +9,14 @@ import io.stratagraph.model.graph.Direction;
 import io.stratagraph.model.graph.EdgeKey;
 import io.stratagraph.model.graph.EdgeRecord;
 import io.stratagraph.model.graph.Mutation;
+import io.stratagraph.model.query.AdjacencyPage;
 import io.stratagraph.model.query.AdjacencyQuery;
 import io.stratagraph.model.query.VertexQuery;
 import io.stratagraph.protocol.storage.ReadOperation;
 import io.stratagraph.protocol.storage.ReadResult;
 import io.stratagraph.protocol.transaction.TransactionKey;
 import io.stratagraph.protocol.transaction.TransactionStatus;
+import io.stratagraph.storage.AnswerDecoder;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -68,8 +70,11 @@ class ReadBatchTest {
 
         assertThat(three).isNotDone();
         assertThat(four).isNotDone();
-        ReadResult.Adjacency result = (ReadResult.Adjacency) cluster.await(two).getFirst();
-        assertThat(result.pages().getFirst().neighbors()).containsExactly(ElementId.of(100), ElementId.of(200));
+        ReadResult result = cluster.await(two).getFirst();
+        assertThat(AnswerDecoder.decodeAnswers(result, AdjacencyPage.CODEC)
+                        .getFirst()
+                        .neighbors())
+                .containsExactly(ElementId.of(100), ElementId.of(200));
     }
 
     private Mutation addEdge(long target) {

@@ -14,6 +14,7 @@ import io.stratagraph.protocol.cluster.ClusterView;
 import io.stratagraph.protocol.cluster.MetadataProtocol;
 import io.stratagraph.protocol.cluster.NodeRole;
 import io.stratagraph.protocol.storage.ReadBatch;
+import io.stratagraph.protocol.storage.ReadBatchResponse;
 import io.stratagraph.protocol.storage.ReadOperation;
 import io.stratagraph.protocol.storage.ReadRequest;
 import io.stratagraph.protocol.storage.ReadResult;
@@ -32,6 +33,7 @@ import io.stratagraph.runtime.Futures;
 import io.stratagraph.runtime.NodeRuntime;
 import io.stratagraph.runtime.RpcMethod;
 import io.stratagraph.simulation.SimulatedNode;
+import io.stratagraph.storage.AnswerDecoder;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -77,8 +79,8 @@ final class StorageClient {
 
     /** Returns the value of the single vertex of {@code result}, or null if it does not exist. */
     static Long extractValue(ReadResult result) {
-        assertThat(result).isInstanceOf(ReadResult.Vertices.class);
-        List<VertexRecord> records = ((ReadResult.Vertices) result).records();
+
+        List<VertexRecord> records = AnswerDecoder.decodeVertices(result, List.of(ElementId.of(0)));
         return records.isEmpty()
                 ? null
                 : (Long) records.getFirst().getValues(KEY).getFirst().value();
@@ -160,8 +162,8 @@ final class StorageClient {
                         StorageMethods.READ_BATCH,
                         batch,
                         getDeadlineNanos(),
-                        response -> response.results().getFirst().toRedirect())
-                .thenApply(ReadBatch.Response::results));
+                        response -> response.decodeResults().getFirst().toRedirect())
+                .thenApply(ReadBatchResponse::decodeResults));
     }
 
     /** Calls one node, whether it leads or not. */

@@ -30,6 +30,7 @@ import io.stratagraph.runtime.NodeAddress;
 import io.stratagraph.runtime.NodeRuntime;
 import io.stratagraph.simulation.SimulatedNode;
 import io.stratagraph.simulation.Simulation;
+import io.stratagraph.storage.AnswerDecoder;
 import io.stratagraph.storage.StorageNode;
 import io.stratagraph.storage.partition.PartitionOptions;
 import java.time.Duration;
@@ -169,7 +170,7 @@ final class ElasticCluster {
                     new ReadRequest(partition, timestamp, new ReadOperation.Vertices(VertexQuery.WHOLE, ids));
             ReadResult result = simulation.await(view.getRouter()
                     .callLeader(partition, StorageMethods.READ, request, getDeadlineNanos(), ReadResult::toRedirect));
-            assertThat(((ReadResult.Vertices) result).records()).hasSameSizeAs(ids);
+            assertThat(AnswerDecoder.decodeVertices(result, ids)).hasSameSizeAs(ids);
         });
     }
 

@@ -1,0 +1,157 @@
+package io.stratagraph.protocol.storage;
+
+import io.stratagraph.model.ElementId;
+import io.stratagraph.model.codec.ByteReader;
+import io.stratagraph.model.codec.Codec;
+import io.stratagraph.model.graph.ClaimKey;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.List;
+import java.util.function.Function;
+import java.util.zip.CRC32C;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Locates the reads and keys of one {@link ReadBatch} at a time, and creates no object for either. The keys of all
+ * reads are numbered consecutively. Not thread-safe.
+ *
+ * @param <T> what the caller compiles a template to; the results for the short templates seen last are kept
+ */
+public final class ReadBatchDecoder<T> {
+    private static final int TEMPLATE_COUNT = 256;
+    private static final int MAX_TEMPLATE_BYTES = 256;
+    private static final int INITIAL_CAPACITY = 64;
+
+    private record Template<T>(byte[] bytes, ReadOperation operation, T compiled) {}
+
+    private final Function<ReadOperation, T> compiler;
+    private final CRC32C checksum = new CRC32C();
+    private final List<@Nullable Template<T>> knownTemplates =
+            new ArrayList<>(Collections.nCopies(TEMPLATE_COUNT, null));
+
+    private byte[] bytes = new byte[0];
+    private final List<Template<T>> templates = new ArrayList<>();
+    private long[] timestamps = new long[INITIAL_CAPACITY];
+
+    /** Read {@code i} has the keys from {@code firstKeys[i]} to {@code firstKeys[i + 1] - 1}. */
+    private int[] firstKeys = new int[INITIAL_CAPACITY + 1];
+
+    private int[] keyOffsets = new int[INITIAL_CAPACITY];
+    private int[] keyLengths = new int[INITIAL_CAPACITY];
+    private int[] keyHashes = new int[INITIAL_CAPACITY];
+
+    public ReadBatchDecoder(Function<ReadOperation, T> compiler) {
+        this.compiler = compiler;
+    }
+
+    /** Replaces the current batch by the one with {@code reads}. */
+    public void decodeReads(byte[] reads) {
+        bytes = reads;
+        templates.clear();
+        int key = 0;
+        for (ByteReader reader = new ByteReader(reads); reader.hasRemaining(); ) {
+            long timestamp = reader.readLong();
+            Template<T> template = readTemplate(reader);
+            int endKey = key + reader.readCount();
+            addRead(timestamp, template, endKey);
+            boolean hasClaims = template.operation instanceof ReadOperation.Claims;
+            for (; key < endKey; key++) {
+                keyOffsets[key] = reader.getPosition();
+                keyHashes[key] =
+                        hasClaims ? ClaimKey.CODEC.decode(reader).hashCode() : (int) ElementId.readHash(reader);
+                keyLengths[key] = reader.getPosition() - keyOffsets[key];
+            }
+        }
+    }
+
+    /** Compiles every template again when it is next used. */
+    public void forgetTemplates() {
+        Collections.fill(knownTemplates, null);
+    }
+
+    public int getReadCount() {
+        return templates.size();
+    }
+
+    public long getTimestamp(int read) {
+        return timestamps[read];
+    }
+
+    public T getCompiledTemplate(int read) {
+        return templates.get(read).compiled;
+    }
+
+    /** Returns the number of the first key of {@code read}, or the count of all keys for {@link #getReadCount}. */
+    public int getFirstKey(int read) {
+        return firstKeys[read];
+    }
+
+    /** Returns the array that holds the encoded keys. */
+    public byte[] getBytes() {
+        return bytes;
+    }
+
+    public int getKeyOffset(int key) {
+        return keyOffsets[key];
+    }
+
+    public int getKeyLength(int key) {
+        return keyLengths[key];
+    }
+
+    /** Returns the hash code of the {@link ElementId} or {@link ClaimKey}. */
+    public int getKeyHash(int key) {
+        return keyHashes[key];
+    }
+
+    public ReadOperation createOperation(int read) {
+        return createOperation(read, firstKeys[read], firstKeys[read + 1]);
+    }
+
+    /** Returns {@code read} with only its keys from {@code firstKey} to {@code endKey - 1}. */
+    public ReadOperation createOperation(int read, int firstKey, int endKey) {
+        ReadOperation template = templates.get(read).operation;
+        Codec<?> codec = template instanceof ReadOperation.Claims ? ClaimKey.CODEC : ElementId.CODEC;
+        List<Object> keys = new ArrayList<>(endKey - firstKey);
+        for (int key = firstKey; key < endKey; key++) {
+            keys.add(codec.decode(new ByteReader(bytes, keyOffsets[key], keyLengths[key])));
+        }
+        return template.withKeys(keys);
+    }
+
+    private void addRead(long timestamp, Template<T> template, int endKey) {
+        int read = templates.size();
+        if (read == timestamps.length) {
+            timestamps = Arrays.copyOf(timestamps, 2 * read);
+            firstKeys = Arrays.copyOf(firstKeys, 2 * read + 1);
+        }
+        if (endKey > keyOffsets.length) {
+            keyOffsets = Arrays.copyOf(keyOffsets, 2 * endKey);
+            keyLengths = Arrays.copyOf(keyLengths, 2 * endKey);
+            keyHashes = Arrays.copyOf(keyHashes, 2 * endKey);
+        }
+        templates.add(template);
+        timestamps[read] = timestamp;
+        firstKeys[read + 1] = endKey;
+    }
+
+    private Template<T> readTemplate(ByteReader reader) {
+        int length = reader.readVarInt();
+        int start = reader.skip(length);
+        checksum.reset();
+        checksum.update(bytes, start, length);
+        int index = (int) checksum.getValue() & (TEMPLATE_COUNT - 1);
+        Template<T> known = knownTemplates.get(index);
+        if (known != null && Arrays.equals(known.bytes, 0, known.bytes.length, bytes, start, start + length)) {
+            return known;
+        }
+        byte[] encoded = Arrays.copyOfRange(bytes, start, start + length);
+        ReadOperation operation = ReadBatch.OPERATION_CODEC.fromBytes(encoded);
+        Template<T> template = new Template<>(encoded, operation, compiler.apply(operation));
+        if (length <= MAX_TEMPLATE_BYTES) {
+            knownTemplates.set(index, template);
+        }
+        return template;
+    }
+}
