@@ -38,6 +38,12 @@ final class IntentPuller {
     private static final long ROUND_DELAY_PER_SEARCH_NANOS = TimeUnit.MICROSECONDS.toNanos(750);
 
     private static final long MAX_ROUND_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(3);
+
+    /**
+     * The delay falls by at most this per round. A short delay gathers few searches, so without memory one sparse round
+     * would start a series of them; see journal/search-and-request-costs.md.
+     */
+    private static final long ROUND_DELAY_DECREMENT_NANOS = TimeUnit.MICROSECONDS.toNanos(50);
     private static final long FIRST_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
     private static final long TIMEOUT_INCREMENT_NANOS = TimeUnit.MILLISECONDS.toNanos(25);
     private static final long LEASE_RETRY_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
@@ -79,6 +85,7 @@ final class IntentPuller {
 
     private long requiredTimestamp;
     private int searchCountSinceRound;
+    private long roundDelayNanos;
     private long nextRoundNanos;
     private boolean roundScheduled;
     private long pollIntervalNanos = MIN_POLL_INTERVAL_NANOS;
@@ -168,8 +175,11 @@ final class IntentPuller {
         if (!sourcesByNode.isEmpty()) {
             sourcesByNode.forEach(this::pull);
             if (searchCountSinceRound > 0) {
-                nextRoundNanos = loop.getNanos()
-                        + Math.min((searchCountSinceRound - 1) * ROUND_DELAY_PER_SEARCH_NANOS, MAX_ROUND_DELAY_NANOS);
+                roundDelayNanos = Math.clamp(
+                        (searchCountSinceRound - 1) * ROUND_DELAY_PER_SEARCH_NANOS,
+                        Math.max(0, roundDelayNanos - ROUND_DELAY_DECREMENT_NANOS),
+                        MAX_ROUND_DELAY_NANOS);
+                nextRoundNanos = loop.getNanos() + roundDelayNanos;
             }
             searchCountSinceRound = 0;
         }

@@ -1,5 +1,6 @@
 package io.stratagraph.front.search;
 
+import io.stratagraph.model.Timestamps;
 import io.stratagraph.model.StratagraphException;
 import io.stratagraph.protocol.cluster.ClusterView;
 import io.stratagraph.protocol.index.IndexMethods;
@@ -23,6 +24,9 @@ import org.jspecify.annotations.Nullable;
 /**
  * Obtains a page from some replica of a shard.
  *
+ * <p>The snapshot timestamp selects the preferred replica, so all front servers prefer the same one for a short time
+ * slice. Concurrent searches then share that replica's pulls, and over several slices the replicas have equal loads.
+ *
  * <p>A replica that refuses is replaced at once, and one that is silent for several typical latencies is hedged. Either
  * is then avoided until it answers one of the copies of later searches that it is sent as probes, so no search waits
  * for a replica that is known to be slow while another one serves.
@@ -36,6 +40,9 @@ final class ShardRouter {
 
     /** A search that starts this long after the last timeout has the full one: so few do not accumulate. */
     private static final long OUTAGE_MEMORY_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+
+    /** Several pull rounds long. A replica that is overloaded in its slice delays searches by about this much. */
+    private static final long TIME_SLICE = Timestamps.fromMillis(16);
 
     private static final long MIN_HEDGE_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(8);
     private static final long MAX_HEDGE_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
@@ -97,7 +104,7 @@ final class ShardRouter {
         void startRound() {
             List<String> nodeNames =
                     view.getMap().shards().get(request.shardId()).replicas();
-            int offset = loop.getRandom().nextInt(nodeNames.size());
+            int offset = Math.floorMod(request.readTimestamp() / TIME_SLICE + request.shardId(), nodeNames.size());
             List<Replica> probes = new ArrayList<>(0);
             for (int i = 0; i < nodeNames.size(); i++) {
                 Replica replica = new Replica(request.shardId(), nodeNames.get((offset + i) % nodeNames.size()));

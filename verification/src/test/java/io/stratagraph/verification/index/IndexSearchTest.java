@@ -4,6 +4,8 @@ import static io.stratagraph.verification.index.Front.KEY;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.stratagraph.simulation.SimulatedNode;
+import java.time.Duration;
 import io.stratagraph.model.ElementId;
 import io.stratagraph.model.graph.VertexRecord;
 import io.stratagraph.model.query.Operator;
@@ -100,6 +102,27 @@ class IndexSearchTest {
 
         assertThat(orderedReadCount).isEqualTo(50);
         assertThat(searches).hasSize(1);
+    }
+
+    @Test
+    void concurrentSearchesOfAllFrontServersSharePullsAndUseBothReplicas() {
+        front.applySchema(Front.STRING_INDEX);
+        List<Front> fronts = List.of(front, cluster.addFront(false));
+        List<SimulatedNode> replicas = cluster.indexNodes.subList(0, 2);
+        long previousPullCount = countPulls(replicas);
+
+        for (int index = 0; index < 2_000; index++) {
+            fronts.get(index % 2).startFind("absent");
+            cluster.simulation.runFor(Duration.ofNanos(250_000));
+        }
+
+        // In 500 ms, a replica that served without a break would pull its two partitions every 3 ms.
+        assertThat(countPulls(replicas) - previousPullCount).isLessThan(450);
+        assertThat(replicas).allMatch(replica -> cluster.getCount(replica, "searches") > 800);
+    }
+
+    private long countPulls(List<SimulatedNode> replicas) {
+        return replicas.stream().mapToLong(replica -> cluster.getCount(replica, "pulls")).sum();
     }
 
     @Test
