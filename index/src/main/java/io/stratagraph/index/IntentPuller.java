@@ -44,6 +44,7 @@ final class IntentPuller {
      * would start a series of them; see journal/search-and-request-costs.md.
      */
     private static final long ROUND_DELAY_DECREMENT_NANOS = TimeUnit.MICROSECONDS.toNanos(50);
+
     private static final long FIRST_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
     private static final long TIMEOUT_INCREMENT_NANOS = TimeUnit.MILLISECONDS.toNanos(25);
     private static final long LEASE_RETRY_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(1);

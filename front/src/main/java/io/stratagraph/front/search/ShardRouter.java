@@ -1,7 +1,7 @@
 package io.stratagraph.front.search;
 
-import io.stratagraph.model.Timestamps;
 import io.stratagraph.model.StratagraphException;
+import io.stratagraph.model.Timestamps;
 import io.stratagraph.protocol.cluster.ClusterView;
 import io.stratagraph.protocol.index.IndexMethods;
 import io.stratagraph.protocol.index.SearchPage;

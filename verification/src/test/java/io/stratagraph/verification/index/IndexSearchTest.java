@@ -4,8 +4,6 @@ import static io.stratagraph.verification.index.Front.KEY;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.stratagraph.simulation.SimulatedNode;
-import java.time.Duration;
 import io.stratagraph.model.ElementId;
 import io.stratagraph.model.graph.VertexRecord;
 import io.stratagraph.model.query.Operator;
@@ -17,6 +15,8 @@ import io.stratagraph.model.schema.IndexType;
 import io.stratagraph.model.value.GremlinValues;
 import io.stratagraph.protocol.index.IndexMethods;
 import io.stratagraph.simulation.SimulatedMessage;
+import io.stratagraph.simulation.SimulatedNode;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -122,7 +122,9 @@ class IndexSearchTest {
     }
 
     private long countPulls(List<SimulatedNode> replicas) {
-        return replicas.stream().mapToLong(replica -> cluster.getCount(replica, "pulls")).sum();
+        return replicas.stream()
+                .mapToLong(replica -> cluster.getCount(replica, "pulls"))
+                .sum();
     }
 
     @Test
