@@ -13,6 +13,7 @@ public record NodeStatus(boolean ready, List<Replica> replicas, long indexLag, L
     /**
      * One Raft replica.
      *
+     * @param voter whether the newest configuration in its own log lists it as a voter
      * @param awaitedVoters without a leader, the voters that do not answer
      * @param settled on the leader, whether the committed configuration is exactly the placement's targets
      * @param requestRate the requests per second that it serves as leader
@@ -21,6 +22,7 @@ public record NodeStatus(boolean ready, List<Replica> replicas, long indexLag, L
             int partition,
             boolean leader,
             boolean active,
+            boolean voter,
             List<String> awaitedVoters,
             boolean settled,
             long requestRate) {}

@@ -158,7 +158,7 @@ final class MetadataLeader {
         if (report != null && !report.isUp() && !isDown) {
             throw StratagraphException.retryable("It is not yet known whether node=%s runs".formatted(nodeName));
         }
-        ClusterMap next = Decommissions.decommissionNode(map, nodeName, isDown);
+        ClusterMap next = Decommissions.decommissionNode(map, nodeName, isDown, placement::findStatus);
         return next.equals(map)
                 ? CompletableFuture.completedFuture(Decommissions.describeProgress(map, nodeName))
                 : replaceMap(map, next).thenCompose(ignored -> advanceDecommission(nodeName));

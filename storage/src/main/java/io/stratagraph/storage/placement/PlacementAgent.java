@@ -101,6 +101,7 @@ public final class PlacementAgent implements AutoCloseable {
                 group.getGroupId(),
                 isLeader,
                 status.isActive(),
+                status.configuration().isVoter(view.getConfig().name()),
                 status.awaitedVoters(),
                 isLeader && view.isReady() && createReconciler(group).isSettled(),
                 getState(group).requestRate);

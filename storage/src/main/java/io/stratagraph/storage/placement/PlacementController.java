@@ -53,13 +53,16 @@ public final class PlacementController {
         heartbeats.put(heartbeat.node().name(), new ReceivedHeartbeat(heartbeat, tickCount));
     }
 
+    /** Returns the status in the last heartbeat of {@code nodeName}, however old, or null. */
+    public @Nullable NodeStatus findStatus(String nodeName) {
+        ReceivedHeartbeat received = heartbeats.get(nodeName);
+        return received == null ? null : received.heartbeat().status();
+    }
+
     public NodeReport createReport(NodeInfo node) {
         ReceivedHeartbeat received = heartbeats.get(node.name());
         long silentTicks = tickCount - (received == null ? 0 : received.tick());
-        return new NodeReport(
-                node,
-                silentTicks * TICK.toMillis(),
-                received == null ? null : received.heartbeat().status());
+        return new NodeReport(node, silentTicks * TICK.toMillis(), findStatus(node.name()));
     }
 
     /** Advances time by one {@link #TICK} and returns the map that should follow {@code map}, or {@code map} itself. */

@@ -9,6 +9,7 @@ import io.stratagraph.protocol.cluster.Decommission;
 import io.stratagraph.protocol.cluster.NodeConfig;
 import io.stratagraph.protocol.cluster.NodeInfo;
 import io.stratagraph.protocol.cluster.NodeRole;
+import io.stratagraph.protocol.cluster.NodeStatus;
 import io.stratagraph.protocol.cluster.ShardPlacement;
 import io.stratagraph.runtime.NodeAddress;
 import java.util.LinkedHashMap;
@@ -106,7 +107,7 @@ class PlacementPlannerTest {
 
     @Test
     void keepsRetiringReplicaUntilPartitionHasSettled() {
-        ClusterMap map = Decommissions.decommissionNode(createMap(4, 2, 1), "storage1", false);
+        ClusterMap map = decommissionNode(createMap(4, 2, 1), "storage1", false);
         ClusterHealth health = createHealth(map);
         health = new ClusterHealth(health.upNodes(), Set.of(), health.ledPartitions(), Set.of(), Set.of());
         int replicaCount = map.findPlacements("storage1").size();
@@ -126,7 +127,7 @@ class PlacementPlannerTest {
         map = planUntilStable(addNodes(map, NodeRole.INDEX, 1, 1));
         assertThat(map.shards().stream().map(ShardPlacement::replicas).flatMap(List::stream))
                 .containsExactlyInAnyOrder("index1", "index2", "index3", "index4", "index5");
-        map = planUntilStable(Decommissions.decommissionNode(map, "index2", false));
+        map = planUntilStable(decommissionNode(map, "index2", false));
         assertThat(map.shards().stream().map(ShardPlacement::replicas).flatMap(List::stream))
                 .containsExactlyInAnyOrder("index1", "index3", "index4", "index5");
     }
@@ -146,9 +147,22 @@ class PlacementPlannerTest {
 
     @Test
     void refusesToDeclareLastReplicaLost() {
-        ClusterMap map = Decommissions.decommissionNode(createMap(3, 2, 1), "storage1", true);
-        ClusterMap lastMap = Decommissions.decommissionNode(map, "storage2", true);
-        assertThatThrownBy(() -> Decommissions.decommissionNode(lastMap, "storage3", true))
-                .hasMessageContaining("last replica");
+        ClusterMap map = decommissionNode(createMap(3, 2, 1), "storage1", true);
+        ClusterMap lastMap = decommissionNode(map, "storage2", true);
+        assertThatThrownBy(() -> decommissionNode(lastMap, "storage3", true)).hasMessageContaining("last replica");
+    }
+
+    @Test
+    void postponesDeclaringNodeLostUntilAnotherReplicaReports() {
+        assertThatThrownBy(() -> Decommissions.decommissionNode(createMap(3, 2, 1), "storage1", true, _ -> null))
+                .hasMessageStartingWith("RETRYABLE: node=storage1 may hold the last replica");
+    }
+
+    /** Every node reports a voter of every partition. */
+    private static ClusterMap decommissionNode(ClusterMap map, String nodeName, boolean isDown) {
+        List<NodeStatus.Replica> replicas = map.partitions().stream()
+                .map(partition -> new NodeStatus.Replica(partition.id(), false, true, true, List.of(), false, 0))
+                .toList();
+        return Decommissions.decommissionNode(map, nodeName, isDown, _ -> new NodeStatus(true, replicas, 0, List.of()));
     }
 }
