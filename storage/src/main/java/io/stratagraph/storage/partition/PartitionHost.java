@@ -1,6 +1,7 @@
 package io.stratagraph.storage.partition;
 
 import io.micrometer.core.instrument.Gauge;
+import io.stratagraph.model.codec.KeyPrefixes;
 import io.stratagraph.protocol.cluster.ClusterMap;
 import io.stratagraph.protocol.cluster.ClusterView;
 import io.stratagraph.protocol.cluster.PartitionPlacement;
@@ -9,6 +10,7 @@ import io.stratagraph.protocol.transaction.TransactionStatus;
 import io.stratagraph.raft.KeyValueSnapshots;
 import io.stratagraph.raft.RaftHost;
 import io.stratagraph.runtime.Cancellable;
+import io.stratagraph.runtime.KeyValueIterator;
 import io.stratagraph.runtime.KeyValueStore;
 import io.stratagraph.runtime.NodeRuntime;
 import io.stratagraph.storage.graph.GraphEngine;
@@ -50,6 +52,10 @@ public final class PartitionHost implements AutoCloseable {
     private final IntSet removingPartitions = new IntOpenHashSet();
 
     private long lastCheckpointNanos;
+
+    /** Whether a cluster map has been compared with the state store since this process started. */
+    private boolean isStoreChecked;
+
     private boolean isCheckpointing;
     private boolean isClosed;
 
@@ -163,11 +169,22 @@ public final class PartitionHost implements AutoCloseable {
                         new PartitionReplica(
                                 context, raftHost, partition, placement.initialVoters(), this::startCheckpoint));
             } else if (!isAssigned(placement)
-                    && (replicas.containsKey(partition) || storedGroupIds.contains(partition))) {
+                    && (replicas.containsKey(partition)
+                            || storedGroupIds.contains(partition)
+                            || (!isStoreChecked && hasStoredState(partition)))) {
                 removeReplica(partition);
             }
         }
+        isStoreChecked |= map.isPlaced();
         forEachLeader(leader -> leader.term.proposeSchemaIfNewer(map.schema()));
+    }
+
+    /** A crash in {@link #removeReplica} can keep the state of a replica whose Raft log is already discarded. */
+    private boolean hasStoredState(int partition) {
+        byte[] prefix = new PartitionKeys(partition).getPrefix();
+        try (KeyValueIterator iterator = context.store().scan(prefix, KeyPrefixes.getPrefixEnd(prefix))) {
+            return iterator.next();
+        }
     }
 
     private void removeReplica(int partition) {

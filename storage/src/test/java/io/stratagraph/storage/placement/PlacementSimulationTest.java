@@ -9,6 +9,8 @@ import io.stratagraph.protocol.cluster.NodeInfo;
 import io.stratagraph.protocol.cluster.NodeRole;
 import io.stratagraph.raft.RaftGroup;
 import io.stratagraph.runtime.Futures;
+import io.stratagraph.runtime.KeyValueStore;
+import io.stratagraph.runtime.WriteBatch;
 import io.stratagraph.simulation.NetworkConditions;
 import io.stratagraph.simulation.SimulatedNode;
 import io.stratagraph.storage.StorageNode;
@@ -24,6 +26,8 @@ import org.junit.jupiter.params.provider.MethodSource;
 
 /** The operator's procedures under a write load. Each test ends by reading every acknowledged vertex. */
 class PlacementSimulationTest {
+    private static final String STORE_NAME = "state";
+
     private final List<String> drainedNames = new ArrayList<>();
     private ElasticCluster cluster;
 
@@ -118,6 +122,54 @@ class PlacementSimulationTest {
                         .state())
                 .isEqualTo(Decommission.State.LOST);
         cluster.decommission("storage6");
+        cluster.waitUntilSettled();
+    }
+
+    @Test
+    void refusesToDeclareOnlyVoterLostWhileItsReplacementIsLearner() {
+        cluster = new ElasticCluster(11, 4, 1);
+        cluster.simulation.runFor(Duration.ofSeconds(2));
+        cluster.requestDecommission("storage4");
+        cluster.machines.get("storage4").crash();
+        cluster.simulation.runFor(Duration.ofSeconds(10));
+        assertThat(cluster.getMap().partitions())
+                .filteredOn(partition -> partition.replicas().contains("storage4"))
+                .isNotEmpty()
+                .allMatch(partition -> partition.replicas().size() == 2);
+
+        assertThatThrownBy(() -> cluster.decommission("storage4")).hasMessageContaining("holds the last replica");
+
+        cluster.startNode("storage4");
+        cluster.simulation.runFor(Duration.ofSeconds(2));
+        cluster.decommission("storage4");
+        cluster.waitUntilSettled();
+    }
+
+    @Test
+    void deletesStateThatInterruptedRemovalLeftBehind() {
+        cluster = new ElasticCluster(12, 4, 3);
+        cluster.simulation.runFor(Duration.ofSeconds(2));
+        int partition = cluster.getMap().partitions().stream()
+                .filter(placement -> !placement.replicas().contains("storage4"))
+                .findFirst()
+                .orElseThrow()
+                .id();
+        byte[] headerKey = {1, 0, (byte) partition, 0};
+        SimulatedNode machine = cluster.machines.get("storage4");
+        machine.kill();
+        KeyValueStore store = machine.start().openStore(STORE_NAME);
+        store.write(new WriteBatch().put(headerKey, new byte[] {1}));
+        cluster.simulation.await(store.flush());
+        machine.kill();
+
+        cluster.startNode("storage4");
+        cluster.waitUntilReady("storage4");
+        cluster.simulation.runFor(Duration.ofSeconds(1));
+
+        machine.kill();
+        assertThat(machine.start().openStore(STORE_NAME).get(headerKey)).isNull();
+        machine.kill();
+        cluster.startNode("storage4");
         cluster.waitUntilSettled();
     }
 
