@@ -2,7 +2,6 @@ package io.stratagraph.storage.graph;
 
 import io.stratagraph.model.codec.ByteReader;
 import io.stratagraph.model.codec.ByteWriter;
-import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -116,7 +115,7 @@ final class AdjacencyHead {
         Slice listKey = new Slice(key, groupLength, listEnd - groupLength);
         AdjacencyHead lists = new AdjacencyHead(head);
         int comparison = 1;
-        while (lists.nextList() && (comparison = compare(listKey, lists.getListKey())) > 0) {}
+        while (lists.nextList() && (comparison = Slice.compare(listKey, lists.getListKey())) > 0) {}
         boolean found = comparison == 0;
         output.writeRaw(head.array(), head.offset(), lists.listOffset - head.offset());
         Slice entryKey = new Slice(key, listEnd, key.length - listEnd);
@@ -173,7 +172,7 @@ final class AdjacencyHead {
         int insertOffset = reader.getPosition();
         int comparison = 1;
         while (reader.hasRemaining()) {
-            comparison = compare(entryKey, Slice.read(reader));
+            comparison = Slice.compare(entryKey, Slice.read(reader));
             reader.skip(reader.readVarInt());
             if (comparison <= 0) {
                 break;
@@ -189,15 +188,5 @@ final class AdjacencyHead {
         }
         updated.writeRaw(entries.array(), restOffset, entries.offset() + entries.length() - restOffset);
         writeList(output, listKey, Slice.of(updated), count + (inserts ? 1 : 0) - (comparison == 0 ? 1 : 0), complete);
-    }
-
-    private static int compare(Slice left, Slice right) {
-        return Arrays.compareUnsigned(
-                left.array(),
-                left.offset(),
-                left.offset() + left.length(),
-                right.array(),
-                right.offset(),
-                right.offset() + right.length());
     }
 }

@@ -107,7 +107,7 @@ record Change(byte[] chunk, int offset) {
         return copyField(AFTER);
     }
 
-    /** Returns the part of a vertex row that this record changed, or null if it replaced the whole value. */
+    /** Returns the {@link RowDelta} of a vertex row, or null if it replaced the whole value. */
     byte @Nullable [] copyDelta() {
         return copyField(DELTA);
     }

@@ -51,6 +51,7 @@ final class ChangeLog {
     private long maxTimestamp;
     private long retainedBytes;
     private long appendedBytes;
+    private long traversedCount;
 
     void append(
             int bucket,
@@ -181,7 +182,13 @@ final class ChangeLog {
         return appendedBytes;
     }
 
+    /** Returns how many records all searches have visited, which is their cost. */
+    long getTraversedCount() {
+        return traversedCount;
+    }
+
     private Change getChange(long address) {
+        traversedCount++;
         return new Change(chunks.get(getChunkIndex(address)).bytes, (int) address & OFFSET_MASK);
     }
 

@@ -65,8 +65,8 @@ final class ClaimTable {
         replace(claim, timestamp, null);
     }
 
-    boolean contains(ClaimKey claim) {
-        return !store.getNewestGroup(Slice.of(layout.getClaimKey(claim))).isEmpty();
+    boolean mayHaveExpired(long timestamp) {
+        return minExpiryTimestamp < timestamp;
     }
 
     boolean hasChangedSince(ClaimKey claim, long timestamp) {
@@ -91,7 +91,7 @@ final class ClaimTable {
 
     /** Removes a bounded number of the claims that expire below {@code timestamp}, from all snapshots. */
     void expire(long timestamp) {
-        if (timestamp <= minExpiryTimestamp) {
+        if (!mayHaveExpired(timestamp)) {
             return;
         }
         List<byte[]> expiredKeys = new ArrayList<>();

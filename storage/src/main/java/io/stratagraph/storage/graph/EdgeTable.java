@@ -1,13 +1,17 @@
 package io.stratagraph.storage.graph;
 
 import io.stratagraph.model.ElementId;
-import io.stratagraph.model.codec.KeyPrefixes;
 import io.stratagraph.model.graph.Direction;
 import io.stratagraph.model.graph.EdgeRecord;
+import io.stratagraph.model.graph.Mutation;
 import io.stratagraph.model.graph.ReadCondition;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -38,13 +42,24 @@ final class EdgeTable {
         insert(encodeInCurrentLayout(half, edge), timestamp);
     }
 
-    void remove(Direction half, EdgeRecord edge, long timestamp) {
-        StoredEntry entry = edgeLayouts.isMigrating(edge.key().label())
-                ? findInAnyLayout(half, edge)
-                : encodeInCurrentLayout(half, edge);
-        if (entry != null) {
-            delete(entry, timestamp);
+    /** Applies the consecutive removals from {@code startIndex} on together, and returns the index after them. */
+    int removeAll(List<Mutation> mutations, int startIndex, long timestamp) {
+        NewestView view = store.createNewestView();
+        List<StoredEntry> entries = new ArrayList<>();
+        int index = startIndex;
+        for (;
+                index < mutations.size()
+                        && mutations.get(index) instanceof Mutation.RemoveEdge(Direction half, EdgeRecord edge);
+                index++) {
+            StoredEntry entry = edgeLayouts.isMigrating(edge.key().label())
+                    ? findInAnyLayout(view, half, edge)
+                    : encodeInCurrentLayout(half, edge);
+            if (entry != null) {
+                entries.add(entry);
+            }
         }
+        deleteAll(entries, timestamp);
+        return index;
     }
 
     /** Returns the key that {@link #add} would write, or null if that takes a new name token. Changes nothing. */
@@ -63,22 +78,38 @@ final class EdgeTable {
         }
         StoredEntry expected = encodeInCurrentLayout(format.getHalf(key), format.decode(key, stored.value()));
         if (!Arrays.equals(key, expected.key())) {
-            delete(stored, VersionedStore.UNVERSIONED);
+            deleteAll(List.of(stored), VersionedStore.UNVERSIONED);
             insert(expected, VersionedStore.UNVERSIONED);
             edgeLayouts.recordMove(key);
         }
     }
 
-    boolean hasChangedSince(ReadCondition.Adjacency condition, long timestamp) {
-        byte[] keyPrefix = layout.getGroupKey(KeySpace.of(condition.direction()), condition.vertex());
-        if (condition.label() != null) {
-            keyPrefix = KeyLayout.concatenate(keyPrefix, names.encode(condition.label()));
-        }
+    /**
+     * Returns whether an edge that {@code condition} covers changed after {@code timestamp}. {@code changedNeighbors} lets
+     * the conditions of one validation share the traversal of a key prefix.
+     */
+    boolean hasChangedSince(
+            ReadCondition.Adjacency condition, long timestamp, Map<ByteBuffer, Set<ElementId>> changedNeighbors) {
+        byte[] groupKey = layout.getGroupKey(KeySpace.of(condition.direction()), condition.vertex());
+        byte[] keyPrefix =
+                condition.label() == null ? groupKey : KeyLayout.concatenate(groupKey, names.encode(condition.label()));
         ElementId neighbor = condition.neighbor();
-        return store.hasChangeAfter(
-                keyPrefix,
-                timestamp,
-                change -> neighbor == null || neighbor.equals(format.getNeighbor(change.copyKey())));
+        if (neighbor == null || !store.mayHaveChangeAfter(layout.getHeader(keyPrefix), timestamp)) {
+            return store.hasChangeAfter(keyPrefix, timestamp, change -> true);
+        }
+        Set<ElementId> neighbors = changedNeighbors.computeIfAbsent(
+                ByteBuffer.wrap(keyPrefix), _ -> findChangedNeighbors(keyPrefix, timestamp));
+        return neighbors == null || neighbors.contains(neighbor);
+    }
+
+    /** Returns null if the history after {@code timestamp} was collected. */
+    private @Nullable Set<ElementId> findChangedNeighbors(byte[] keyPrefix, long timestamp) {
+        Set<ElementId> neighbors = new HashSet<>();
+        boolean isCollected = store.hasChangeAfter(keyPrefix, timestamp, change -> {
+            neighbors.add(format.getNeighbor(change.copyKey()));
+            return false;
+        });
+        return isCollected ? null : neighbors;
     }
 
     private StoredEntry encodeInCurrentLayout(Direction half, EdgeRecord edge) {
@@ -86,13 +117,13 @@ final class EdgeTable {
     }
 
     /** An earlier layout can only have sorted the edge by one of its own properties, or not at all. */
-    private @Nullable StoredEntry findInAnyLayout(Direction half, EdgeRecord edge) {
+    private @Nullable StoredEntry findInAnyLayout(NewestView view, Direction half, EdgeRecord edge) {
         List<@Nullable String> orderProperties = new ArrayList<>();
         orderProperties.add(null);
         orderProperties.addAll(edge.properties().keySet());
         for (String orderProperty : orderProperties) {
             StoredEntry entry = format.encode(half, edge, orderProperty);
-            if (store.getNewestWithoutCaching(entry.key()) != null) {
+            if (view.containsKey(entry.key())) {
                 return entry;
             }
         }
@@ -107,19 +138,21 @@ final class EdgeTable {
         }
     }
 
-    private void delete(StoredEntry entry, long timestamp) {
-        store.write(entry.key(), timestamp, entry.value(), null, null);
-        byte[] lookupKey = format.getLookupKey(entry.key());
-        if (lookupKey != null && !hasParallelEdge(entry.key())) {
-            // Older snapshots can still see a parallel edge that was removed at any timestamp applied so far.
-            store.write(lookupKey, Math.max(timestamp, store.getMaxTimestamp()), NO_VALUE, null, null);
+    /** Deletes the halves, and then each of their look-up keys that no parallel edge needs. */
+    private void deleteAll(List<StoredEntry> entries, long timestamp) {
+        for (StoredEntry entry : entries) {
+            store.write(entry.key(), timestamp, entry.value(), null, null);
         }
-    }
-
-    private boolean hasParallelEdge(byte[] key) {
-        byte[] keyPrefix = format.getParallelEdgePrefix(key);
-        try (EntryCursor cursor = store.scanNewest(keyPrefix, KeyPrefixes.getPrefixEnd(keyPrefix), false)) {
-            return cursor.next();
+        NewestView view = store.createNewestView();
+        Set<ByteBuffer> checkedKeys = new HashSet<>();
+        for (StoredEntry entry : entries) {
+            byte[] lookupKey = format.getLookupKey(entry.key());
+            if (lookupKey != null
+                    && checkedKeys.add(ByteBuffer.wrap(lookupKey))
+                    && !view.containsPrefix(format.getParallelEdgePrefix(entry.key()))) {
+                // Older snapshots can still see a parallel edge that was removed at any timestamp applied so far.
+                store.write(lookupKey, Math.max(timestamp, store.getMaxTimestamp()), NO_VALUE, null, null);
+            }
         }
     }
 }

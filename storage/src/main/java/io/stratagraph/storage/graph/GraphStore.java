@@ -5,7 +5,6 @@ import io.stratagraph.model.Version;
 import io.stratagraph.model.codec.ByteReader;
 import io.stratagraph.model.codec.ByteWriter;
 import io.stratagraph.model.codec.MalformedDataException;
-import io.stratagraph.model.graph.ClaimKey;
 import io.stratagraph.model.graph.EdgeRecord;
 import io.stratagraph.model.graph.IntentRecord;
 import io.stratagraph.model.graph.Mutation;
@@ -15,8 +14,12 @@ import io.stratagraph.protocol.storage.ReadOperation;
 import io.stratagraph.protocol.storage.ReadResult;
 import io.stratagraph.runtime.EventLoop;
 import io.stratagraph.runtime.KeyValueStore;
+import java.nio.ByteBuffer;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
@@ -100,19 +103,24 @@ public final class GraphStore implements AutoCloseable {
         return edgeLayouts.isMigrating();
     }
 
-    /** Applies the validated mutations of one commit in order, and passes their intent records to {@code intents}. */
+    /**
+     * Applies the validated mutations of one commit in order, and passes their intent records to {@code intents}. The cost
+     * is linear if the edge removals are consecutive, and the property writes of each vertex are.
+     */
     public void apply(Version version, List<Mutation> mutations, Consumer<IntentRecord> intents) {
         long timestamp = version.commitTimestamp();
-        for (Mutation mutation : mutations) {
-            switch (mutation) {
+        for (int index = 0; index < mutations.size(); ) {
+            int nextIndex = index + 1;
+            switch (mutations.get(index)) {
                 case Mutation.AddEdge add -> edges.add(add.half(), add.edge(), timestamp);
-                case Mutation.SetProperty write -> vertices.setProperty(write, version, intents);
+                case Mutation.SetProperty _ -> nextIndex = vertices.setProperties(mutations, index, version, intents);
                 case Mutation.CreateVertex create -> vertices.create(create.vertex(), timestamp, intents);
                 case Mutation.PutClaim claim -> claims.put(claim, timestamp);
-                case Mutation.RemoveEdge remove -> edges.remove(remove.half(), remove.edge(), timestamp);
+                case Mutation.RemoveEdge _ -> nextIndex = edges.removeAll(mutations, index, timestamp);
                 case Mutation.DropVertex drop -> vertices.drop(drop.vertex(), timestamp, intents);
                 case Mutation.RemoveClaim claim -> claims.remove(claim.key(), timestamp);
             }
+            index = nextIndex;
         }
     }
 
@@ -121,15 +129,29 @@ public final class GraphStore implements AutoCloseable {
         vertices.derivePendingPostings(mutations, postings);
     }
 
-    /** Returns true if a commit above {@code timestamp} wrote what {@code condition} read, or if history cannot tell. */
-    public boolean hasChangedSince(ReadCondition condition, long timestamp) {
+    /**
+     * Returns the first of {@code conditions} whose keys a commit above {@code timestamp} wrote, or for which history cannot
+     * tell. Returns null if all of them hold.
+     */
+    public @Nullable ReadCondition findChangedCondition(List<ReadCondition> conditions, long timestamp) {
+        Map<ByteBuffer, Set<ElementId>> changedNeighbors = new HashMap<>();
+        for (ReadCondition condition : conditions) {
+            if (hasChangedSince(condition, timestamp, changedNeighbors)) {
+                return condition;
+            }
+        }
+        return null;
+    }
+
+    private boolean hasChangedSince(
+            ReadCondition condition, long timestamp, Map<ByteBuffer, Set<ElementId>> changedNeighbors) {
         return switch (condition) {
             case ReadCondition.VertexExistence read -> vertices.hasChangedSince(read.vertex(), timestamp, key -> false);
             case ReadCondition.Property read -> vertices.hasChangedSince(read.vertex(), timestamp, read.key()::equals);
             case ReadCondition.AllProperties read ->
                 vertices.hasChangedSince(
                         read.vertex(), timestamp, key -> !read.excludedKeys().contains(key));
-            case ReadCondition.Adjacency read -> edges.hasChangedSince(read, timestamp);
+            case ReadCondition.Adjacency read -> edges.hasChangedSince(read, timestamp, changedNeighbors);
             case ReadCondition.Claim read -> claims.hasChangedSince(read.key(), timestamp);
         };
     }
@@ -145,11 +167,6 @@ public final class GraphStore implements AutoCloseable {
     /** Returns whether the vertex exists after all applied commits. */
     public boolean containsVertex(ElementId id) {
         return vertices.contains(id);
-    }
-
-    /** Returns whether the claim is held after all applied commits. */
-    public boolean containsClaim(ClaimKey key) {
-        return claims.contains(key);
     }
 
     /**
@@ -221,6 +238,11 @@ public final class GraphStore implements AutoCloseable {
     /** Removes up to a few thousand claims that expire below {@code timestamp}. Call it at the same log entry everywhere. */
     public void expireClaims(long timestamp) {
         claims.expire(timestamp);
+    }
+
+    /** Returns whether {@link #expireClaims} may have more claims to remove below {@code timestamp}. */
+    public boolean mayHaveExpiredClaims(long timestamp) {
+        return claims.mayHaveExpired(timestamp);
     }
 
     /** Returns the memory held by changes that are not yet written. It can grow without {@link #apply}, too. */

@@ -45,6 +45,6 @@ final class Overlay {
         if (delta == null) {
             return change.copyAfter();
         }
-        return value == null ? null : VertexRow.applyDelta(Slice.of(value), delta);
+        return value == null ? null : RowDelta.apply(value, delta);
     }
 }

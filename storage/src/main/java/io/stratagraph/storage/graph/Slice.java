@@ -23,6 +23,17 @@ record Slice(byte[] array, int offset, int length) {
         return new Slice(reader.getBuffer(), reader.skip(length), length);
     }
 
+    /** Compares in unsigned lexicographic order. */
+    static int compare(Slice left, Slice right) {
+        return Arrays.compareUnsigned(
+                left.array,
+                left.offset,
+                left.offset + left.length,
+                right.array,
+                right.offset,
+                right.offset + right.length);
+    }
+
     boolean isEmpty() {
         return length == 0;
     }

@@ -79,15 +79,19 @@ final class VersionedStore {
         }
     }
 
-    /** Returns the newest value of any single key. */
+    /** Returns the newest value of a row or claim. */
     byte @Nullable [] getNewestWithoutCaching(byte[] key) {
-        Slice cached = layout.isEdgeKey(key) ? null : cache.get(Slice.of(key));
+        Slice cached = cache.get(Slice.of(key));
         if (cached != null) {
             return cached.isEmpty() ? null : cached.toByteArray();
         }
         List<Change> changes =
                 log.findChangesFrom(layout.getBucket(key), writtenAddress, key, KeyLayout.getSuccessor(key));
         return changes.isEmpty() ? disk.get(key) : changes.getFirst().copyAfter();
+    }
+
+    NewestView createNewestView() {
+        return new NewestView(disk, layout, log, writtenAddress);
     }
 
     /** Returns the row or claim {@code key} at {@code timestamp}. Empty means absent. */
@@ -229,6 +233,10 @@ final class VersionedStore {
 
     long getHistoryBytes() {
         return log.getRetainedBytes();
+    }
+
+    long getTraversedChangeCount() {
+        return log.getTraversedCount();
     }
 
     long getMaxTimestamp() {

@@ -16,13 +16,14 @@ import org.jspecify.annotations.Nullable;
  * The stored value of a vertex: its label, then one field per property key. A field is {@code name | length << 1 |
  * hasVersion | version | values}. Properties written at creation have no version, because every later write is newer.
  *
- * <p>A <b>delta</b> is one versioned field; without values it removes the key. An instance is a cursor over fields.
+ * <p>An instance is a cursor over fields.
  */
 final class VertexRow {
     private static final int VERSION_LENGTH = 2 * Long.BYTES;
 
     private final ByteReader reader;
     private int fieldOffset;
+    private int nameEnd;
     private int valuesOffset;
     private boolean hasVersion;
 
@@ -44,10 +45,11 @@ final class VertexRow {
         return writer.toByteArray();
     }
 
-    static byte[] encodeDelta(byte[] name, Version version, List<PropertyValue> values) {
-        ByteWriter writer = new ByteWriter();
-        writeField(writer, name, version, values);
-        return writer.toByteArray();
+    /** Returns a cursor at the field that starts at {@code offset}. */
+    static VertexRow openField(byte[] fields, int offset) {
+        VertexRow cursor = new VertexRow(new ByteReader(fields, offset, fields.length - offset));
+        cursor.nextField();
+        return cursor;
     }
 
     /** Decodes the label and the properties named in {@code keys}, or all of them if {@code keys} is null. */
@@ -83,27 +85,6 @@ final class VertexRow {
         output.writeBoolean(false);
     }
 
-    /** Returns {@code row} with the field of {@code delta} replaced, unless the stored field is newer. */
-    static byte[] applyDelta(Slice row, byte[] delta) {
-        ByteReader nameReader = new ByteReader(delta);
-        NameDictionary.skip(nameReader);
-        VertexRow update = new VertexRow(new ByteReader(delta));
-        update.nextField();
-        VertexRow fields = open(row);
-        boolean found = fields.findField(new Slice(delta, 0, nameReader.getPosition()).toByteArray());
-        if (found && fields.getVersion().compareTo(update.getVersion()) > 0) {
-            return row.toByteArray();
-        }
-        int replacedEnd = fields.reader.getPosition();
-        ByteWriter writer = new ByteWriter(row.length() + delta.length);
-        writer.writeRaw(row.array(), row.offset(), (found ? fields.fieldOffset : replacedEnd) - row.offset());
-        if (update.newValuesReader().readVarInt() > 0) {
-            writer.writeRaw(delta);
-        }
-        writer.writeRaw(row.array(), replacedEnd, fields.reader.getRemaining());
-        return writer.toByteArray();
-    }
-
     /** Advances to the field with the encoded {@code name}, or to the end of the row. */
     boolean findField(byte[] name) {
         while (nextField()) {
@@ -112,6 +93,23 @@ final class VertexRow {
             }
         }
         return false;
+    }
+
+    /** Returns the encoded name of the current field. */
+    Slice getName() {
+        return new Slice(reader.getBuffer(), fieldOffset, nameEnd - fieldOffset);
+    }
+
+    int getFieldOffset() {
+        return fieldOffset;
+    }
+
+    int getFieldEnd() {
+        return reader.getPosition();
+    }
+
+    void copyFieldTo(ByteWriter writer) {
+        writer.writeRaw(reader.getBuffer(), fieldOffset, getFieldEnd() - fieldOffset);
     }
 
     Version getVersion() {
@@ -127,12 +125,13 @@ final class VertexRow {
         return PropertyValue.readList(newValuesReader());
     }
 
-    private boolean nextField() {
+    boolean nextField() {
         if (!reader.hasRemaining()) {
             return false;
         }
         fieldOffset = reader.getPosition();
         NameDictionary.skip(reader);
+        nameEnd = reader.getPosition();
         int header = reader.readVarInt();
         hasVersion = (header & 1) != 0;
         reader.skip(hasVersion ? VERSION_LENGTH : 0);
@@ -144,8 +143,7 @@ final class VertexRow {
         return new ByteReader(reader.getBuffer(), offset, reader.getPosition() - offset);
     }
 
-    private static void writeField(
-            ByteWriter writer, byte[] name, @Nullable Version version, List<PropertyValue> values) {
+    static void writeField(ByteWriter writer, byte[] name, @Nullable Version version, List<PropertyValue> values) {
         ByteWriter valuesWriter = new ByteWriter();
         valuesWriter.writeList(values, PropertyValue.CODEC);
         writer.writeRaw(name);

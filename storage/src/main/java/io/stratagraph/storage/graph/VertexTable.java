@@ -12,8 +12,10 @@ import io.stratagraph.model.schema.IndexDefinition;
 import io.stratagraph.model.schema.Schema;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 
@@ -49,30 +51,32 @@ final class VertexTable {
         }
     }
 
-    /** A write that is older than the stored one leaves the row unchanged, but older snapshots see it. */
-    void setProperty(Mutation.SetProperty write, Version version, Consumer<IntentRecord> intents) {
-        ElementId id = write.vertex();
+    /**
+     * Applies the consecutive writes to one vertex from {@code startIndex} on as one change, so that the row is logged once.
+     * Returns the index after them. A write that is older than the stored one leaves the row unchanged, but older
+     * snapshots see it.
+     */
+    int setProperties(List<Mutation> mutations, int startIndex, Version version, Consumer<IntentRecord> intents) {
+        ElementId id = ((Mutation.SetProperty) mutations.get(startIndex)).vertex();
+        int endIndex = findEndOfWrites(mutations, startIndex);
         Slice row = getNewestRow(id);
         if (row.isEmpty()) {
-            return;
+            return endIndex;
         }
         byte[] before = row.toByteArray();
-        byte[] name = names.intern(write.key());
-        for (IndexDefinition index : schema.findIndexes(names.read(new ByteReader(before)), write.key())) {
-            VertexRow stored = VertexRow.open(Slice.of(before));
-            boolean found = stored.findField(name);
-            List<Object> storedValues = found ? unwrapValues(stored.decodeValues()) : List.of();
-            List<Object> writtenValues = unwrapValues(write.values());
-            if (found && stored.getVersion().compareTo(version) > 0) {
-                long storedTimestamp = stored.getVersion().commitTimestamp();
-                index.deriveSupersededIntents(id, writtenValues, storedValues, storedTimestamp, intents);
-            } else {
-                index.deriveIntents(id, storedValues, writtenValues, version.commitTimestamp(), intents);
+        String label = names.read(new ByteReader(before));
+        ByteWriter deltaWriter = new ByteWriter();
+        for (int index = startIndex; index < endIndex; index++) {
+            Mutation.SetProperty write = (Mutation.SetProperty) mutations.get(index);
+            byte[] name = names.intern(write.key());
+            for (IndexDefinition definition : schema.findIndexes(label, write.key())) {
+                deriveWriteIntents(definition, before, name, write, version, intents);
             }
+            VertexRow.writeField(deltaWriter, name, version, write.values());
         }
-        byte[] delta = VertexRow.encodeDelta(name, version, write.values());
-        store.write(
-                getKey(id), version.commitTimestamp(), before, VertexRow.applyDelta(Slice.of(before), delta), delta);
+        byte[] delta = deltaWriter.toByteArray();
+        store.write(getKey(id), version.commitTimestamp(), before, RowDelta.apply(before, delta), delta);
+        return endIndex;
     }
 
     /** Emits a superset of the postings that {@code mutations} will make live, with timestamp 0. */
@@ -105,7 +109,7 @@ final class VertexTable {
         byte[] key = getKey(id);
         return store.hasChangeAfter(key, timestamp, change -> {
             byte[] delta = change.copyDelta();
-            return delta == null || isRead.test(names.read(new ByteReader(delta)));
+            return delta == null || RowDelta.writesKey(delta, names, isRead);
         });
     }
 
@@ -122,6 +126,40 @@ final class VertexTable {
                 index.deriveIntents(
                         vertex.id(), live ? List.of() : values, live ? values : List.of(), timestamp, intents);
             }
+        }
+    }
+
+    /** Returns the end of the run of writes to distinct keys of one vertex that begins at {@code startIndex}. */
+    private static int findEndOfWrites(List<Mutation> mutations, int startIndex) {
+        Mutation.SetProperty first = (Mutation.SetProperty) mutations.get(startIndex);
+        Set<String> laterKeys = new HashSet<>();
+        int endIndex = startIndex + 1;
+        while (endIndex < mutations.size()
+                && mutations.get(endIndex) instanceof Mutation.SetProperty next
+                && next.vertex().equals(first.vertex())
+                && !next.key().equals(first.key())
+                && laterKeys.add(next.key())) {
+            endIndex++;
+        }
+        return endIndex;
+    }
+
+    private static void deriveWriteIntents(
+            IndexDefinition index,
+            byte[] row,
+            byte[] name,
+            Mutation.SetProperty write,
+            Version version,
+            Consumer<IntentRecord> intents) {
+        VertexRow stored = VertexRow.open(Slice.of(row));
+        boolean found = stored.findField(name);
+        List<Object> storedValues = found ? unwrapValues(stored.decodeValues()) : List.of();
+        List<Object> writtenValues = unwrapValues(write.values());
+        if (found && stored.getVersion().compareTo(version) > 0) {
+            long storedTimestamp = stored.getVersion().commitTimestamp();
+            index.deriveSupersededIntents(write.vertex(), writtenValues, storedValues, storedTimestamp, intents);
+        } else {
+            index.deriveIntents(write.vertex(), storedValues, writtenValues, version.commitTimestamp(), intents);
         }
     }
 

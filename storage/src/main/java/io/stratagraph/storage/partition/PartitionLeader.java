@@ -49,8 +49,19 @@ final class PartitionLeader {
                 case Command.Fence fence -> prepares.onVoteApplied(fence.key(), intentStart);
                 case Command.Resolve resolve -> resolutions.onResolveApplied(resolve, intentStart);
                 case Command.ExtendLease lease -> term.clock.onLeaseApplied(lease.timestamp());
-                case Command.RaiseWatermark _, Command.SetSchema _, Command.TrimIntents _ -> {}
+                case Command.RaiseWatermark watermark -> continueClaimExpiry(watermark);
+                case Command.SetSchema _, Command.TrimIntents _ -> {}
             }
+        }
+    }
+
+    /**
+     * One watermark command expires a bounded number of claims, so the newest one is repeated until none is left. An older
+     * one is not, which keeps a single repetition in flight.
+     */
+    private void continueClaimExpiry(Command.RaiseWatermark applied) {
+        if (applied.timestamp() == proposedWatermark && term.state.getGraph().mayHaveExpiredClaims(proposedWatermark)) {
+            term.batcher.appendLazily(applied);
         }
     }
 

@@ -18,13 +18,12 @@ final class PrepareValidator {
     /** Returns why the transaction cannot commit, or null. */
     static @Nullable Aborted findRejection(
             GraphStore graph, long startTimestamp, List<ReadCondition> conditions, List<Mutation> mutations) {
-        for (ReadCondition condition : conditions) {
-            if (graph.hasChangedSince(condition, startTimestamp)) {
-                return new Aborted(
-                        AbortReason.CONFLICT,
-                        "What the transaction read changed after startTimestamp=" + startTimestamp,
-                        condition);
-            }
+        ReadCondition changed = graph.findChangedCondition(conditions, startTimestamp);
+        if (changed != null) {
+            return new Aborted(
+                    AbortReason.CONFLICT,
+                    "What the transaction read changed after startTimestamp=" + startTimestamp,
+                    changed);
         }
         Set<ElementId> droppedIds = new HashSet<>();
         for (Mutation mutation : mutations) {

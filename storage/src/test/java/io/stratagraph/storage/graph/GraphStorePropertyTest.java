@@ -191,7 +191,7 @@ class GraphStorePropertyTest {
                     .anyMatch(mutation -> isWrittenBy(condition, mutation));
             // With long lists the byte cap can collect history, and then "changed" is always allowed.
             if (expected || maxEdgeCount <= 100) {
-                assertThat(fixture.graph.hasChangedSince(condition, timestamp))
+                assertThat(fixture.hasChangedSince(condition, timestamp))
                         .as("%s", condition)
                         .isEqualTo(expected);
             }

@@ -87,7 +87,7 @@ class GraphStoreTest {
         fixture.reopen();
 
         assertThatThrownBy(() -> readStatus(4)).hasMessageStartingWith("RETRYABLE: The snapshot at timestamp=4");
-        assertThat(fixture.graph.hasChangedSince(new ReadCondition.VertexExistence(CARD), 4))
+        assertThat(fixture.hasChangedSince(new ReadCondition.VertexExistence(CARD), 4))
                 .isTrue();
         assertThat(readStatus(5)).isEmpty();
     }
@@ -97,7 +97,7 @@ class GraphStoreTest {
         fixture.commit(1, createCard(CARD));
         addPayments(2, 100_000);
 
-        assertThat(fixture.graph.hasChangedSince(new ReadCondition.VertexExistence(CARD), 1))
+        assertThat(fixture.hasChangedSince(new ReadCondition.VertexExistence(CARD), 1))
                 .isFalse();
         assertThat(readStatus(1)).isEmpty();
         assertThatThrownBy(() -> fixture.readPage(NEWEST_PAYMENT, CARD, null, 1))
@@ -114,10 +114,10 @@ class GraphStoreTest {
         fixture.commit(2, new Mutation.PutClaim(keys.get(2), new byte[] {1}, 0));
 
         fixture.graph.expireClaims(20);
-        assertThat(keys).map(fixture.graph::containsClaim).containsExactly(false, true, true);
+        assertThat(keys).map(fixture::containsClaim).containsExactly(false, true, true);
         fixture.reopen();
         fixture.graph.expireClaims(40);
-        assertThat(keys).map(fixture.graph::containsClaim).containsExactly(false, false, true);
+        assertThat(keys).map(fixture::containsClaim).containsExactly(false, false, true);
     }
 
     @Test
@@ -135,7 +135,7 @@ class GraphStoreTest {
                 .hasMessageStartingWith("RETRYABLE: The unique index with id=1");
         fixture.reopen();
         fixture.simulation.runFor(Duration.ofSeconds(6));
-        assertThat(keys).map(fixture.graph::containsClaim).containsExactly(true, false, true);
+        assertThat(keys).map(fixture::containsClaim).containsExactly(true, false, true);
     }
 
     @Test

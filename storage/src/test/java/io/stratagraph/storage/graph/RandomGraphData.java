@@ -137,7 +137,10 @@ final class RandomGraphData {
                 Stream.<Mutation>generate(() -> new Mutation.AddEdge(half, createEdge(id, half)))
                         .limit(random.nextInt(6) == 0 ? random.nextInt(maxEdgeCount) : 1)
                         .toList();
-            default -> List.of(new Mutation.SetProperty(id, choose(KEYS), createValues(0)));
+            default ->
+                Stream.<Mutation>generate(() -> new Mutation.SetProperty(id, choose(KEYS), createValues(0)))
+                        .limit(choose(List.of(1, 2, 4)))
+                        .toList();
         };
     }
 

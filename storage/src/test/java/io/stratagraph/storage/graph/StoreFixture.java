@@ -2,8 +2,10 @@ package io.stratagraph.storage.graph;
 
 import io.stratagraph.model.ElementId;
 import io.stratagraph.model.Version;
+import io.stratagraph.model.graph.ClaimKey;
 import io.stratagraph.model.graph.IntentRecord;
 import io.stratagraph.model.graph.Mutation;
+import io.stratagraph.model.graph.ReadCondition;
 import io.stratagraph.model.query.AdjacencyPage;
 import io.stratagraph.model.query.AdjacencyQuery;
 import io.stratagraph.model.schema.EdgeOrder;
@@ -45,6 +47,15 @@ final class StoreFixture {
         List<IntentRecord> intents = new ArrayList<>();
         graph.apply(new Version(timestamp, 1), List.of(mutations), intents::add);
         return intents;
+    }
+
+    boolean hasChangedSince(ReadCondition condition, long timestamp) {
+        return graph.findChangedCondition(List.of(condition), timestamp) != null;
+    }
+
+    /** Also finds the claims of a dropped index, which a read refuses. */
+    boolean containsClaim(ClaimKey key) {
+        return graph.getVersionedStore().getNewestWithoutCaching(new KeyLayout(PREFIX).getClaimKey(key)) != null;
     }
 
     DirtyState writeWithoutMarking() {
