@@ -18,7 +18,7 @@ import java.util.concurrent.CompletableFuture;
  * outcomes are imported into a new checker.
  */
 public final class AnswerChecker {
-    /** Keeps a check under about 0.3 ms, because it runs on a thread that also sends requests. */
+    /** Keeps a check under about 0.3 ms, so that the checks keep up with the traffic. */
     private static final long MAX_LOOKUPS_UNDER_LOAD = 4_000;
 
     private final WriteOutcomes outcomes;

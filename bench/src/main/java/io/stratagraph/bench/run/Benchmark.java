@@ -20,7 +20,7 @@ import java.util.function.Consumer;
 
 /** Runs the fraud-check traffic against a loaded graph, any number of times, and checks every answer. */
 public final class Benchmark implements AutoCloseable {
-    private static final int OPERATIONS_PER_SECOND_PER_THREAD = 10_000;
+    private static final int OPERATIONS_PER_SECOND_PER_THREAD = 16_000;
 
     private final RunSettings settings;
     private final ResourceMonitor monitor;
@@ -87,10 +87,12 @@ public final class Benchmark implements AutoCloseable {
         AnswerChecker checker = new AnswerChecker(generatedIndexes, outcomes);
         int threadCount = getThreadCount(rate);
         ResourceUsage usage;
-        try (SenderPool pool = new SenderPool(settings, threadCount, stockSender)) {
+        try (CheckerPool checkers = new CheckerPool(checker, threadCount);
+                SenderPool pool = new SenderPool(settings, threadCount, stockSender)) {
             List<SendLoop> loops = new ArrayList<>();
             for (SenderPool.Lane lane : pool.getLanes()) {
-                loops.add(new SendLoop(lane.loop(), lane.sender(), settings, checker, loops.size(), threadCount));
+                loops.add(new SendLoop(
+                        lane.loop(), lane.sender(), settings, outcomes, checkers, loops.size(), threadCount));
             }
             progress.accept("Sending %,d operations/s: %d s of warm-up, then %d s"
                     .formatted(rate, settings.warmUpSeconds(), settings.durationSeconds()));
@@ -103,6 +105,7 @@ public final class Benchmark implements AutoCloseable {
             EpochClock.sleepUntil(schedule.getSendMicros(plan.operationCount()));
             usage = ResourceUsage.between(monitor.getProcessNames(), startSample, monitor.takeSample());
             results.forEach(result -> measurements.add(result.join()));
+            measurements.add(checkers.finishChecks());
         }
         history.finishRun(outcomes, measurements);
         return usage;

@@ -1,8 +1,7 @@
 package io.stratagraph.bench.run;
 
 import io.netty.channel.EventLoop;
-import io.stratagraph.bench.check.AnswerChecker;
-import io.stratagraph.bench.check.WrongAnswerException;
+import io.stratagraph.bench.check.WriteOutcomes;
 import io.stratagraph.bench.client.Sender;
 import io.stratagraph.bench.report.Measurements;
 import io.stratagraph.bench.traffic.Queries;
@@ -13,6 +12,7 @@ import io.stratagraph.bench.traffic.WriteLog;
 import io.stratagraph.model.ErrorCode;
 import io.stratagraph.model.StratagraphException;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -31,6 +31,7 @@ final class SendLoop {
     private static final int MAX_REQUESTS_PER_TICK = 128;
 
     private static final long FIRST_RETRY_DELAY_MICROS = 2_000;
+    private static final int CHECK_BATCH_SIZE = 128;
 
     /** One operation, through all of its attempts. */
     private static final class Call {
@@ -51,7 +52,8 @@ final class SendLoop {
     private final EventLoop loop;
     private final Sender sender;
     private final RunSettings settings;
-    private final AnswerChecker checker;
+    private final WriteOutcomes outcomes;
+    private final CheckerPool checkers;
     private final WriteLog writes;
     private final RequestSampler sampler;
     private final Queries queries;
@@ -62,15 +64,24 @@ final class SendLoop {
     /** Calls in the order of their start, from the oldest that is not done. */
     private final ArrayDeque<Call> calls = new ArrayDeque<>();
 
+    private List<CheckerPool.Answer> uncheckedReads = new ArrayList<>();
     private long nextIndex;
     private int nextEndpointIndex;
 
-    SendLoop(EventLoop loop, Sender sender, RunSettings settings, AnswerChecker checker, int loopIndex, int loopCount) {
+    SendLoop(
+            EventLoop loop,
+            Sender sender,
+            RunSettings settings,
+            WriteOutcomes outcomes,
+            CheckerPool checkers,
+            int loopIndex,
+            int loopCount) {
         this.loop = loop;
         this.sender = sender;
         this.settings = settings;
-        this.checker = checker;
-        this.writes = checker.getOutcomes().getWrites();
+        this.outcomes = outcomes;
+        this.checkers = checkers;
+        this.writes = outcomes.getWrites();
         this.sampler = new RequestSampler(writes);
         this.queries = new Queries(writes);
         this.timeoutMicros = settings.timeout().toNanos() / 1000;
@@ -105,6 +116,7 @@ final class SendLoop {
         sender.flush();
         expireCalls(nowMicros);
         if (nextIndex >= schedule.operationCount() && calls.isEmpty()) {
+            submitChecks();
             result.complete(measurements);
         } else if (!result.isDone()) {
             long delayMicros = sentCount == MAX_REQUESTS_PER_TICK
@@ -183,12 +195,15 @@ final class SendLoop {
         Request request = call.request;
         call.isDone = true;
         measurements.recordSuccess(request.operation(), getSecond(call), receiveMicros - call.intendedMicros);
-        try {
-            if (!checker.checkDuringRun(request, results, sendMicros, receiveMicros)) {
-                measurements.recordPartialCheck();
+        CheckerPool.Answer answer = new CheckerPool.Answer(request, results, sendMicros, receiveMicros);
+        if (request.isWrite()) {
+            // This records the acknowledgement, which the checks of later reads require.
+            checkers.checkNow(answer);
+        } else {
+            uncheckedReads.add(answer);
+            if (uncheckedReads.size() == CHECK_BATCH_SIZE) {
+                submitChecks();
             }
-        } catch (WrongAnswerException exception) {
-            measurements.recordWrongAnswer(request + ": " + exception.getMessage());
         }
         if (request.isWrite() && writes.isFollowedBySearch(request.key())) {
             startCall(new Call(sampler.getSearchAfterFlag(request.key()), receiveMicros, call.endpointIndex + 1));
@@ -196,10 +211,15 @@ final class SendLoop {
         }
     }
 
+    private void submitChecks() {
+        checkers.checkLater(uncheckedReads);
+        uncheckedReads = new ArrayList<>(CHECK_BATCH_SIZE);
+    }
+
     private void failCall(Call call, String cause, boolean isNothingApplied) {
         call.isDone = true;
         if (call.request.isWrite() && isNothingApplied) {
-            checker.getOutcomes().markRejected(call.request.key());
+            outcomes.markRejected(call.request.key());
         }
         measurements.recordFailure(call.request.operation(), getSecond(call), timeoutMicros, cause);
     }
