@@ -1,7 +1,7 @@
 package io.stratagraph.index;
 
 import io.stratagraph.protocol.index.Postings;
-import java.util.Arrays;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
@@ -16,7 +16,6 @@ final class ChangeBuffer {
     private static final int LEAF_CAPACITY = 64;
     private static final int TYPICAL_POSTING_BYTES = 16;
     private static final byte[] LOWEST_KEY = new byte[0];
-    private static final PostingChange[] CHANGES = PostingChange.values();
 
     /** Computes the new change of a posting from the old one; null stands for none. */
     @FunctionalInterface
@@ -26,9 +25,22 @@ final class ChangeBuffer {
     }
 
     /** Each leaf holds the postings from its key up to the next leaf's. Only the first leaf may be empty. */
-    private final TreeMap<byte[], Leaf> leaves = new TreeMap<>(Postings.ASCENDING);
+    private final TreeMap<byte[], PackedChanges> leaves = new TreeMap<>(Postings.ASCENDING);
 
     private int size;
+
+    /** Returns a view of {@code changes}, which must only be read. */
+    static ChangeBuffer wrap(PackedChanges changes) {
+        ChangeBuffer buffer = new ChangeBuffer();
+        buffer.leaves.put(LOWEST_KEY, changes);
+        buffer.size = changes.size();
+        return buffer;
+    }
+
+    /** Returns a copy of all entries. */
+    PackedChanges pack() {
+        return PackedChanges.concatenate(List.copyOf(leaves.values()));
+    }
 
     int size() {
         return size;
@@ -40,32 +52,38 @@ final class ChangeBuffer {
 
     void update(byte[] posting, Update update) {
         if (leaves.isEmpty()) {
-            leaves.put(LOWEST_KEY, new Leaf(LOWEST_KEY));
+            leaves.put(LOWEST_KEY, createLeaf());
         }
-        Leaf leaf = leaves.floorEntry(posting).getValue();
+        Map.Entry<byte[], PackedChanges> entry = leaves.floorEntry(posting);
+        PackedChanges leaf = entry.getValue();
         int index = leaf.search(posting);
         PostingChange change = update.apply(index < 0 ? null : leaf.getChange(index));
         if (index >= 0 && change != null) {
-            leaf.changes[index] = (byte) change.ordinal();
+            leaf.setChange(index, change);
         } else if (index >= 0) {
             leaf.remove(index);
             size--;
-            if (leaf.count == 0 && leaf.key.length > 0) {
-                leaves.remove(leaf.key);
+            if (leaf.size() == 0 && entry.getKey().length > 0) {
+                leaves.remove(entry.getKey());
             }
         } else if (change != null) {
-            leaf.insert(-index - 1, posting, 0, posting.length, (byte) change.ordinal());
+            leaf.insert(-index - 1, posting, change);
             size++;
-            if (leaf.count == LEAF_CAPACITY) {
-                Leaf upperHalf = leaf.split();
-                leaves.put(upperHalf.key, upperHalf);
+            if (leaf.isFull()) {
+                PackedChanges upperHalf = createLeaf();
+                leaf.moveUpperHalf(upperHalf);
+                leaves.put(upperHalf.copyPosting(0), upperHalf);
             }
         }
     }
 
+    private static PackedChanges createLeaf() {
+        return new PackedChanges(LEAF_CAPACITY, LEAF_CAPACITY * TYPICAL_POSTING_BYTES);
+    }
+
     void forEach(BiConsumer<byte[], PostingChange> visitor) {
-        for (Leaf leaf : leaves.values()) {
-            for (int index = 0; index < leaf.count; index++) {
+        for (PackedChanges leaf : leaves.values()) {
+            for (int index = 0; index < leaf.size(); index++) {
                 visitor.accept(leaf.copyPosting(index), leaf.getChange(index));
             }
         }
@@ -79,15 +97,14 @@ final class ChangeBuffer {
     /** Starts before its first entry. The buffer must not change while it is in use. */
     final class Cursor {
         private final boolean descending;
-        private @Nullable Leaf leaf;
+        private Map.@Nullable Entry<byte[], PackedChanges> entry;
         private int index;
 
         private Cursor(byte[] start, boolean descending) {
             this.descending = descending;
-            Map.Entry<byte[], Leaf> entry = leaves.floorEntry(start);
+            entry = leaves.floorEntry(start);
             if (entry != null) {
-                leaf = entry.getValue();
-                int found = leaf.search(start);
+                int found = entry.getValue().search(start);
                 int countBelow = found < 0 ? -found - 1 : found;
                 index = descending ? countBelow : countBelow - 1;
             }
@@ -96,91 +113,15 @@ final class ChangeBuffer {
         /** Returns the next posting, or null at the end. */
         byte @Nullable [] next() {
             index += descending ? -1 : 1;
-            while (leaf != null && (index < 0 || index >= leaf.count)) {
-                Map.Entry<byte[], Leaf> entry = descending ? leaves.lowerEntry(leaf.key) : leaves.higherEntry(leaf.key);
-                leaf = entry == null ? null : entry.getValue();
-                index = descending && leaf != null ? leaf.count - 1 : 0;
+            while (entry != null && (index < 0 || index >= entry.getValue().size())) {
+                entry = descending ? leaves.lowerEntry(entry.getKey()) : leaves.higherEntry(entry.getKey());
+                index = descending && entry != null ? entry.getValue().size() - 1 : 0;
             }
-            return leaf == null ? null : leaf.copyPosting(index);
+            return entry == null ? null : entry.getValue().copyPosting(index);
         }
 
         PostingChange getChange() {
-            return Objects.requireNonNull(leaf).getChange(index);
-        }
-    }
-
-    /** Entry {@code i} is the bytes of {@code data} from {@code offsets[i]} to {@code offsets[i + 1]}. */
-    private static final class Leaf {
-        final byte[] key;
-        final byte[] changes = new byte[LEAF_CAPACITY];
-        final int[] offsets = new int[LEAF_CAPACITY + 1];
-        byte[] data = new byte[LEAF_CAPACITY * TYPICAL_POSTING_BYTES];
-        int count;
-
-        Leaf(byte[] key) {
-            this.key = key;
-        }
-
-        /** Has the result of {@link Arrays#binarySearch}. */
-        int search(byte[] posting) {
-            int low = 0;
-            int high = count - 1;
-            while (low <= high) {
-                int middle = (low + high) >>> 1;
-                int order =
-                        Arrays.compareUnsigned(data, offsets[middle], offsets[middle + 1], posting, 0, posting.length);
-                if (order == 0) {
-                    return middle;
-                } else if (order < 0) {
-                    low = middle + 1;
-                } else {
-                    high = middle - 1;
-                }
-            }
-            return -low - 1;
-        }
-
-        byte[] copyPosting(int index) {
-            return Arrays.copyOfRange(data, offsets[index], offsets[index + 1]);
-        }
-
-        PostingChange getChange(int index) {
-            return CHANGES[changes[index]];
-        }
-
-        void insert(int index, byte[] source, int sourceOffset, int length, byte change) {
-            if (offsets[count] + length > data.length) {
-                data = Arrays.copyOf(data, 2 * (offsets[count] + length));
-            }
-            System.arraycopy(data, offsets[index], data, offsets[index] + length, offsets[count] - offsets[index]);
-            System.arraycopy(source, sourceOffset, data, offsets[index], length);
-            System.arraycopy(changes, index, changes, index + 1, count - index);
-            changes[index] = change;
-            for (int i = count; i >= index; i--) {
-                offsets[i + 1] = offsets[i] + length;
-            }
-            count++;
-        }
-
-        void remove(int index) {
-            int length = offsets[index + 1] - offsets[index];
-            System.arraycopy(data, offsets[index + 1], data, offsets[index], offsets[count] - offsets[index + 1]);
-            System.arraycopy(changes, index + 1, changes, index, count - index - 1);
-            for (int i = index + 1; i < count; i++) {
-                offsets[i] = offsets[i + 1] - length;
-            }
-            count--;
-        }
-
-        /** Moves the upper half of the entries to a new leaf. */
-        Leaf split() {
-            int keptCount = count / 2;
-            Leaf upperHalf = new Leaf(copyPosting(keptCount));
-            for (int i = keptCount; i < count; i++) {
-                upperHalf.insert(upperHalf.count, data, offsets[i], offsets[i + 1] - offsets[i], changes[i]);
-            }
-            count = keptCount;
-            return upperHalf;
+            return Objects.requireNonNull(entry).getValue().getChange(index);
         }
     }
 }

@@ -10,6 +10,7 @@ import io.stratagraph.protocol.index.AuditMethods;
 import io.stratagraph.protocol.index.IndexMethods;
 import io.stratagraph.protocol.index.KeyRange;
 import io.stratagraph.protocol.index.ReplicaStatus;
+import io.stratagraph.runtime.Cancellable;
 import io.stratagraph.runtime.KeyValueIterator;
 import io.stratagraph.runtime.KeyValueStore;
 import io.stratagraph.runtime.NodeRuntime;
@@ -24,6 +25,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A node of the index tier. It runs the shard replicas that the cluster map assigns to it and deletes the others. All
@@ -31,17 +33,21 @@ import java.util.concurrent.atomic.AtomicLong;
  */
 public final class IndexNode implements AutoCloseable {
     private static final String STORE_NAME = "index";
+    private static final int CACHE_BYTES_PER_RESIDENT_BYTE = 3;
 
     private final NodeRuntime runtime;
     private final ClusterView view;
     private final KeyValueStore store;
     private final IndexMetrics metrics;
+    private final ResidencyManager residency;
     private final Map<Integer, ShardReplica> replicas = new TreeMap<>();
     /** Shards whose last batch is still being written; they can be neither deleted nor opened. */
     private final Set<Integer> closingShardIds = new HashSet<>();
 
     private final AtomicLong lagGauge = new AtomicLong();
     private final AtomicLong retiredBytesGauge = new AtomicLong();
+    private final AtomicLong residentBytesGauge = new AtomicLong();
+    private @Nullable Cancellable residencyTimer;
     private volatile boolean ready;
     private boolean closed;
 
@@ -49,9 +55,12 @@ public final class IndexNode implements AutoCloseable {
         this.runtime = runtime;
         this.view = new ClusterView(runtime, config);
         this.store = runtime.openStore(STORE_NAME);
+        this.residency =
+                new ResidencyManager(runtime.getLoop(), store, config.cacheBytes() / CACHE_BYTES_PER_RESIDENT_BYTE);
         this.metrics = IndexMetrics.register(runtime.getMeterRegistry());
         runtime.getMeterRegistry().gauge("stratagraph.index.lag.records", lagGauge);
         runtime.getMeterRegistry().gauge("stratagraph.index.retired.bytes", retiredBytesGauge);
+        runtime.getMeterRegistry().gauge("stratagraph.index.resident.bytes", residentBytesGauge);
     }
 
     public void start() {
@@ -69,6 +78,8 @@ public final class IndexNode implements AutoCloseable {
         registerHandlers(runtime.getRpc());
         view.addListener(this::applyMap);
         view.start(this::getStatus);
+        residencyTimer = runtime.getLoop()
+                .scheduleRepeating(ResidencyManager.UPDATE_INTERVAL_NANOS, () -> residency.update(listIndexes()));
     }
 
     /** Returns whether every replica of this node has caught up and has all ready indexes. Thread-safe. */
@@ -81,6 +92,10 @@ public final class IndexNode implements AutoCloseable {
         closed = true;
         ready = false;
         view.close();
+        if (residencyTimer != null) {
+            residencyTimer.cancel();
+        }
+        residency.update(List.of());
         replicas.values().forEach(ShardReplica::close);
         replicas.clear();
     }
@@ -165,6 +180,12 @@ public final class IndexNode implements AutoCloseable {
         return shardIds;
     }
 
+    private List<IndexPostings> listIndexes() {
+        return replicas.values().stream()
+                .flatMap(replica -> replica.getIndexes().stream())
+                .toList();
+    }
+
     private void updateReadiness() {
         ready = !closed
                 && view.isReady()
@@ -178,18 +199,19 @@ public final class IndexNode implements AutoCloseable {
     private NodeStatus getStatus() {
         List<String> problems = new ArrayList<>();
         long lag = 0;
-        long retiredByteCount = 0;
         for (Map.Entry<Integer, ShardReplica> entry : replicas.entrySet()) {
             ReplicaStatus status = entry.getValue().getStatus();
             lag += status.lagRecordCount();
-            retiredByteCount += entry.getValue().getRetiredByteCount();
             if (status.rebuilding()) {
                 problems.add("Index shard %d is being rebuilt from storage (%d postings so far); wait for it."
                         .formatted(entry.getKey(), status.scannedPostingCount()));
             }
         }
         lagGauge.set(lag);
-        retiredBytesGauge.set(retiredByteCount);
+        retiredBytesGauge.set(listIndexes().stream()
+                .mapToLong(IndexPostings::getRetiredByteCount)
+                .sum());
+        residentBytesGauge.set(residency.getResidentBytes());
         return new NodeStatus(ready, List.of(), lag, problems);
     }
 }

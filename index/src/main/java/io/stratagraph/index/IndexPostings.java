@@ -6,13 +6,16 @@ import io.stratagraph.protocol.index.SearchPage;
 import io.stratagraph.protocol.index.SearchRequest;
 import io.stratagraph.runtime.KeyValueReader;
 import io.stratagraph.runtime.WriteBatch;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The postings of one index in one shard.
  *
- * <p>Live postings are three layers: recent changes, the changes that are being written back, and the state store.
+ * <p>Live postings are three layers: recent changes, the changes that are being written back, and the state store
+ * or its resident copy.
  * Records arrive in log order, which for one posting is version order, so applying one reads nothing from the store.
  */
 final class IndexPostings {
@@ -27,6 +30,21 @@ final class IndexPostings {
 
     /** If true, the live postings are exactly those of storage at the shard's applied positions. */
     private boolean built;
+
+    private @Nullable ResidentPostings resident;
+
+    /** Derives the successor of {@code resident} in the running write-back. */
+    private @Nullable ResidentUpdate residentUpdate;
+
+    private int searchCount;
+
+    private static final class ResidentUpdate {
+        ResidentPostings postings;
+
+        ResidentUpdate(ResidentPostings postings) {
+            this.postings = postings;
+        }
+    }
 
     IndexPostings(int shardId, Checkpoint.Index state, long maxRetiredBytes) {
         this.id = state.id();
@@ -90,12 +108,14 @@ final class IndexPostings {
             }
         }
         PageReader reader = new PageReader(request);
+        searchCount++;
+        List<ChangeBuffer> layers = new ArrayList<>(List.of(possiblyLive, recentChanges, frozenChanges));
+        List<ChangeBuffer> residentLayers = resident == null ? null : resident.getLayers();
+        if (residentLayers != null) {
+            layers.addAll(residentLayers);
+        }
         try (LayeredCursor cursor = new LayeredCursor(
-                List.of(possiblyLive, recentChanges, frozenChanges),
-                store,
-                prefix,
-                reader.getBounds(),
-                request.descending())) {
+                layers, residentLayers == null ? store : null, prefix, reader.getBounds(), request.descending())) {
             return reader.read(cursor);
         }
     }
@@ -113,6 +133,46 @@ final class IndexPostings {
         return retired.getByteCount();
     }
 
+    /** Returns the number of searches since the last call. */
+    int takeSearchCount() {
+        int count = searchCount;
+        searchCount = 0;
+        return count;
+    }
+
+    /** Returns true from {@link #tryStartResidency} until {@link #stopResidency}. */
+    boolean isResident() {
+        return resident != null;
+    }
+
+    long getResidentBytes() {
+        return resident == null ? 0 : resident.getByteCount();
+    }
+
+    /**
+     * Starts to collect write-backs for a base that the caller reads afterwards. Returns false during a write-back,
+     * which neither the overlay nor the base would be sure to have.
+     */
+    boolean tryStartResidency() {
+        if (frozenChanges.size() > 0) {
+            return false;
+        }
+        resident = ResidentPostings.LOADING;
+        return true;
+    }
+
+    /** Has no effect after {@link #stopResidency}. */
+    void setResidentBase(PackedChanges base) {
+        if (resident != null) {
+            resident = new ResidentPostings(resident.overlay(), base);
+        }
+    }
+
+    void stopResidency() {
+        resident = null;
+        residentUpdate = null;
+    }
+
     Checkpoint.Index createCheckpoint() {
         return new Checkpoint.Index(id, built, retired.getWatermarkAfterRestart());
     }
@@ -122,18 +182,31 @@ final class IndexPostings {
         ChangeBuffer changes = recentChanges;
         frozenChanges = changes;
         recentChanges = new ChangeBuffer();
-        return batch -> changes.forEach((posting, change) -> {
-            byte[] key = StoreKeys.getPostingKey(prefix, posting);
-            if (change == PostingChange.RETIRED) {
-                batch.delete(key);
-            } else {
-                batch.put(key, EMPTY_VALUE);
+        ResidentUpdate update = resident == null ? null : new ResidentUpdate(resident);
+        residentUpdate = update;
+        return batch -> {
+            changes.forEach((posting, change) -> {
+                byte[] key = StoreKeys.getPostingKey(prefix, posting);
+                if (change == PostingChange.RETIRED) {
+                    batch.delete(key);
+                } else {
+                    batch.put(key, EMPTY_VALUE);
+                }
+            });
+            if (update != null) {
+                update.postings = update.postings.applyChanges(changes);
             }
-        });
+        };
     }
 
     /** Ends a write-back: the store now has the frozen changes. */
     void releaseFrozenChanges() {
+        if (resident != null && residentUpdate != null) {
+            ResidentPostings updated = residentUpdate.postings;
+            // The base may have arrived during the write-back.
+            resident = updated.base() == null ? new ResidentPostings(updated.overlay(), resident.base()) : updated;
+        }
+        residentUpdate = null;
         frozenChanges = new ChangeBuffer();
     }
 }

@@ -16,15 +16,15 @@ import org.jspecify.annotations.Nullable;
  */
 final class LayeredCursor implements AutoCloseable {
     private final List<Layer> layers = new ArrayList<>();
-    private final KeyValueIterator storeIterator;
+    private @Nullable KeyValueIterator storeIterator;
     private final Comparator<byte[]> order;
     private byte @Nullable [] posting;
     private boolean live;
 
-    /** Creates a cursor that is positioned before the first posting. */
+    /** Creates a cursor that is positioned before the first posting. Without {@code store}, it reads memory alone. */
     LayeredCursor(
             List<ChangeBuffer> memoryLayers,
-            KeyValueReader store,
+            @Nullable KeyValueReader store,
             byte[] indexPrefix,
             KeyRange range,
             boolean descending) {
@@ -34,10 +34,12 @@ final class LayeredCursor implements AutoCloseable {
                 layers.add(new MemoryLayer(changes, range, descending));
             }
         }
-        byte[] fromKey = StoreKeys.getPostingKey(indexPrefix, range.from());
-        byte[] toKey = StoreKeys.getPostingKey(indexPrefix, range.to());
-        storeIterator = descending ? store.scanReverse(fromKey, toKey) : store.scan(fromKey, toKey);
-        layers.add(new StoreLayer(storeIterator, indexPrefix));
+        if (store != null) {
+            byte[] fromKey = StoreKeys.getPostingKey(indexPrefix, range.from());
+            byte[] toKey = StoreKeys.getPostingKey(indexPrefix, range.to());
+            storeIterator = descending ? store.scanReverse(fromKey, toKey) : store.scan(fromKey, toKey);
+            layers.add(new StoreLayer(storeIterator, indexPrefix));
+        }
         layers.forEach(Layer::advance);
     }
 
@@ -75,7 +77,9 @@ final class LayeredCursor implements AutoCloseable {
 
     @Override
     public void close() {
-        storeIterator.close();
+        if (storeIterator != null) {
+            storeIterator.close();
+        }
     }
 
     private abstract static class Layer {
@@ -124,8 +128,7 @@ final class LayeredCursor implements AutoCloseable {
 
         @Override
         void advance() {
-            byte[] key = iterator.next() ? iterator.getKey() : null;
-            posting = key == null ? null : Arrays.copyOfRange(key, indexPrefix.length, key.length);
+            posting = iterator.next() ? StoreKeys.getPosting(indexPrefix, iterator.getKey()) : null;
         }
 
         @Override

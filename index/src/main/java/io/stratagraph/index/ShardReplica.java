@@ -14,6 +14,7 @@ import io.stratagraph.runtime.Cancellable;
 import io.stratagraph.runtime.KeyValueStore;
 import io.stratagraph.runtime.NodeRuntime;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -190,10 +191,8 @@ final class ShardReplica implements IntentPuller.Listener {
         return lag;
     }
 
-    long getRetiredByteCount() {
-        return store.getIndexes().stream()
-                .mapToLong(IndexPostings::getRetiredByteCount)
-                .sum();
+    Collection<IndexPostings> getIndexes() {
+        return store.getIndexes();
     }
 
     /** Stops all work, and completes when nothing more is written to the store. */

@@ -54,6 +54,10 @@ final class StoreKeys {
         return key;
     }
 
+    static byte[] getPosting(byte[] indexPrefix, byte[] postingKey) {
+        return Arrays.copyOfRange(postingKey, indexPrefix.length, postingKey.length);
+    }
+
     private static ByteWriter startKey(int kind, int shardId) {
         ByteWriter writer = new ByteWriter();
         writer.writeByte(kind);

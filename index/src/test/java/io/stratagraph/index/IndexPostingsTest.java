@@ -12,9 +12,12 @@ import io.stratagraph.protocol.index.KeyRanges;
 import io.stratagraph.protocol.index.Postings;
 import io.stratagraph.protocol.index.SearchPage;
 import io.stratagraph.protocol.index.SearchRequest;
+import io.stratagraph.runtime.KeyValueIterator;
 import io.stratagraph.runtime.KeyValueStore;
+import io.stratagraph.runtime.NodeRuntime;
 import io.stratagraph.runtime.WriteBatch;
 import io.stratagraph.simulation.Simulation;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -31,7 +34,9 @@ class IndexPostingsTest {
 
     /** An index over its own store. */
     private static final class Fixture {
-        final KeyValueStore store = new Simulation(1).addNode("index1").start().openStore("index");
+        final Simulation simulation = new Simulation(1);
+        final NodeRuntime runtime = simulation.addNode("index1").start();
+        final KeyValueStore store = runtime.openStore("index");
         final IndexPostings index;
 
         Fixture(long maxRetiredBytes) {
@@ -50,6 +55,38 @@ class IndexPostingsTest {
             store.write(batch);
             index.releaseFrozenChanges();
             return batch;
+        }
+
+        PackedChanges readStore() {
+            ChangeBuffer postings = new ChangeBuffer();
+            KeyRange keys = KeyRange.ofPrefix(index.getPrefix());
+            try (KeyValueIterator iterator = store.scan(keys.from(), keys.to())) {
+                while (iterator.next()) {
+                    postings.put(StoreKeys.getPosting(index.getPrefix(), iterator.getKey()), PostingChange.LIVE);
+                }
+            }
+            return postings.pack();
+        }
+
+        /** Writes {@code count} postings to the store. */
+        void storePostings(int count) {
+            for (int vertex = 0; vertex < count; vertex++) {
+                apply(IndexKeys.encodeLong(vertex), vertex, true, 1);
+            }
+            finishWriteBack(index.freezeChanges());
+        }
+
+        /** Searches often enough to make the index resident, and lets {@code manager} finish reading it. */
+        void searchAndUpdate(ResidencyManager manager) {
+            for (int search = 0; search < 4; search++) {
+                readAll(LATEST, KeyRanges.ofTag(IndexKeys.WORD), null, false, 1);
+            }
+            update(manager, Duration.ofSeconds(5));
+        }
+
+        void update(ResidencyManager manager, Duration duration) {
+            runtime.getLoop().execute(() -> manager.update(List.of(index)));
+            simulation.runFor(duration);
         }
 
         List<byte[]> readAll(long timestamp, KeyRanges ranges, FuzzyWord word, boolean descending, int pageSize) {
@@ -71,6 +108,7 @@ class IndexPostingsTest {
         Map<byte[], Long> retirementTimestamps = new TreeMap<>(Postings.ASCENDING);
         boolean[][] live = new boolean[12][4];
         Consumer<WriteBatch> frozen = fixture.index.freezeChanges();
+        PackedChanges base = null;
         for (int timestamp = 1; timestamp <= 200; timestamp++) {
             int value = random.nextInt(live.length);
             int vertex = random.nextInt(live[0].length);
@@ -79,7 +117,16 @@ class IndexPostingsTest {
             retirementTimestamps.put(posting, live[value][vertex] ? LATEST : timestamp);
             if (random.nextInt(25) == 0) {
                 fixture.finishWriteBack(frozen);
+                if (!fixture.index.isResident() && random.nextBoolean() && fixture.index.tryStartResidency()) {
+                    base = fixture.readStore();
+                }
                 frozen = fixture.index.freezeChanges();
+            }
+            if (fixture.index.isResident() && base != null && random.nextInt(10) == 0) {
+                fixture.index.setResidentBase(base);
+                base = null;
+            } else if (random.nextInt(100) == 0) {
+                fixture.index.stopResidency();
             }
             KeyRanges ranges = KeyRanges.unionOf(random.ints(3, 0, live.length)
                     .mapToObj(from -> new KeyRange(IndexKeys.encodeLong(from), IndexKeys.encodeLong(from + 2L)))
@@ -140,6 +187,61 @@ class IndexPostingsTest {
         assertThat(fixture.readAll(990, KeyRanges.ALL_VALUES, null, false, 50)).hasSize(10);
         assertThat(fixture.index.getCollectionWatermark()).isBetween(10L, 990L);
         assertThat(fixture.index.createCheckpoint().collectionWatermark()).isEqualTo(1000);
+    }
+
+    @Test
+    void searchedIndexIsServedFromMemoryAndFollowsWriteBacks() {
+        Fixture fixture = new Fixture(Long.MAX_VALUE);
+        fixture.storePostings(70_000);
+        fixture.searchAndUpdate(new ResidencyManager(fixture.runtime.getLoop(), fixture.store, 16 << 20));
+
+        // The first write-backs stay in the overlay, and a later one merges it into the base.
+        for (int vertex = 0; vertex < 9_000; vertex++) {
+            fixture.apply(IndexKeys.encodeLong(7L * vertex), 7L * vertex, false, 2);
+            fixture.apply(IndexKeys.encodeLong(5L * vertex), -1, true, 2);
+            if (vertex % 1_000 == 999) {
+                fixture.finishWriteBack(fixture.index.freezeChanges());
+            }
+        }
+        PackedChanges expected = fixture.readStore();
+        ShardStore.deleteShard(fixture.store, 0);
+
+        assertThat(fixture.readAll(LATEST, KeyRanges.ALL_VALUES, null, false, 4096)
+                        .toArray())
+                .hasSize(70_000)
+                .isEqualTo(IntStream.range(0, expected.size())
+                        .mapToObj(expected::copyPosting)
+                        .toArray());
+    }
+
+    @Test
+    void indexIsNotResidentBeyondTheBudgetOrWithoutSearches() {
+        Fixture fixture = new Fixture(Long.MAX_VALUE);
+        ResidencyManager manager = new ResidencyManager(fixture.runtime.getLoop(), fixture.store, 10_000);
+        fixture.storePostings(100);
+        fixture.searchAndUpdate(manager);
+        assertThat(fixture.index.getResidentBytes()).isGreaterThan(1_000);
+
+        fixture.update(manager, Duration.ofMinutes(11));
+        fixture.update(manager, Duration.ofSeconds(1));
+        assertThat(fixture.index.isResident()).as("idle").isFalse();
+
+        fixture.searchAndUpdate(manager);
+        fixture.storePostings(1_000);
+        fixture.update(manager, Duration.ofMinutes(11));
+        assertThat(fixture.index.isResident()).as("grown beyond the budget").isFalse();
+
+        fixture.searchAndUpdate(manager);
+        assertThat(fixture.index.isResident()).as("read beyond the budget").isFalse();
+    }
+
+    @Test
+    void residencyDoesNotStartDuringWriteBack() {
+        Fixture fixture = new Fixture(Long.MAX_VALUE);
+        fixture.apply(IndexKeys.encodeLong(1), 1, true, 1);
+        fixture.index.freezeChanges();
+
+        assertThat(fixture.index.tryStartResidency()).isFalse();
     }
 
     /** The alphabet has characters below, in and above the surrogates. */

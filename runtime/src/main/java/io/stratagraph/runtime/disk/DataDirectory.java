@@ -57,6 +57,7 @@ public final class DataDirectory implements AutoCloseable {
             registerGauge(name, store, "file.bytes", "total-sst-files-size");
             registerGauge(name, store, "pending.compaction.bytes", "estimate-pending-compaction-bytes");
             registerGauge(name, store, "level0.files", "num-files-at-level0");
+            registerGauge(name, store, "cache.bytes", "block-cache-usage");
             return store;
         });
     }
