@@ -6,7 +6,7 @@ import io.stratagraph.runtime.KeyValueIterator;
 import io.stratagraph.runtime.KeyValueReader;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.IdentityHashMap;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
@@ -62,7 +62,7 @@ final class ResidencyManager {
     void update(List<IndexPostings> indexes) {
         long nowNanos = loop.getNanos();
         Map<IndexPostings, Usage> previousUsages = usages;
-        usages = new IdentityHashMap<>();
+        usages = new HashMap<>();
         residentBytes = 0;
         for (IndexPostings index : indexes) {
             Usage usage = previousUsages.getOrDefault(index, new Usage(nowNanos));

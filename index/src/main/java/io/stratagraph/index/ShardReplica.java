@@ -38,8 +38,7 @@ final class ShardReplica implements IntentPuller.Listener {
     private static final long MAX_SERVING_LAG = 16_384;
 
     private static final long WRITE_BACK_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(2);
-    /** Bounds how much of each log storage retains, and a restart applies again. */
-    private static final long FLUSH_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(10);
+    private static final long FLUSH_CHECK_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(10);
 
     private final NodeRuntime runtime;
     private final ClusterView view;
@@ -83,7 +82,7 @@ final class ShardReplica implements IntentPuller.Listener {
 
     void start() {
         timers.add(runtime.getLoop().scheduleRepeating(WRITE_BACK_INTERVAL_NANOS, store::writeBack));
-        timers.add(runtime.getLoop().scheduleRepeating(FLUSH_INTERVAL_NANOS, store::flush));
+        timers.add(runtime.getLoop().scheduleRepeating(FLUSH_CHECK_INTERVAL_NANOS, store::flushIfDue));
         puller.poll();
         applySchema();
     }

@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -27,6 +28,14 @@ final class ShardStore {
     private static final int MAX_WRITE_BACK_COUNT = 131_072;
     private static final int CACHE_BYTES_PER_RETIRED_BYTE = 16;
 
+    /**
+     * These bound how much of each log storage retains, and a restart applies again. Every few flushes make the store
+     * rewrite a whole level, however small they are; see journal/search-and-request-costs.md.
+     */
+    private static final long FLUSH_RECORD_COUNT = 1_000_000;
+
+    private static final long MAX_FLUSH_INTERVAL_NANOS = TimeUnit.MINUTES.toNanos(5);
+
     private final NodeRuntime runtime;
     private final KeyValueStore store;
     private final int shardId;
@@ -42,6 +51,9 @@ final class ShardStore {
     private Checkpoint durableCheckpoint;
     private @Nullable CompletableFuture<Void> runningWriteBack;
     private @Nullable CompletableFuture<Void> queuedWriteBack;
+    private boolean hasUnflushedDiscard;
+    private long lastFlushNanos;
+    private long recordCountAtFlushCheck;
     private boolean closed;
 
     /** Opens the shard; {@code positionsSupplier} returns the positions that the applied records have reached. */
@@ -61,6 +73,7 @@ final class ShardStore {
         byte[] stored = store.get(StoreKeys.getCheckpointKey(shardId));
         this.writtenCheckpoint = stored == null ? Checkpoint.EMPTY : Checkpoint.CODEC.fromBytes(stored);
         this.durableCheckpoint = writtenCheckpoint;
+        this.lastFlushNanos = runtime.getLoop().getNanos();
         for (Checkpoint.Index state : writtenCheckpoint.indexes()) {
             indexes.put(state.id(), new IndexPostings(shardId, state, maxRetiredBytes));
         }
@@ -106,6 +119,7 @@ final class ShardStore {
         IndexPostings index = indexes.remove(indexId);
         if (index != null) {
             discardedRanges.add(KeyRange.ofPrefix(index.getPrefix()));
+            hasUnflushedDiscard = true;
         }
     }
 
@@ -136,8 +150,25 @@ final class ShardStore {
         return queuedWriteBack;
     }
 
+    /**
+     * Flushes if many records or old ones are not durable, or if none has been applied since the previous call. It also
+     * flushes once an index is discarded, so that a crash does not bring back the postings that a repair has removed.
+     */
+    void flushIfDue() {
+        long recordCount = sumPositions(positionsSupplier.get());
+        if (hasUnflushedDiscard
+                || recordCount == recordCountAtFlushCheck
+                || recordCount - sumPositions(durableCheckpoint.positions()) >= FLUSH_RECORD_COUNT
+                || runtime.getLoop().getNanos() - lastFlushNanos >= MAX_FLUSH_INTERVAL_NANOS) {
+            flush();
+        }
+        recordCountAtFlushCheck = recordCount;
+    }
+
     /** Makes every change made before this call durable. */
     void flush() {
+        hasUnflushedDiscard = false;
+        lastFlushNanos = runtime.getLoop().getNanos();
         writeBack().thenRun(() -> {
             Checkpoint checkpoint = writtenCheckpoint;
             if (!checkpoint.equals(durableCheckpoint)) {
@@ -150,6 +181,10 @@ final class ShardStore {
     CompletableFuture<Void> close() {
         closed = true;
         return runningWriteBack == null ? CompletableFuture.completedFuture(null) : runningWriteBack;
+    }
+
+    private static long sumPositions(Map<Integer, Long> positions) {
+        return positions.values().stream().mapToLong(Long::longValue).sum();
     }
 
     private long countRecentChanges() {

@@ -1,0 +1,44 @@
+package io.stratagraph.index;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.stratagraph.runtime.NodeRuntime;
+import io.stratagraph.simulation.Simulation;
+import java.time.Duration;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+
+class ShardStoreTest {
+    private final Simulation simulation = new Simulation(1);
+    private final NodeRuntime runtime = simulation.addNode("index1").start();
+    private long position;
+    private final ShardStore store =
+            new ShardStore(runtime, runtime.openStore("index"), 0, 1 << 20, () -> Map.of(0, position));
+
+    @Test
+    void flushesAfterManyRecords() {
+        assertThat(advanceAndGetDurablePosition(600_000)).isZero();
+        assertThat(advanceAndGetDurablePosition(600_000)).isEqualTo(1_200_000);
+        assertThat(advanceAndGetDurablePosition(600_000)).isEqualTo(1_200_000);
+    }
+
+    @Test
+    void flushesWhenRecordsStop() {
+        assertThat(advanceAndGetDurablePosition(1)).isZero();
+        assertThat(advanceAndGetDurablePosition(0)).isEqualTo(1);
+    }
+
+    @Test
+    void flushesSlowTrafficAfterFiveMinutes() {
+        assertThat(advanceAndGetDurablePosition(1)).isZero();
+        simulation.runFor(Duration.ofMinutes(5));
+        assertThat(advanceAndGetDurablePosition(1)).isEqualTo(2);
+    }
+
+    private long advanceAndGetDurablePosition(long recordCount) {
+        position += recordCount;
+        runtime.getLoop().execute(store::flushIfDue);
+        simulation.runFor(Duration.ofSeconds(10));
+        return store.getDurablePosition(0);
+    }
+}
