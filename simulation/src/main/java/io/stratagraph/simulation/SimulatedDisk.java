@@ -69,8 +69,13 @@ final class SimulatedDisk implements Disk {
         return future;
     }
 
+    private record PendingWrite(long position, int length) {}
+
     private final class OpenFile implements DiskFile {
         private final SimulatedInode inode;
+        /** The ranges of the unfinished calls of {@link #writeAndSync}, in call order. */
+        private final ArrayDeque<PendingWrite> pendingWrites = new ArrayDeque<>();
+
         private boolean isClosed;
 
         OpenFile(SimulatedInode inode) {
@@ -86,6 +91,12 @@ final class SimulatedDisk implements Disk {
         @Override
         public int read(long position, byte[] target, int offset, int length) {
             checkOpen();
+            for (PendingWrite write : pendingWrites) {
+                if (position < write.position + write.length && write.position < position + length) {
+                    throw new IllegalStateException(
+                            "The read at position=%d overlaps the unfinished %s".formatted(position, write));
+                }
+            }
             return inode.getContent().read(position, target, offset, length);
         }
 
@@ -96,6 +107,20 @@ final class SimulatedDisk implements Disk {
                 node.checkDiskSpace();
                 inode.write(position, Arrays.copyOfRange(source, offset, offset + length));
             }
+        }
+
+        /** Writes at once, and fails a caller that depends on that: a real file may write at any time before the sync. */
+        @Override
+        public CompletableFuture<Void> writeAndSync(long position, byte[] source, int length) {
+            byte[] original = Arrays.copyOf(source, length);
+            write(position, source, 0, length);
+            pendingWrites.add(new PendingWrite(position, length));
+            return sync().thenRun(() -> {
+                PendingWrite write = pendingWrites.remove();
+                if (!Arrays.equals(source, 0, length, original, 0, length)) {
+                    throw new IllegalStateException("The source of %s changed before its sync".formatted(write));
+                }
+            });
         }
 
         @Override

@@ -44,6 +44,8 @@ class LockTableTest {
                 table.remove(held.remove(random.nextInt(held.size())).transaction);
             }
 
+            assertThat(table.mayHaveWriter(VERTEX.hashCode()))
+                    .isEqualTo(held.stream().anyMatch(Access::isWrite));
             long readTimestamp = random.nextInt(timestamp + 2);
             VertexQuery query = new VertexQuery(List.of(), List.of(), true, List.of(access.key));
             assertThat(table.findBlockingWriter(new ReadOperation.Vertices(query, List.of(VERTEX)), readTimestamp))
