@@ -1,35 +1,41 @@
 package io.stratagraph.storage.graph;
 
+import io.stratagraph.model.Version;
 import io.stratagraph.model.codec.ByteWriter;
-import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Comparator;
-import java.util.List;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /**
- * The properties that one commit writes to one vertex: versioned {@link VertexRow} fields with distinct names. A field
+ * The properties that one commit writes to one vertex: {@link VertexRow} fields with one version and distinct names. A field
  * without values removes its key. Deltas exist only in the {@link ChangeLog}, never on disk.
  */
 final class RowDelta {
-    private static final Comparator<Update> BY_NAME = (left, right) -> Slice.compare(left.name, right.name);
-
+    /** The offsets of one field in the delta. */
     private static final class Update {
-        final Slice name;
-        /** A cursor that stays at the field. */
-        final VertexRow field;
-
+        final int offset;
+        final int nameEnd;
+        final int end;
+        final boolean hasValues;
         boolean isInRow;
 
         Update(VertexRow field) {
-            this.name = field.getName();
-            this.field = field;
+            offset = field.getFieldOffset();
+            nameEnd = field.getNameEnd();
+            end = field.getFieldEnd();
+            hasValues = field.newValuesReader().readVarInt() > 0;
         }
 
-        void writeTo(ByteWriter row) {
-            if (field.newValuesReader().readVarInt() > 0) {
-                field.copyFieldTo(row);
+        void writeTo(ByteWriter row, byte[] delta) {
+            if (hasValues) {
+                row.writeRaw(delta, offset, end - offset);
             }
+        }
+
+        /** Compares the name with the one from {@code fromIndex} to {@code toIndex}. Most names are one byte. */
+        int compareName(byte[] delta, byte[] other, int fromIndex, int toIndex) {
+            int comparison = Byte.compare(delta[offset], other[fromIndex]);
+            return comparison != 0 ? comparison : Arrays.compare(delta, offset, nameEnd, other, fromIndex, toIndex);
         }
     }
 
@@ -40,21 +46,21 @@ final class RowDelta {
      * appended in the order of {@code delta}.
      */
     static byte[] apply(byte[] row, byte[] delta) {
-        List<Update> updates = decodeUpdates(delta);
-        Update[] sortedUpdates = updates.toArray(new Update[0]);
-        Arrays.sort(sortedUpdates, BY_NAME);
+        VertexRow fields = VertexRow.openFields(delta);
+        Update[] updates = decodeUpdates(fields);
+        Version version = fields.getVersion();
+        Update[] sortedUpdates = updates.length == 1 ? updates : sortByName(updates, delta);
         ByteWriter writer = new ByteWriter(row.length + delta.length);
         VertexRow stored = VertexRow.open(Slice.of(row));
         int copiedEnd = 0;
-        for (int remainingCount = updates.size(); remainingCount > 0 && stored.nextField(); ) {
-            int index = findUpdate(sortedUpdates, stored.getName());
-            if (index >= 0) {
-                Update update = sortedUpdates[index];
+        for (int remainingCount = updates.length; remainingCount > 0 && stored.nextField(); ) {
+            Update update = findUpdate(sortedUpdates, delta, row, stored);
+            if (update != null) {
                 update.isInRow = true;
                 remainingCount--;
-                if (stored.getVersion().compareTo(update.field.getVersion()) <= 0) {
+                if (stored.getVersion().compareTo(version) <= 0) {
                     writer.writeRaw(row, copiedEnd, stored.getFieldOffset() - copiedEnd);
-                    update.writeTo(writer);
+                    update.writeTo(writer, delta);
                     copiedEnd = stored.getFieldEnd();
                 }
             }
@@ -62,39 +68,54 @@ final class RowDelta {
         writer.writeRaw(row, copiedEnd, row.length - copiedEnd);
         for (Update update : updates) {
             if (!update.isInRow) {
-                update.writeTo(writer);
+                update.writeTo(writer, delta);
             }
         }
         return writer.toByteArray();
     }
 
     static boolean writesKey(byte[] delta, NameDictionary names, Predicate<String> isKey) {
-        return decodeUpdates(delta).stream().anyMatch(update -> isKey.test(names.read(update.name.newReader())));
+        for (VertexRow fields = VertexRow.openFields(delta); fields.nextField(); ) {
+            if (isKey.test(fields.readName(names))) {
+                return true;
+            }
+        }
+        return false;
     }
 
-    /** Returns the index of {@code name} in {@code sortedUpdates}, or -1. */
-    private static int findUpdate(Update[] sortedUpdates, Slice name) {
+    /** Leaves {@code fields} at the last field. */
+    private static Update[] decodeUpdates(VertexRow fields) {
+        Update[] updates = new Update[1];
+        int count = 0;
+        while (fields.nextField()) {
+            if (count == updates.length) {
+                updates = Arrays.copyOf(updates, 2 * count);
+            }
+            updates[count++] = new Update(fields);
+        }
+        return count == updates.length ? updates : Arrays.copyOf(updates, count);
+    }
+
+    private static Update[] sortByName(Update[] updates, byte[] delta) {
+        Update[] sorted = updates.clone();
+        Arrays.sort(sorted, (left, right) -> left.compareName(delta, delta, right.offset, right.nameEnd));
+        return sorted;
+    }
+
+    /** Searches for the name of the current field of {@code stored}, which is a cursor over {@code row}. */
+    private static @Nullable Update findUpdate(Update[] sortedUpdates, byte[] delta, byte[] row, VertexRow stored) {
         for (int low = 0, high = sortedUpdates.length - 1; low <= high; ) {
             int middle = (low + high) >>> 1;
-            int comparison = Slice.compare(sortedUpdates[middle].name, name);
+            int comparison =
+                    sortedUpdates[middle].compareName(delta, row, stored.getFieldOffset(), stored.getNameEnd());
             if (comparison == 0) {
-                return middle;
+                return sortedUpdates[middle];
             } else if (comparison < 0) {
                 low = middle + 1;
             } else {
                 high = middle - 1;
             }
         }
-        return -1;
-    }
-
-    private static List<Update> decodeUpdates(byte[] delta) {
-        List<Update> updates = new ArrayList<>(2);
-        for (int offset = 0; offset < delta.length; ) {
-            VertexRow field = VertexRow.openField(delta, offset);
-            updates.add(new Update(field));
-            offset = field.getFieldEnd();
-        }
-        return updates;
+        return null;
     }
 }

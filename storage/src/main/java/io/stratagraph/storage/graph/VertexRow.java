@@ -45,11 +45,9 @@ final class VertexRow {
         return writer.toByteArray();
     }
 
-    /** Returns a cursor at the field that starts at {@code offset}. */
-    static VertexRow openField(byte[] fields, int offset) {
-        VertexRow cursor = new VertexRow(new ByteReader(fields, offset, fields.length - offset));
-        cursor.nextField();
-        return cursor;
+    /** Returns a cursor before the first of {@code fields}, which have no label before them. */
+    static VertexRow openFields(byte[] fields) {
+        return new VertexRow(new ByteReader(fields));
     }
 
     /** Decodes the label and the properties named in {@code keys}, or all of them if {@code keys} is null. */
@@ -62,7 +60,7 @@ final class VertexRow {
         Map<String, List<PropertyValue>> properties = new LinkedHashMap<>();
         VertexRow fields = new VertexRow(reader);
         while (fields.nextField()) {
-            String key = names.read(fields.newReaderAt(fields.fieldOffset));
+            String key = fields.readName(names);
             if (keys == null || keys.contains(key)) {
                 properties.put(key, fields.decodeValues());
             }
@@ -95,9 +93,12 @@ final class VertexRow {
         return false;
     }
 
-    /** Returns the encoded name of the current field. */
-    Slice getName() {
-        return new Slice(reader.getBuffer(), fieldOffset, nameEnd - fieldOffset);
+    String readName(NameDictionary names) {
+        return names.read(newReaderAt(fieldOffset));
+    }
+
+    int getNameEnd() {
+        return nameEnd;
     }
 
     int getFieldOffset() {
@@ -106,10 +107,6 @@ final class VertexRow {
 
     int getFieldEnd() {
         return reader.getPosition();
-    }
-
-    void copyFieldTo(ByteWriter writer) {
-        writer.writeRaw(reader.getBuffer(), fieldOffset, getFieldEnd() - fieldOffset);
     }
 
     Version getVersion() {

@@ -18,6 +18,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /** Writes and validates the vertex rows of one partition, and derives their intent records. */
 final class VertexTable {
@@ -58,7 +59,9 @@ final class VertexTable {
      */
     int setProperties(List<Mutation> mutations, int startIndex, Version version, Consumer<IntentRecord> intents) {
         ElementId id = ((Mutation.SetProperty) mutations.get(startIndex)).vertex();
-        int endIndex = findEndOfWrites(mutations, startIndex);
+        int endIndex = findWrite(mutations, startIndex + 1, id) == null
+                ? startIndex + 1
+                : findEndOfWrites(mutations, startIndex, id);
         Slice row = getNewestRow(id);
         if (row.isEmpty()) {
             return endIndex;
@@ -130,18 +133,22 @@ final class VertexTable {
     }
 
     /** Returns the end of the run of writes to distinct keys of one vertex that begins at {@code startIndex}. */
-    private static int findEndOfWrites(List<Mutation> mutations, int startIndex) {
-        Mutation.SetProperty first = (Mutation.SetProperty) mutations.get(startIndex);
-        Set<String> laterKeys = new HashSet<>();
-        int endIndex = startIndex + 1;
-        while (endIndex < mutations.size()
-                && mutations.get(endIndex) instanceof Mutation.SetProperty next
-                && next.vertex().equals(first.vertex())
-                && !next.key().equals(first.key())
-                && laterKeys.add(next.key())) {
-            endIndex++;
+    private static int findEndOfWrites(List<Mutation> mutations, int startIndex, ElementId vertex) {
+        Set<String> keys = new HashSet<>();
+        for (int index = startIndex; ; index++) {
+            Mutation.SetProperty write = findWrite(mutations, index, vertex);
+            if (write == null || !keys.add(write.key())) {
+                return index;
+            }
         }
-        return endIndex;
+    }
+
+    private static Mutation.@Nullable SetProperty findWrite(List<Mutation> mutations, int index, ElementId vertex) {
+        return index < mutations.size()
+                        && mutations.get(index) instanceof Mutation.SetProperty write
+                        && write.vertex().equals(vertex)
+                ? write
+                : null;
     }
 
     private static void deriveWriteIntents(
