@@ -107,4 +107,4 @@ is weaker since `2723f39`: during an index pause, spurious conflicts that reject
 That gap is closed: `ConflictChecker` requires, for each conflict during the pause, another append that overlapped it on one of its items. Only a read lock, or
 the lock of a failed append, may be up to 1 s older, since locks are released after the response. One run of `index_pause`, on 7 processes and 4 cores,
 passed. Had each of the 842 appends of its second round been refused, the rule would have reported 743 of them as changed reads, or 354 as lock conflicts.
-The writer of this check did not write `2723f39`; the check itself has had no second reader.
+The writer of this check did not write `2723f39`; a [second reader](release-review.md) found the check sound.

@@ -76,11 +76,25 @@ locks or search plans.
 Two costs of `GraphStore.apply` were quadratic within the documented limits, on every replica and again at each replay
 (one run each, on a busy host):
 
-| One commit | Cost | Cause |
+| One commit | Before | After | Cause |
+| --- | --- | --- | --- |
+| Sets 1,000, 2,000 or 4,000 integer properties of an existing vertex | 21, 87 and 350 MiB of history | Under 1 MiB | Each mutation logged the whole row before and after. A vertex's writes are now one change |
+| Sets 200 properties of 20,000 characters | 767 MiB | 7 MiB | The same |
+| Removes 5,000, 10,000, 20,000 or 50,000 outgoing edges of one vertex, on an ordered label | 0.6, 1.9, 6.3 and 42 s on the loop | 0.11, 0.08, 0.14 and 0.40 s | Each looked for a parallel edge through all unwritten changes of the vertex. After 16 look-ups they are sorted once |
+
+`LargeCommitTest` counts bytes and change log steps. The same search was quadratic in two more places: removing edges while their
+order is migrated, and validating many edges of a vertex that has gained many others. Adding edges to a cached vertex, claims and
+dropped vertices were linear.
+
+The first version of the merged change made a commit of one property slower: 606 against 443 ns, as medians of five runs on a busy
+host. It created a list, a set and a slice per stored field. Without those, five alternating runs gave 300 to 611 ns (median 580)
+against 343 to 595 (593), and for two properties 845 against 1,107 ns.
+
+| Area | Bug | Fix |
 | --- | --- | --- |
-| Sets 1,000, 2,000 or 4,000 integer properties of an existing vertex | 21, 87 and 350 MiB of history | Each mutation logged the whole row before and after |
-| Sets 200 properties of 20,000 characters | 767 MiB | The same |
-| Removes 5,000, 10,000, 20,000 or 50,000 outgoing edges of one vertex, on an ordered label | 0.6, 1.9, 6.3 and 42 s on the loop | Each looked for a parallel edge through all unwritten changes of the vertex |
+| Decommission | The guard for a partition's last replica counted a learner, so a node that died while it drained could be declared lost, and its partitions never got a leader again | Heartbeats say whether a replica is a voter. Refusing during every move would have stranded a learner that was already promoted |
+| Idempotency keys | A watermark, about once a second, expired at most 4,096 | The leader repeats the command until none is left. A higher bound would have stalled the loop, and changed what an existing log entry means |
+| Replica removal | A crash after the Raft log was discarded left the state in the store | A node compares its store with its first cluster map |
 
 Merged: two latency samplers, two selections of bindings, and three counts of a majority. The longer repeated passages that remain are
 mostly command options and test set-up.
@@ -89,13 +103,21 @@ The first version's acceptance checks were repeated: the demo from a fresh clone
 stock driver and HTTP (3,749 vertices, 57,645 edges, and 98 and 1,044 airports from `AUS`), `ConsistencyTest`,
 `DurabilityTest` and `DifferentialTest`.
 
+## Batched reads and `ConflictChecker`
+
+A model that wrote neither read both, and found no wrong answer.
+
+- **Batched reads.** A probed address is used only while it is in the newest three quarters of the ring, and no value changes during
+  a batch. Templates depend only on the name dictionary. An answer from a cached head ignores only changes past its last edge. The
+  write-ahead log reads only durable entries from a file. `BatchReaderTest` now covers the first three, and fails when any of their
+  checks is weakened. The simulated disk copied a frame at once, so it could not have shown a reused buffer; it now fails a caller that
+  changes the source, or reads the range, before the sync.
+- **`ConflictChecker`** reports no conflict that the protocol allows while storage and front servers are healthy. It is lenient in two
+  ways: an append with an unknown outcome explains every later conflict on its items, and two refused transactions within 1 s can
+  explain each other's lock conflict. Both are possible executions.
+
 ## Open
 
-- **The guard for a partition's last replica counts a learner.** With one replica per partition, a node that dies while it
-  drains can be declared lost, and its partitions never get a leader again; the simulator shows it. Refusing during every
-  move would instead strand a learner that was already promoted. Heartbeats would have to say whether a replica is a voter.
-- By reading: a partition expires at most 4,096 idempotency keys per watermark, about once a second, so a higher sustained rate
-  accumulates them. And a crash while a replica is removed can leave its data in the store until the partition returns.
 - **A heavy query delays writes.** With `in().out().count()` looping on a hub of degree 400,000, the p99 of a sequential
   `addE` went from 14, 16 and 11 ms to 40, 46 and 59 ms. The host's load average was over 100 and the cluster had 8 cores, so
   this may be CPU shortage alone. Nothing gives short requests priority, and it has not been measured on idle cores.
