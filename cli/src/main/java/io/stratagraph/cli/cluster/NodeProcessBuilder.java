@@ -147,11 +147,21 @@ final class NodeProcessBuilder {
                 "--index-replicas=" + shape.indexReplicaCount()));
         arguments.addAll(cluster.nodeArguments());
         if (arguments.stream().noneMatch(argument -> argument.startsWith("--lanes"))) {
-            // Each lane has a fixed cost on every storage node, so the count follows the node's real share of the
-            // cores.
-            arguments.add(
-                    "--lanes=" + Math.max(1, hostCoreCount / cluster.nodes().size() / 2));
+            arguments.add("--lanes=" + computeLaneCount());
         }
         return arguments;
+    }
+
+    /**
+     * Four lanes keep three storage nodes busy. More would only add their fixed cost on every storage node, and so would
+     * lanes beyond a node's share of the cores; see journal/tail-latency.md.
+     */
+    private int computeLaneCount() {
+        long frontCount = cluster.nodes().stream()
+                .filter(node -> node.hasRole(NodeRole.FRONT))
+                .count();
+        long balancedCount = Math.ceilDiv(4L * cluster.shape().storageNodeCount(), 3 * Math.max(1, frontCount));
+        return Math.clamp(
+                balancedCount, 1, Math.max(1, hostCoreCount / cluster.nodes().size()));
     }
 }
