@@ -37,9 +37,9 @@ import org.jspecify.annotations.Nullable;
  */
 public final class DefaultRaftHost implements RaftHost {
     /** Under load, syncs and rounds of appends keep these distances; see journal/write-ahead-log.md. */
-    private static final long SYNC_INTERVAL_NANOS = TimeUnit.MICROSECONDS.toNanos(1000);
+    private static final long SYNC_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(2);
 
-    private static final long APPEND_INTERVAL_NANOS = TimeUnit.MICROSECONDS.toNanos(1000);
+    private static final long APPEND_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(2);
     private static final int CHECKPOINT_REQUEST_TICKS = 20;
     private static final int OVERLOAD_TICKS_PER_STALL_TICK = 3;
 
