@@ -10,13 +10,19 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
  * One client socket and its sessions. Confined to its lane's loop. Messages written during one iteration of the loop
- * share one flush.
+ * share one flush, and on a busy lane those of a millisecond do: a flush costs a system call and wakes the client.
  */
 final class ClientConnection {
+    private static final long MIN_FLUSH_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
+
+    /** With this many requests in progress on the lane, each takes several flush intervals anyway. */
+    private static final int BUSY_REQUEST_COUNT = 64;
+
     private final Channel channel;
     private final ServerLane lane;
     private final @Nullable Authenticator authenticator;
@@ -24,11 +30,13 @@ final class ClientConnection {
     private final CancellationScope cancellations = new CancellationScope();
     private final Runnable flushTask = this::flush;
     private boolean flushScheduled;
+    private long nextFlushNanos;
 
     ClientConnection(Channel channel, ServerLane lane, @Nullable Authenticator authenticator) {
         this.channel = channel;
         this.lane = lane;
         this.authenticator = authenticator;
+        this.nextFlushNanos = lane.loop().getNanos();
     }
 
     ServerLane getLane() {
@@ -68,12 +76,20 @@ final class ClientConnection {
         channel.write(message, promise);
         if (!flushScheduled) {
             flushScheduled = true;
-            lane.loop().runBeforeFlush(flushTask);
+            long delayNanos = lane.dispatcher().getActiveCount() < BUSY_REQUEST_COUNT
+                    ? 0
+                    : nextFlushNanos - lane.loop().getNanos();
+            if (delayNanos > 0) {
+                lane.loop().schedule(delayNanos, () -> lane.loop().runBeforeFlush(flushTask));
+            } else {
+                lane.loop().runBeforeFlush(flushTask);
+            }
         }
     }
 
     private void flush() {
         flushScheduled = false;
+        nextFlushNanos = lane.loop().getNanos() + MIN_FLUSH_INTERVAL_NANOS;
         channel.flush();
     }
 

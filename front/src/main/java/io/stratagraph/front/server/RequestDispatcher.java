@@ -88,6 +88,10 @@ public final class RequestDispatcher {
         return drained;
     }
 
+    int getActiveCount() {
+        return admission.getActiveCount();
+    }
+
     private void releaseAdmission(int byteCount) {
         admission.release(byteCount);
         checkDrained();
