@@ -30,3 +30,4 @@ The figures are sums over each tier's nodes, from `/metrics` and `/proc`. The la
   The heap after a collection stays at 2.1 to 2.3 GiB.
 - **Index memory is not shown to be bounded.** It grows steadily by 1 MiB a minute per node. The heap in use explains 71 of the 252 MiB. The rest is
   outside the heap; RocksDB's write buffers and block cache, which have limits, are the likely cause, but that is not measured. A longer run is needed.
+  A [later run](search-and-request-costs.md#index-memory) traced the growth to the block cache, and saw it almost stop at the cache's limit.

@@ -20,6 +20,13 @@ per request, in three alternating runs; allocation repeats within 3%.
 What remains of the compiler is flat, with no method above 2% of the driver. The response buffer is now sized from the
 results instead of growing from 256 bytes; that has no measurement of its own.
 
+In a later profile of the large cluster, which had other changes too, decoding had fallen from 6.7% of a lane to 3.4%,
+frames from 1.4% to 0.6%, and compiling from 4.4% to 3.5%.
+
+The write path is unchanged. Its largest parts are encoding and sending the prepares, 1.2% of a lane, and planning the
+commit, 0.9%. A `mergeE` reads its edge only after the round that tests the vertices; overlapping the two would save
+latency but no key read, and is not built.
+
 ## Pull rounds
 
 Almost half of the index loop's time was in the kernel: 28% being woken, and 14% sending, mostly pulls. To give two
@@ -45,3 +52,61 @@ The runs with a high p50 competed for the cores, which batches searches by itsel
 - **Pacing the index loop** gained nothing: `parkNanos` took over the cost of the wake-ups.
 - The storage loops did not get cheaper at this low rate (419 us with slices alone, 448 and 454 with both). We suspect
   that fewer pulls shorten their tick, which follows the message rate; that is not measured.
+
+## Seeks
+
+After that, RocksDB was the largest cost of the index loop: in one profile 20% for the seek, 8% for creating and closing
+the iterator, and 7% for stepping it. The store had only 16 MB, so a seek is probably slow because the loop's processor
+caches are cold after each sleep.
+
+| Option | Outcome |
+| --- | --- |
+| One iterator per write-back | Not built. It saves only the 8%, and without an upper bound a seek may cross any number of tombstones |
+| A cache of key ranges, updated per record | Not built. An update already costs about 1 us in a small tree, and there are many times more updates than searches |
+| The whole index on the heap, in flat immutable arrays | Chosen. The write-back thread merges changes into an overlay, and rarely the overlay into the base. Large arrays are not copied by G1 |
+
+With the same traffic as above, in three alternating runs, the index loops took 91, 101 and 102 us per operation without
+the copy and 70, 64 and 69 with it. The copies took 19 MiB. 200 simulator seeds load one 826 times. An index larger than
+the budget gains nothing, and `index verify` compares the store, not the copy.
+
+## Compaction
+
+A 10 s profile had missed the largest cost of all. Each replica flushed every 10 s, and after a few such files RocksDB
+rewrote the whole base level: 9 to 14 us per operation of the workload, in bursts of a whole core.
+
+A throwaway driver changed random values among 16 million postings and waited for compaction after each flush. One run
+each; flushing cost 0.6 us per change in all of them.
+
+| Changes per flush | Level-0 files | Changes in the run | Compaction, us per change | The writing thread, us per change |
+| --- | --- | --- | --- | --- |
+| 150,000, about 10 s of the large run | 4 | 9 million | 17.9 | 1.7 |
+| 1 million | 4 | 9 million | 3.0 | 2.3 |
+| 1 million | 8 | 9 million | 3.0 | 2.4 |
+| 1 million | 4 | 24 million | 3.5 | 2.4 |
+| **1 million** | **8** | 24 million | 2.1 | 2.5 |
+
+The short run has too few compactions to tell 4 files from 8. The costs: a restart applies up to a million records
+again, plus those of 10 s; storage keeps them that long; and a search that is not served from the heap visits more
+files, which we did not measure.
+
+The first version failed `IndexTraceTest.restartDuringScanServesNoIncompleteIndex`: a crash during a requested rebuild
+brought the old postings back, because the discard had not been flushed. A discard now makes the next check flush.
+
+## Index memory
+
+An earlier hour of load showed an index node's RSS growing without an end in sight. Two replicas, still with the 10 s
+flush and without copies on the heap, took 3,000 operations/s for 7 minutes. The block cache, to which the write buffers
+are charged, may reach 40% of the heap's size. Figures are MiB.
+
+| Minute | RSS, heap of 549 | Its block cache, limit 220 | RSS, heap of 48 | Its block cache, limit 19 |
+| --- | --- | --- | --- | --- |
+| 1 | 296 | 13 | 183 | 18 |
+| 2 | 323 | 24 | 196 | 16 |
+| 3 | 327 | 36 | 196 | 16 |
+| 5 | 348 | 58 | 198 | 17 |
+| 7 | 364 | 71 | 200 | 18 |
+
+From the second minute the large node's RSS grows by 41 and its cache by 47, while the node whose cache is full grows by
+4. After a full collection both heaps held 11 to 12 MiB. So the growth is the block cache filling up to its limit, now
+reported as `stratagraph_store_cache_bytes`. Seven minutes cannot exclude a slow leak in those 4 MiB. A simulator run
+shared the cores for part of the time, and the front servers refused 0.9% of the requests as overload; no answer was wrong.
