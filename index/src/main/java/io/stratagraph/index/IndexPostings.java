@@ -14,9 +14,9 @@ import org.jspecify.annotations.Nullable;
 /**
  * The postings of one index in one shard.
  *
- * <p>Live postings are three layers: recent changes, the changes that are being written back, and the state store
- * or its resident copy.
- * Records arrive in log order, which for one posting is version order, so applying one reads nothing from the store.
+ * <p>Live postings are three layers: recent changes, the changes that are being written back, and the state store or its
+ * {@link ResidentPostings}. Records arrive in log order, which for one posting is version order, so applying one reads
+ * nothing from the store.
  */
 final class IndexPostings {
     private static final byte[] EMPTY_VALUE = new byte[0];
@@ -33,11 +33,12 @@ final class IndexPostings {
 
     private @Nullable ResidentPostings resident;
 
-    /** Derives the successor of {@code resident} in the running write-back. */
+    /** Set during a write-back that started while the index was resident. */
     private @Nullable ResidentUpdate residentUpdate;
 
     private int searchCount;
 
+    /** The write-back thread replaces {@code postings} by their successor, which the loop reads when it has finished. */
     private static final class ResidentUpdate {
         ResidentPostings postings;
 

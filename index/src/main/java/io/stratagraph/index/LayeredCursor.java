@@ -65,7 +65,10 @@ final class LayeredCursor implements AutoCloseable {
         return live;
     }
 
-    /** Makes {@link #next} skip the postings before {@code target}, which must be within the range. A descending cursor may also skip {@code target} itself. */
+    /**
+     * Makes {@link #next} skip the postings before {@code target}, which must be within the range. A descending cursor may
+     * also skip {@code target} itself.
+     */
     void skipTo(byte[] target) {
         for (Layer layer : layers) {
             if (layer.posting != null && order.compare(layer.posting, target) < 0) {

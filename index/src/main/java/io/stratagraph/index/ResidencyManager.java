@@ -15,6 +15,9 @@ import org.jspecify.annotations.Nullable;
 /**
  * Decides which indexes of a node have {@link ResidentPostings}: those that are searched often, as far as they fit in a
  * memory budget. It reads one index at a time, page by page on a background thread. No answer depends on its decisions.
+ *
+ * <p>The budget counts each copy once. While a base is concatenated from its pages or merged with its overlay, it is on the
+ * heap twice, so the budget must stay well below half of the heap.
  */
 final class ResidencyManager {
     static final long UPDATE_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);

@@ -29,8 +29,8 @@ final class ShardStore {
     private static final int CACHE_BYTES_PER_RETIRED_BYTE = 16;
 
     /**
-     * These bound how much of each log storage retains, and a restart applies again. Every few flushes make the store
-     * rewrite a whole level, however small they are; see journal/search-and-request-costs.md.
+     * This and {@link #MAX_FLUSH_INTERVAL_NANOS} bound the records that storage retains and a restart applies again. Every
+     * few flushes make the store rewrite a whole level, however small they are; see journal/search-and-request-costs.md.
      */
     private static final long FLUSH_RECORD_COUNT = 1_000_000;
 

@@ -27,7 +27,6 @@ import org.jspecify.annotations.Nullable;
  * @param <K> {@link ElementId} or {@link ClaimKey}
  */
 final class FrontierRead<K, V extends @Nullable Object> extends CompletableFuture<List<V>> {
-
     private final List<K> keys;
     private final long timestamp;
     private final long deadlineNanos;

@@ -17,7 +17,6 @@ import org.jspecify.annotations.Nullable;
  * @param cursor where the next page starts, or null after the last page; a page may be empty and still have a cursor
  */
 public record AdjacencyPage(int count, List<ElementId> neighbors, List<EdgeRecord> edges, byte @Nullable [] cursor) {
-
     private static final Codec<EdgeRecord> EDGE_CODEC = Codecs.forType(EdgeRecord.class);
 
     public static final Codec<AdjacencyPage> CODEC = Codec.of(AdjacencyPage::write, AdjacencyPage::read);

@@ -11,8 +11,8 @@ import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Fills the unused part of the cache from a sequential scan of a partition. Under skewed traffic
- * the long tail of keys keeps missing for hours, and a scan loads a group for a fraction of the cost of a miss.
+ * Fills the unused part of the cache from a sequential scan of a partition. Under skewed traffic, reads of rarely used
+ * keys keep missing for hours, and a scan loads a group for a fraction of the cost of a miss.
  *
  * <p>A pass covers one key space. It starts once the misses in that space have cost about as much as its previous pass,
  * so warming at most doubles the cost of misses, and a bulk load, which reads no edges, does not warm them. It scans one
@@ -27,6 +27,8 @@ final class CacheWarmer {
     private static final long SCANNED_GROUPS_PER_MISS = 10;
     private static final int PAGE_BYTES = 128 << 10;
     private static final int BYTES_PER_GROUP = 64;
+    private static final int MAX_FILL_PERCENT = 95;
+
     /** The cheapest pass comes first. */
     private static final List<KeySpace> SPACES =
             List.of(KeySpace.VERTEX, KeySpace.CLAIM, KeySpace.IN_EDGE, KeySpace.OUT_EDGE);
@@ -41,7 +43,7 @@ final class CacheWarmer {
         }
 
         private boolean hasRoom() {
-            return cache.getUsedBytes() < cache.getRingBytes() / 20 * 19;
+            return cache.getUsedBytes() < cache.getRingBytes() * MAX_FILL_PERCENT / 100;
         }
     }
 

@@ -13,8 +13,9 @@ import java.util.Arrays;
  * Builds and inspects the keys of one partition: {@code prefix | space | hash of owner (4 bytes) | owner | suffix}.
  *
  * <p>The owner is a vertex id or a claim key in a prefix-free encoding. A key without its suffix is a <b>group key</b>.
- * The hash is the low half of the hash whose top bits are the slot. It gives every group a fixed-length prefix for Bloom filters, and makes key order agree with the order of the
- * {@link ChangeLog} buckets, so that a range scan consults only the buckets that it passes.
+ * The hash is the low half of the hash whose top bits are the slot. It gives every group a fixed-length prefix for Bloom
+ * filters, and makes key order agree with the order of the {@link ChangeLog} buckets, so that a range scan consults only
+ * the buckets that it passes.
  */
 final class KeyLayout {
     /** The length of the space and the hash. */

@@ -92,7 +92,8 @@ enum OrderType {
                 if (!Double.isFinite(bound)) {
                     return null;
                 }
-                encode(writer, upper && this != DOUBLE ? Math.ceil(bound) : this != DOUBLE ? Math.floor(bound) : bound);
+                double wholeBound = upper ? Math.ceil(bound) : Math.floor(bound);
+                encode(writer, this == DOUBLE ? bound : wholeBound);
             }
             case OffsetDateTime dateTime when this == DATE_TIME -> writeInstant(writer, dateTime.toInstant());
             case String _ when this == STRING -> encode(writer, operand);

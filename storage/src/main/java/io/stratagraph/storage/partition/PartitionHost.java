@@ -134,7 +134,6 @@ public final class PartitionHost implements AutoCloseable {
     /** Counts a request for {@code partition}, and returns its leader if that is on this node. */
     @Nullable
     PartitionLeader findLeader(int partition) {
-
         PartitionReplica replica = replicas.get(partition);
         if (replica == null) {
             return null;

@@ -223,6 +223,41 @@ class WireFormatTest {
 
     @ParameterizedTest
     @EnumSource
+    void readsOnlyTheMessageWithinALargerArray(Format format) throws IOException {
+        for (Traversal<?, ?> traversal : TRAVERSALS) {
+            Bytecode expected = traversal.asAdmin().getBytecode();
+            byte[] message = format.encodeRequest(expected);
+            ByteBuf array = Unpooled.buffer().writeLong(-1).writeBytes(message).writeLong(-1);
+
+            assertThat(format.getFormat()
+                            .decodeRequest(array.slice(Long.BYTES, message.length))
+                            .arguments()
+                            .get("gremlin"))
+                    .isEqualTo(expected);
+            for (int length = 0; length < message.length; length++) {
+                ByteBuf prefix = array.slice(Long.BYTES, length);
+                assertThatThrownBy(() -> format.getFormat().decodeRequest(prefix), "length=%d", length)
+                        .isInstanceOf(MalformedRequestException.class);
+            }
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {-1, Integer.MIN_VALUE, Integer.MAX_VALUE, 1 << 30})
+    void graphBinaryWithAnInvalidLengthAtAnyOffsetDecodesOrFailsAsInvalid(int length) throws IOException {
+        for (Traversal<?, ?> traversal : TRAVERSALS) {
+            byte[] original =
+                    Format.GRAPH_BINARY.encodeRequest(traversal.asAdmin().getBytecode());
+            for (int offset = 0; offset <= original.length - Integer.BYTES; offset++) {
+                assertDecodesOrFailsAsInvalid(
+                        Format.GRAPH_BINARY,
+                        ByteBuffer.wrap(original.clone()).putInt(offset, length).array());
+            }
+        }
+    }
+
+    @ParameterizedTest
+    @EnumSource
     void mutatedMessagesDecodeOrFailAsInvalid(Format format) throws IOException {
         Random random = new Random(1);
         for (Traversal<?, ?> traversal : TRAVERSALS) {
@@ -234,14 +269,18 @@ class WireFormatTest {
                     message[random.nextInt(message.length)] =
                             random.nextBoolean() ? (byte) random.nextInt() : original[random.nextInt(original.length)];
                 }
-                try {
-                    if (format.decodeGremlin(message) instanceof Bytecode bytecode) {
-                        Query.fromBytecode(bytecode);
-                    }
-                } catch (StratagraphException e) {
-                    assertThat(e.getCode()).isEqualTo(ErrorCode.INVALID_REQUEST);
-                }
+                assertDecodesOrFailsAsInvalid(format, message);
             }
+        }
+    }
+
+    private static void assertDecodesOrFailsAsInvalid(Format format, byte[] message) {
+        try {
+            if (format.decodeGremlin(message) instanceof Bytecode bytecode) {
+                Query.fromBytecode(bytecode);
+            }
+        } catch (StratagraphException e) {
+            assertThat(e.getCode()).isEqualTo(ErrorCode.INVALID_REQUEST);
         }
     }
 }
