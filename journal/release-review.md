@@ -116,6 +116,32 @@ A model that wrote neither read both, and found no wrong answer.
   ways: an append with an unknown outcome explains every later conflict on its items, and two refused transactions within 1 s can
   explain each other's lock conflict. Both are possible executions.
 
+## Third review
+
+Another model that wrote none of it read the changes since the first version, and the key and edge formats, the cursors and the
+cache warmer. It found no wrong answer and no loss of data, and one unbounded allocation.
+
+| Area | Bug | Fix |
+| --- | --- | --- |
+| Ordered edges | An ordered read kept up to 512 whole edges, whatever their size, and sent them in each page's cursor. A property may have 1 MiB, so one read could hold 512 MiB on a storage node, four times the limit of a message | A batch also ends at 1 MiB. `LargeEdgeTest` fails without that |
+
+Refusing only the edges that do not fit would have been wrong: a small edge could then enter the batch behind a dropped one, which
+the next batch would skip. So the batch keeps the edge that fills it. Large edges now take more scans of an unsorted list.
+
+- **The resident copy.** The overlay has every write-back since the load began, and the frozen changes cover the running one. A
+  rebuild creates a new `IndexPostings`, so it cannot receive an old base. No test let a page of the base see a later write-back;
+  `ResidencyRaceTest` does, and fails if the overlay ignores write-backs during the load. The simulator catches a copy that is not
+  updated (`skip-resident-update`) with seed 1.
+- **Its memory.** A base is on the heap twice while it is concatenated or merged, so copies can briefly take 37% of the heap and not
+  18%. That is computed, not measured.
+- **Flushing by record count.** Storage trims only behind the flushed position, and its cap of 8 million records per partition is well
+  above the million that a replica leaves unflushed. So a restart replays the log and does not rebuild.
+- **Request decoding.** Every prefix of a request inside a larger array is refused as malformed. A negative or huge length at any
+  offset decodes or fails as `INVALID_REQUEST:`. `WireFormatTest` now checks both. The flush delay of 1 ms is within the 10 ms that a
+  draining server waits.
+- **Applying a commit.** A repeated key ends a merged run of writes, so the later write still wins. Look-up keys are checked after all
+  halves of a run are deleted.
+
 ## Open
 
 - **A heavy query delays writes.** With `in().out().count()` looping on a hub of degree 400,000, the p99 of a sequential

@@ -24,15 +24,24 @@ import org.jspecify.annotations.Nullable;
  * An unordered query is one pass. An ordered query makes one pass per batch of results, which selects the first edges
  * after those already returned. It reads only that many from a list that is sorted by the query's key, and all of any
  * other list. A pass that exhausts the budget continues on the next page.
+ *
+ * <p>Invariant: {@code candidates} are the first of the pass's examined edges, up to the one that fills the batch by count
+ * or by bytes. A full batch stays full, so it never admits an edge that follows one it has dropped.
  */
 final class AdjacencyScan {
     private static final int MAX_ORDERED_BATCH_SIZE = 512;
+    /** A page holds a batch, either as its result or in its cursor. */
+    private static final int MAX_ORDERED_BATCH_BYTES = 1 << 20;
     /** A seek costs about as much as this many entries. */
     private static final int SEEK_COST = 32;
     /** Values of this many bytes cost one entry, which also bounds the size of a page. */
     private static final int VALUE_BYTES_PER_ENTRY = 256;
 
-    private record Candidate(StoredEntry entry, EdgeRecord edge, Object orderValue) {}
+    private record Candidate(StoredEntry entry, EdgeRecord edge, Object orderValue) {
+        int getByteCount() {
+            return entry.key().length + entry.value().length;
+        }
+    }
 
     private final AdjacencyQuery query;
     private final EdgeFormat format;
@@ -43,6 +52,7 @@ final class AdjacencyScan {
     private final TreeSet<Candidate> candidates = new TreeSet<>(this::compareCandidates);
     private final List<ElementId> neighbors = new ArrayList<>();
     private final List<EdgeRecord> edges = new ArrayList<>();
+    private long candidateBytes;
     private int pageCount;
     private int budget;
     private byte[] scannedKey;
@@ -61,7 +71,7 @@ final class AdjacencyScan {
         lastReturned = start.lastReturned().isEmpty()
                 ? null
                 : decodeCandidate(start.lastReturned().getFirst());
-        start.candidates().forEach(entry -> candidates.add(decodeCandidate(entry)));
+        start.candidates().forEach(entry -> addCandidate(decodeCandidate(entry)));
     }
 
     /** Returns the page; its cursor, if any, has {@code epoch}. */
@@ -73,9 +83,8 @@ final class AdjacencyScan {
                     candidates.stream().map(Candidate::entry).toList();
             next = new AdjacencyCursor(epoch, getReturnedCount(), scannedKey, start.lastReturned(), entries);
         } else if (!candidates.isEmpty()) {
-            boolean batchFull = candidates.size() == getBatchSize();
             candidates.forEach(candidate -> addToPage(candidate.entry.key(), candidate.edge));
-            if (batchFull && getReturnedCount() < query.limit()) {
+            if (isBatchFull() && getReturnedCount() < query.limit()) {
                 List<StoredEntry> last = List.of(candidates.last().entry);
                 next = new AdjacencyCursor(epoch, getReturnedCount(), new byte[0], last, List.of());
             }
@@ -210,14 +219,23 @@ final class AdjacencyScan {
         }
         Candidate candidate = createCandidate(entry, edge);
         if (lastReturned == null || compareCandidates(candidate, lastReturned) > 0) {
-            candidates.add(candidate);
-            if (candidates.size() > getBatchSize()) {
-                candidates.pollLast();
-            }
-            listFinished = sorted
-                    && candidates.size() == getBatchSize()
-                    && compareCandidates(candidate, candidates.last()) >= 0;
+            addCandidate(candidate);
+            listFinished = sorted && isBatchFull() && compareCandidates(candidate, candidates.last()) >= 0;
         }
+    }
+
+    private void addCandidate(Candidate candidate) {
+        if (candidates.add(candidate)) {
+            candidateBytes += candidate.getByteCount();
+        }
+        while (candidates.size() > getBatchSize()
+                || candidateBytes - candidates.last().getByteCount() >= MAX_ORDERED_BATCH_BYTES) {
+            candidateBytes -= candidates.removeLast().getByteCount();
+        }
+    }
+
+    private boolean isBatchFull() {
+        return candidates.size() == getBatchSize() || candidateBytes >= MAX_ORDERED_BATCH_BYTES;
     }
 
     private byte[] readValue(EntryCursor cursor) {
