@@ -13,7 +13,7 @@ work_directory=${1:?NEW_DIRECTORY is required}
 checkout=$source_directory/../..
 peer=("$source_directory/peer.sh" "$work_directory/janusgraph")
 stratagraph=$checkout/bin/stratagraph
-read -r -a own_steps <<<"${OWN_STEPS:-35000:8:30}"
+read -r -a own_steps <<<"${OWN_STEPS:-58000:10:30}"
 export BASE_PORT=${BASE_PORT:-19600}
 
 start_peer() {
@@ -56,6 +56,6 @@ peer_rate=${PEER_RATE:-1000}
 for round in $(seq "${ROUNDS:-3}"); do
   run_peer_round "$round"
   "$source_directory/../scripts/fresh-run.sh" "$checkout" "$work_directory/stratagraph-run-$round" \
-    12000:0:20 30000:0:15 "${own_steps[@]}" >&2
+    25000:0:20 "${own_steps[@]}" >&2
 done
 python3 "$source_directory/summarize.py" "$work_directory"

@@ -59,7 +59,7 @@ final class NodeProcessBuilder {
         List<String> command = new ArrayList<>();
         command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
         command.add(node.toProcessMarker());
-        command.addAll(createJavaOptions(memoryBytes));
+        command.addAll(createJavaOptions(node, memoryBytes));
         if (!node.hasRole(NodeRole.FRONT)) {
             // A front server fails only the query that exhausted the heap.
             command.add("-XX:+ExitOnOutOfMemoryError");
@@ -89,7 +89,7 @@ final class NodeProcessBuilder {
         return node.hasRole(NodeRole.STORAGE) ? 3 : 1;
     }
 
-    private List<String> createJavaOptions(long memoryBytes) {
+    private List<String> createJavaOptions(LocalNode node, long memoryBytes) {
         int nodeCount = cluster.nodes().size();
         // Nodes are rarely all busy, so each sees about twice its share of the cores.
         int coreCount = Math.clamp(2L * hostCoreCount / nodeCount, 1, hostCoreCount);
@@ -110,6 +110,11 @@ final class NodeProcessBuilder {
                     "-Xmn" + Math.min(heapMebibytes / 4, MAX_YOUNG_MEBIBYTES) + "m",
                     "-XX:MaxTenuringThreshold=2",
                     "-XX:MaxHeapFreeRatio=100"));
+        }
+        if (coreCount > 1 && node.hasRole(NodeRole.STORAGE)) {
+            // The cache keeps over half of the heap live. By default, that starts one marking cycle after another.
+            options.addAll(List.of(
+                    "-Xms" + heapMebibytes + "m", "-XX:-G1UseAdaptiveIHOP", "-XX:InitiatingHeapOccupancyPercent=66"));
         }
         if (coreCount > 1 && Files.exists(Path.of("/sys/kernel/mm/transparent_hugepage/enabled"))) {
             // Random reads of a large heap miss the TLB. Small nodes go without, since huge pages raise their
