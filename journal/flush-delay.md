@@ -48,7 +48,8 @@ The default is 500 us. It cuts the transport's CPU by a factor of 2.4 at 20,000 
 traversal of five round trips waits about 4 ms of its 20 ms limit. Doubling it saves a further 0.7 to 3 us per call and
 would take 7.5 ms. TLS from the JDK adds about 4 us per call at 8 messages per frame and 1.2 us at 51.
 
-`bench/scripts/flush-delay.sh` makes the same comparison on a whole cluster.
+[tail-latency.md](tail-latency.md#settings-on-a-quiet-host) has delays from 250 to 900 us on a whole cluster, and
+`bench/scripts/flush-delay.sh` repeats such a comparison.
 
 ## A bug that only this measurement showed
 

@@ -57,7 +57,7 @@ lane adds two to every storage loop. At 45,000/s:
 | 2 | 5.3 to 6.0 | 6.4 to 6.8 | 3,075 to 3,444 |
 | 1 | 3.4 | 6.2 | 4,139 |
 
-One lane saturates near 65,000/s on four front servers. The launcher now gives a lane per two cores of a node's share.
+One lane saturated near 65,000/s on four front servers, and the launcher then gave a lane per two cores of a node's share.
 
 ## Pinning
 
@@ -69,3 +69,67 @@ It is not built in. Threads that a loop starts inherit its core, virtual thread 
 clusters would claim the same cores. Nodes on machines of their own do not compete in this way.
 
 Unix domain sockets between local nodes would save perhaps a tenth of the CPU, but only on the one-host stand-in.
+
+## Stolen time
+
+The stalls that no safepoint explained were mostly not ours. Beside nodes without traffic, 12 spinning processes lost 4 cores to the
+host, and 24 processes that alternate 300 us of work with 200 us of sleep lost 10. Fifteen minutes later the same tests lost
+0.05 and 0.7. Runs of nearly the same build on 8 million edges, each 12 s, with two lanes:
+
+| Cores stolen | Offered per second | p50 and p99 of traversals, ms |
+| --- | --- | --- |
+| 9.9 | 75,000 | 68, 213 |
+| 0.01 | 80,000 | 8, 18 |
+
+The second also has the generator and the front server's decoder of the next section and of
+[search-and-request-costs.md](search-and-request-costs.md). A latency figure means little without the stolen time beside it.
+
+## The generator
+
+Its sending threads were 55 to 86% busy, half of that checking answers, and a check of up to 0.3 ms delayed every request
+and response behind it. That counted as the server's latency. Checks now run on other threads, which leaves 31 us per
+operation on the senders in place of 62. Its collector also kept touching new memory, so it now collects once a second.
+Neither has a latency measurement of its own.
+
+## Settings on a quiet host
+
+8 million edges, one run of 12 s per cell, no stolen time. Each cell is operations/s per core, then the p50 and p99 of
+traversals in ms.
+
+| Lanes | Flush delay, us | Sync and append interval | 45,000/s | 55,000/s | 80,000/s | 100,000/s |
+| --- | --- | --- | --- | --- | --- | --- |
+| 1 | 300 | 2 ms | 5,324; 5, 14 | 6,007; 6, 16 | | |
+| 1 | 500 | 2 ms | 5,520; 7, 15 | 6,420; 9, 19 | | |
+| 2 | 300 | 1 ms | | | 5,358; 7, 28 | 6,105; 14, 167 |
+| 2 | 300 | 2 ms | | | 5,547; 6, 15 | 6,217; 11, 35 |
+| 2, `--io-threads 1` | 300 | 2 ms | | | 5,304; 12, 26 | 8% refused |
+| **2** | **500** | **2 ms** | | | 5,902; 8, 18 | 6,380; 12, 35 |
+
+An earlier series lost 1 to 13 cores to the host. In it, one lane saturated at 78,000/s; flush delays of 250 and 900 us gave
+5,129 and 5,730 per core at 75,000/s; and the parallel collector changed neither CPU nor pauses by more than the noise.
+
+- **Lanes.** One lane is a tenth cheaper at its best rate, and two serve half as much again within the limits. The launcher
+  now gives four lanes per three storage nodes. `--node-option=--lanes=1` is the better choice below 50,000/s.
+- **I/O threads** take a quarter of the load off the storage loop, but every hop gains two thread switches.
+- At 100,000/s the busiest storage loop and lane are both over 90% busy, so any pause leaves a queue.
+
+## Flushing client connections
+
+Each flush is a system call and wakes the client, together 7.5% of a lane. While a lane has 64 requests in progress, a
+connection is flushed at most once per millisecond. **Its gain is not established.** In three alternating runs at 60,000/s the
+host took so much CPU that all six were overloaded: 3,033, 4,338 and 4,333 per core without it, and 4,016, 4,439 and 4,312
+with it.
+
+## Marking cycles
+
+On 200 million edges at 60,000/s, with 0.06 cores stolen, p99 was still 51 ms. The safepoint log had five remark pauses of
+15 to 19 ms in 30 s, over the six storage nodes, and at 80% load each leaves a queue. The cache keeps more of the committed
+heap live than G1's threshold allows, so marking never stops. The smaller graphs do not fill the cache, which is why only
+this size showed it.
+
+| Change | Remark pauses, in two minutes from a restart |
+| --- | --- |
+| `-XX:-ClassUnloadingWithConcurrentMark`, on the guess that unloading was the cost | At least four per node, of 20 to 100 ms, with 7 cores stolen |
+| The whole heap committed at the start, and a fixed threshold of 66% | Two on all six nodes together |
+
+The second is the default for storage nodes.

@@ -54,9 +54,19 @@ a load average of about 20 on 32 cores, so differences of 10% are noise.
 
 I expected a larger gain at 1 ms. On this busy disk a sync already took about a millisecond, so group commit alone gave nearly
 that spacing; the bucket matters on a faster disk. 2 ms saves a fifth of the CPU for one more millisecond per commit. Readers of
-a key wait for its pending write, so the shorter interval is the default. The profile has no hot spot in Java: `fdatasync` is
+a key wait for its pending write, so I chose the shorter interval. The profile has no hot spot in Java: `fdatasync` is
 12%, socket calls 15%, checksums 1%.
 
-Writes and reads go through the page cache on the event loop; only the sync runs elsewhere. Asynchronous reads were designed and
+On a whole cluster I reversed that, and the interval is 2 ms.
+2 million edges at 60,000/s, in three alternating runs of 30 s on 32 cores:
+
+| Interval | Operations/s per core | p50 of writes, ms | p99 of traversals, ms |
+| --- | --- | --- | --- |
+| 1 ms | 4,905, 4,932, 4,959 | 11.6, 9.3, 9.2 | 76 (with stolen time), 20, 19 |
+| 2 ms | 5,312, 5,258, 5,130 | 9.8, 9.8, 10.0 | 21, 14, 15 |
+
+The loops are so much less busy that readers wait less, not more.
+
+Reads go through the page cache on the event loop; a frame's write and sync run on another thread. Asynchronous reads were designed and
 dropped: they serve only followers that lag, are limited to about 2 MiB or one entry each, and would race with truncation and
 recycling.
