@@ -2,13 +2,14 @@
 # Measures an index replica's recovery under the benchmark's traffic, on a local cluster with one shard:
 #   pause     it is stopped for 30 s;
 #   backlog   it is stopped while 4 million indexed values change;
+#   restart   it is killed after 400,000 indexed values have changed, and restarts with its disk;
 #   rebuild   it restarts with an empty disk.
 # Usage: index-catch-up.sh NEW_DIRECTORY [RATE] [BASE_PORT]. Needs curl and jq.
 set -euo pipefail
 directory=$1 rate=${2:-5000} base_port=${3:-8182}
 stratagraph=$(dirname "$(readlink -f "$0")")/../../bin/stratagraph
 cluster=$directory/cluster endpoint=127.0.0.1:$base_port
-group_count=400 group_size=1000 round_count=10
+group_count=400 group_size=1000
 
 get_field() { jq -r ".nodes[] | select(.name == \"$1\") | .$2" "$cluster/cluster.json"; }
 get_millis() { date +%s%3N; }
@@ -26,10 +27,10 @@ load_counters() {
   "$stratagraph" load "$directory/counters.csv" --endpoint "$endpoint"
 }
 
-# Advances each counter along a pseudorandom sequence, so that the changed postings are spread over the index.
+# Advances each counter $1 times along a pseudorandom sequence, so that the changed postings are spread over the index.
 change_counters() {
   local step="property('value', values('value').math('_ * 48271 % 2147483647'))"
-  for _ in $(seq $round_count); do
+  for _ in $(seq "$1"); do
     seq 0 $((group_count - 1)) | xargs -P 3 -I{} curl -sS --fail --retry 5 -o /dev/null "$endpoint/gremlin" \
       -H 'Content-Type: application/json' -d "{\"gremlin\": \"g.V().has('counter', 'group', {}).$step.count()\"}"
   done
@@ -50,15 +51,25 @@ measure_pause() {
     "process CPU from $start_cpu to $(get_metric "$port" process_cpu_seconds_total) s"
 }
 
-measure_rebuild() {
+# Kills index1, runs the command "$@", and reports the time until the node is ready again.
+measure_start() {
+  local port start_millis
+  port=$(get_field index1 admin_port)
   kill -KILL "$(get_field index1 pid)"
   sleep 1
-  rm -r "$(get_field index1 data_directory)"
-  local start_millis
+  "$@"
   start_millis=$(get_millis)
   "$stratagraph" cluster start --directory "$cluster" --node index1
-  echo "Restarted in second $(((start_millis - traffic_start_millis) / 1000)): ready in $(($(get_millis) - start_millis)) ms"
+  echo "Restarted in second $(((start_millis - traffic_start_millis) / 1000)):" \
+    "ready in $(($(get_millis) - start_millis)) ms, after $(get_applied_count "$port") intent records"
 }
+
+measure_restart() {
+  change_counters 1
+  measure_start true
+}
+
+measure_rebuild() { measure_start rm -r "$(get_field index1 data_directory)"; }
 
 # Runs the command "${@:2}" during $1 seconds of traffic, whose report has one line per second.
 run_under_traffic() {
@@ -79,6 +90,7 @@ trap 'kill -CONT "$(get_field index1 pid)" || true; "$stratagraph" cluster stop 
 "$stratagraph" bench load --edges 2000000 --endpoint "$endpoint"
 load_counters
 run_under_traffic 50 measure_pause sleep 30
-run_under_traffic 100 measure_pause change_counters
+run_under_traffic 100 measure_pause change_counters 10
+run_under_traffic 40 measure_restart
 run_under_traffic 25 measure_rebuild
 "$stratagraph" index verify --endpoint "$endpoint"
