@@ -32,7 +32,7 @@ public final class InitialPlacement {
         }
         List<PartitionPlacement> partitions = IntStream.range(0, shape.partitionCount())
                 .mapToObj(id -> {
-                    List<String> replicas = chooseReplicas(storageNodes, id, shape.replicaCount());
+                    List<String> replicas = choosePartitionReplicas(storageNodes, id, shape.replicaCount());
                     return new PartitionPlacement(id, replicas, replicas, List.of());
                 })
                 .toList();
@@ -61,6 +61,18 @@ public final class InitialPlacement {
                 partitions,
                 shards,
                 map.schema());
+    }
+
+    /**
+     * The first replica leads, and the second succeeds it with a cold cache. The followers' order alternates between
+     * the partitions that one node leads, so that two nodes share its reads when it fails.
+     */
+    private static List<String> choosePartitionReplicas(List<NodeInfo> nodes, int partition, int replicaCount) {
+        List<String> replicas = chooseReplicas(nodes, partition, replicaCount);
+        if (partition / nodes.size() % 2 == 1) {
+            Collections.reverse(replicas.subList(1, replicas.size()));
+        }
+        return replicas;
     }
 
     /** Takes consecutive nodes from {@code start} on, preferring the zones that hold the fewest replicas so far. */

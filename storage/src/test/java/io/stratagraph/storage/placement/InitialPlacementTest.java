@@ -43,6 +43,15 @@ class InitialPlacementTest {
                 .doesNotHaveDuplicates();
     }
 
+    @Property(seed = "1", tries = 20)
+    void givesThePartitionsOfOneLeaderDifferentSuccessors(@ForAll @IntRange(min = 3, max = 60) int storageCount) {
+        ClusterMap map = createPlacement(ClusterShape.of(storageCount, 2, 3), storageCount, storageCount);
+
+        assertThat(map.partitions())
+                .map(partition -> partition.replicas().subList(0, 2))
+                .doesNotHaveDuplicates();
+    }
+
     @Test
     void waitsForEveryNodeOfTheShape() {
         assertThat(createPlacement(ClusterShape.of(4, 2, 3), 3, 1).isPlaced()).isFalse();
