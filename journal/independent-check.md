@@ -108,3 +108,31 @@ That gap is closed: `ConflictChecker` requires, for each conflict during the pau
 the lock of a failed append, may be up to 1 s older, since locks are released after the response. One run of `index_pause`, on 7 processes and 4 cores,
 passed. Had each of the 842 appends of its second round been refused, the rule would have reported 743 of them as changed reads, or 354 as lock conflicts.
 The writer of this check did not write `2723f39`; a [second reader](release-review.md) found the check sound.
+
+## The check of the release
+
+The read path, the log's writes, the sync interval, the application of commits and the index had changed since the second round, so everything ran
+again on `dd04bf3`, at the same rates. Two fixes followed, a byte bound on ordered edge reads and the order of successors
+([many-machines.md](many-machines.md#the-second-series)). On that code the simulator, the deliberate bugs, F1, F2, 15 minutes of random faults and the
+power losses ran once more. The G1 options of `b5a716e` came later and were in none of these runs. No run broke P1 to P7.
+
+| Run | Second round, `a29c89a` | Now |
+| --- | --- | --- |
+| 100,000 seeds | 0 failed, after two fixes | 0 failed, on both commits |
+| `front_crashes`, slowest after a kill and a pause | 0.33 and 0.80 s | **1.02 and 1.19 s**; 0.31 and 0.68 s on another machine |
+| `node_failures`, `node_partitions`: p99 limit missed | 5 of 16 | 5 of 16 |
+| `index_backlog` on one machine | 15.0 s | 12.9 s, still a miss |
+| The backlog on separate machines, per 4 million | 8.6 s | 9.7 s |
+| p99 back on separate machines, worst of 7 faults | 6.7 s | 1 s |
+| Slowest request after a killed storage node returns | 0.60 s | 2.2 s, 13 s after its restart; not diagnosed |
+| Writes resume after all storage nodes lost power | 6 to 7 s | 9 to 11 s; not diagnosed |
+| Peak of one 8-core machine | 2,875 operations/s | 4,500 |
+
+**The miss of `front_crashes` points to its machine.** In the seconds before the two slow cases, reads by id took 45 to 150 ms and single appends over 1 s,
+with no fault. Afterwards the benchmark alone had a p99 of 115 ms there at 2,000 operations/s and of 38 ms at 250, against 5 ms at 2,000 on another machine
+with the same code. The repeat on the later commit ran on that other machine. Both results are in the documentation.
+
+The hour's machine was released 32 s after its last round, so its closing checks have no result. The two runs of 15 minutes completed theirs.
+
+The rate on one machine stayed at 2,000 operations/s, which is no longer 70% of the best machine's peak. An index node's restart, which now applies up to a
+million records again, is a new case of `index-catch-up.sh`; its three runs each came soon after a flush, so the worst case is not measured.

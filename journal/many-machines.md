@@ -70,7 +70,59 @@ it did before.
 The rates of the second row differ, so it does not isolate the change. In the run at 150,000/s, the killed front server
 doubled p99 for one second, and the index node that was paused for 30 s changed nothing. No answer was wrong.
 
-Not tried: `--io-threads 1` at this size, which halved a loop's load in [storage-loop.md](storage-loop.md).
+## The second series
+
+After the work on the read path, the sync interval and the index, on other machines of the same kind, with a round trip of 3 ms.
+12 and 30 machines ran `dd04bf3`, and 120 ran `4c53e4b` with the change of `203022f`. None has the G1 options of `b5a716e`.
+
+| Machines | Offered | Completed | Traversal p50, p99 in ms | Per core |
+| --- | --- | --- | --- | --- |
+| 12, two front servers with twice the load of the others | 8,000 | all | 28, 64 | 1,547 |
+| | 15,000 | all | 31, 69 | 1,968 |
+| | 30,000 | all | 32, 70 | 4,083 |
+| | 45,000 | all | 51, 140 | 5,466 |
+| | 55,000 | 54,766 | 64, 145 | 6,123 |
+| | 65,000 | 62,560 | 70, refusals | 6,407 |
+| 12, evenly loaded | 3,000 | all | 17, 37 | 684 |
+| | 5,000 | all | 20, 39 | 1,094 |
+| | 55,000 | all | 60, 178 | 6,055 |
+| | 65,000 | 58,129 | 102, refusals | 5,400 |
+| 30 | 5,000 | all | 21, 53 | 477 |
+| | 40,000 | all | 35, 76 | 2,504 |
+| | 100,000 | all | 50, 225 | 4,287 |
+| | 125,000 | all | 59, 153 | 5,293 |
+| | 150,000 | 140,323 | 98, refusals | 5,370 |
+| 120 | 100,000, cold | 27,218 | refusals | |
+| | 250,000 | 90,157 | refusals | 1,476 |
+| | 130,000, with a profiler started on the busiest node | 91,243 | 105, refusals | 1,718 |
+| | 170,000 | 75,346 | refusals | 1,444 |
+| | 110,000 for 350 s, with faults after 270 s | 87,181 | 96, refusals | 1,634 |
+
+At the ceiling of 12 and 30 machines, the front lanes were 80 to 95% busy and the busiest storage loops 75 to 85%.
+
+**A failover is as slow as a cold cache.** At 75,000/s on 30 machines, both partitions of a killed storage node had a new leader
+after 0.17 s, yet every request of two whole seconds was refused. Both had gone to one node, whose four background threads then
+served cache misses: a follower warms vertex rows, but no edges. A new cluster now alternates the order of the followers, so two nodes
+share that work. On 120 machines the two partitions did go to two nodes, and refusals still lasted 4 s, though in only one second
+for nearly all requests. Size and rate differ, so the change's own gain is not measured. Warming edges on followers would need three
+times the cache, and was not built.
+
+**120 machines were worse than in the first series, and I do not know why.** I expected the hottest storage loop to be the limit, and
+gave every storage node `--io-threads 1` without a run of that option at a smaller size. That was a mistake: the option, the machines
+and the code all differ from the first series, and the machines were available for one cluster only. What was observed:
+
+- At 110,000/s there were 9 episodes of refusals in 270 s without a fault. In the seconds without a failure, the median p99 was 168 ms.
+- One storage node had 287,000 blocked reads and 17,000 recoveries after the short steps. The next had 66,000 and 2,000. It
+  lost a leadership four times, and no other running node did.
+- Its loop averaged 44% and peaked at 71% over 5 s, against a median of 24%. It had almost no stolen time during the first seven episodes,
+  but other machines lost up to 37%. The tunnel process took 42 to 48% of a core, and the front lanes 46%.
+- In 65 samples of that loop, 15 were in `KeyLocks.findFrom`. Counts by kind do not spare a read that shares a kind with the pending
+  writes but not a property or an edge label, so it visits all of them.
+
+The hypothesis is a feedback loop: any stalled participant leaves writes pending on the hot vertex, each read then costs more, and
+the leader falls behind. The next steps are a run without I/O threads, and counts by property key and edge label in `KeyLocks`.
+
+The load took 308 s instead of 163 s. The loader was collecting garbage on nearly three of its four cores, with a tenth of 16 GiB as its heap.
 
 ## A cluster of 1,000 nodes
 
