@@ -65,7 +65,7 @@ On a whole cluster I reversed that, and the interval is 2 ms.
 | 1 ms | 4,905, 4,932, 4,959 | 11.6, 9.3, 9.2 | 76 (with stolen time), 20, 19 |
 | 2 ms | 5,312, 5,258, 5,130 | 9.8, 9.8, 10.0 | 21, 14, 15 |
 
-The loops are so much less busy that readers wait less, not more.
+I had expected a worse tail, since pending writes last longer.
 
 Reads go through the page cache on the event loop; a frame's write and sync run on another thread. Asynchronous reads were designed and
 dropped: they serve only followers that lag, are limited to about 2 MiB or one entry each, and would race with truncation and

@@ -83,8 +83,8 @@ public final class NodeRunCommand implements Callable<Integer> {
     @Option(
             names = "--io-threads",
             paramLabel = "N",
-            description = "Threads that take socket I/O off the event loop of a storage or index node. Use 1 or 2"
-                    + " where that loop is saturated and cores are idle (default: ${DEFAULT-VALUE}).")
+            description = "Threads that take socket I/O off the event loop of a storage or index node. They add"
+                    + " latency; see docs/deployment.md (default: ${DEFAULT-VALUE}).")
     private int ioThreadCount;
 
     @Option(

@@ -66,7 +66,8 @@ public final class NettyRpc implements Rpc {
      *
      * <p>With {@code ioThreadCount > 0}, that many threads make the system calls and run TLS for accepted connections.
      * That frees the loop for requests but adds two thread switches per frame and so costs CPU in total. It is off by
-     * default; turn it on where the loop is saturated and cores are idle. See journal/storage-loop.md.
+     * default; try it only where the loop is saturated by its sockets and cores are idle. See journal/storage-loop.md and
+     * journal/tail-latency.md.
      */
     public NodeAddress listen(NodeAddress address, int ioThreadCount) {
         ioThreads = ioThreadCount == 0 ? null : NettyTransport.createGroup("io", ioThreadCount);
