@@ -46,6 +46,18 @@ was. One cold warm-up step of a29c89a also had 426 failures.
 
 The failures of run 1 recurred on two more machines; see [janusgraph-comparison.md](janusgraph-comparison.md).
 
+## The release's code
+
+b5a716e, which has two lanes per front server, against the baseline, by the same method with one warm-up step. No answer was wrong and no measured request failed.
+
+| Build | Offered/s | Per core | p99 of traversals, ms | Within the limits |
+| --- | --- | --- | --- | --- |
+| Baseline | 8,000 | 600, 587, 599 | 76, 20, 16 | The last two |
+| b5a716e | 58,000 | 4,480, 4,564, 4,539 | 42, 24, 19 | The last |
+
+The gain is 7.6 times. The host took some CPU from the first pair. An attempt to repeat the comparison with JanusGraph on this
+build failed, because its servers did not outlive their set-up step; our three runs in it gave 4,800, 4,647 and 4,607.
+
 ## An earlier figure that misled
 
 One run at 0742755, four commits before the tag, on a busy host with 2 front, 3 storage and 2 index nodes gave 273 per

@@ -57,7 +57,7 @@ lane adds two to every storage loop. At 45,000/s:
 | 2 | 5.3 to 6.0 | 6.4 to 6.8 | 3,075 to 3,444 |
 | 1 | 3.4 | 6.2 | 4,139 |
 
-One lane saturated near 65,000/s on four front servers, and the launcher then gave a lane per two cores of a node's share.
+One lane saturated near 65,000/s on four front servers, and the launcher gives a lane per two cores of a node's share.
 
 ## Pinning
 
@@ -99,17 +99,20 @@ traversals in ms.
 | Lanes | Flush delay, us | Sync and append interval | 45,000/s | 55,000/s | 80,000/s | 100,000/s |
 | --- | --- | --- | --- | --- | --- | --- |
 | 1 | 300 | 2 ms | 5,324; 5, 14 | 6,007; 6, 16 | | |
-| 1 | 500 | 2 ms | 5,520; 7, 15 | 6,420; 9, 19 | | |
+| **1** | **500** | **2 ms** | 5,520; 7, 15 | 6,420; 9, 19 | | |
 | 2 | 300 | 1 ms | | | 5,358; 7, 28 | 6,105; 14, 167 |
 | 2 | 300 | 2 ms | | | 5,547; 6, 15 | 6,217; 11, 35 |
 | 2, `--io-threads 1` | 300 | 2 ms | | | 5,304; 12, 26 | 8% refused |
-| **2** | **500** | **2 ms** | | | 5,902; 8, 18 | 6,380; 12, 35 |
+| 2 | 500 | 2 ms | | | 5,902; 8, 18 | 6,380; 12, 35 |
 
 An earlier series lost 1 to 13 cores to the host. In it, one lane saturated at 78,000/s; flush delays of 250 and 900 us gave
 5,129 and 5,730 per core at 75,000/s; and the parallel collector changed neither CPU nor pauses by more than the noise.
 
-- **Lanes.** One lane is a tenth cheaper at its best rate, and two serve half as much again within the limits. The launcher
-  now gives four lanes per three storage nodes. `--node-option=--lanes=1` is the better choice below 50,000/s.
+- **Lanes.** One lane is a tenth cheaper at its best rate, and two serve half as much again within the limits. I first made
+  two the default, to reach 100,000/s, and the runs on 200 million edges have it. They were far from that rate, and at 30,000/s
+  gave 2,303 and 2,365 per core. Alternating on 2 million edges, one lane then gave 5,613 and 5,678 at 46,000/s, and two gave
+  5,073 at 60,000/s, at about the same p99; stolen time spoiled the other three runs. The goal is operations per core, so the
+  default is one lane again.
 - **I/O threads** take a quarter of the load off the storage loop, but every hop gains two thread switches.
 - At 100,000/s the busiest storage loop and lane are both over 90% busy, so any pause leaves a queue.
 

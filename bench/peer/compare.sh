@@ -13,7 +13,7 @@ work_directory=${1:?NEW_DIRECTORY is required}
 checkout=$source_directory/../..
 peer=("$source_directory/peer.sh" "$work_directory/janusgraph")
 stratagraph=$checkout/bin/stratagraph
-read -r -a own_steps <<<"${OWN_STEPS:-58000:10:30}"
+read -r -a own_steps <<<"${OWN_STEPS:-46000:10:30}"
 export BASE_PORT=${BASE_PORT:-19600}
 
 start_peer() {

@@ -158,15 +158,10 @@ final class NodeProcessBuilder {
     }
 
     /**
-     * Four lanes keep three storage nodes busy. More would only add their fixed cost on every storage node, and so would
-     * lanes beyond a node's share of the cores; see journal/tail-latency.md.
+     * One lane per two cores of a node's share. Each lane has a fixed cost, on every storage node too, so more of them
+     * raise the peak rate but lower the operations per core; see journal/tail-latency.md.
      */
     private int computeLaneCount() {
-        long frontCount = cluster.nodes().stream()
-                .filter(node -> node.hasRole(NodeRole.FRONT))
-                .count();
-        long balancedCount = Math.ceilDiv(4L * cluster.shape().storageNodeCount(), 3 * Math.max(1, frontCount));
-        return Math.clamp(
-                balancedCount, 1, Math.max(1, hostCoreCount / cluster.nodes().size()));
+        return Math.max(1, hostCoreCount / cluster.nodes().size() / 2);
     }
 }
