@@ -1,5 +1,6 @@
 package io.stratagraph.model.codec;
 
+import java.util.List;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
 
@@ -31,6 +32,24 @@ public interface Codec<T> {
                     reader.readFormatVersion(formatName, version);
                     return decode(reader);
                 });
+    }
+
+    /**
+     * Returns this codec behind a version byte, which follows those of {@code earlierDecoders}. These read versions 1, 2
+     * and so on, and convert to the current type. Decoding refuses a later version, and names {@code formatName}.
+     */
+    default Codec<T> withEarlierFormats(String formatName, List<Function<ByteReader, T>> earlierDecoders) {
+        int currentVersion = earlierDecoders.size() + 1;
+        return of(withFormatVersion(formatName, currentVersion)::encode, reader -> {
+            int version = reader.readByte();
+            if (version < 1 || version > currentVersion) {
+                throw new MalformedDataException("The %s has formatVersion=%d; this release reads versions 1 to %d"
+                        .formatted(formatName, version, currentVersion));
+            }
+            return version == currentVersion
+                    ? decode(reader)
+                    : earlierDecoders.get(version - 1).apply(reader);
+        });
     }
 
     static <T> Codec<T> of(BiConsumer<ByteWriter, T> encoder, Function<ByteReader, T> decoder) {

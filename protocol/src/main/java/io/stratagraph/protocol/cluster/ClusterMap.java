@@ -1,10 +1,13 @@
 package io.stratagraph.protocol.cluster;
 
+import io.stratagraph.model.ClusterId;
+import io.stratagraph.model.FeatureVersion;
 import io.stratagraph.model.Slots;
 import io.stratagraph.model.schema.Schema;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -12,6 +15,8 @@ import org.jspecify.annotations.Nullable;
  * The replicated state of the metadata partition: membership, placement and schema.
  *
  * @param version grows by one with each change
+ * @param clusterId assigned together with the first placement
+ * @param featureVersion the formats that nodes may write
  * @param replicaCount the intended number of storage replicas per partition
  * @param indexReplicaCount the least intended number of replicas per index shard
  * @param metadata the placement of the metadata partition
@@ -20,6 +25,8 @@ import org.jspecify.annotations.Nullable;
  */
 public record ClusterMap(
         long version,
+        ClusterId clusterId,
+        FeatureVersion featureVersion,
         int replicaCount,
         int indexReplicaCount,
         List<NodeInfo> nodes,
@@ -32,6 +39,8 @@ public record ClusterMap(
 
     public static final ClusterMap EMPTY = new ClusterMap(
             0,
+            ClusterId.UNASSIGNED,
+            FeatureVersion.INITIAL,
             0,
             0,
             List.of(),
@@ -87,29 +96,26 @@ public record ClusterMap(
     }
 
     public ClusterMap withVersion(long newVersion) {
-        return new ClusterMap(
-                newVersion,
-                replicaCount,
-                indexReplicaCount,
-                nodes,
-                decommissions,
-                metadata,
-                partitions,
-                shards,
-                schema);
+        return copy(fields -> fields.version = newVersion);
     }
 
     public ClusterMap withSchema(Schema newSchema) {
-        return new ClusterMap(
-                version,
-                replicaCount,
-                indexReplicaCount,
-                nodes,
-                decommissions,
-                metadata,
-                partitions,
-                shards,
-                newSchema);
+        return copy(fields -> fields.schema = newSchema);
+    }
+
+    public ClusterMap withClusterId(ClusterId newClusterId) {
+        return copy(fields -> fields.clusterId = newClusterId);
+    }
+
+    public ClusterMap withFeatureVersion(FeatureVersion newFeatureVersion) {
+        return copy(fields -> fields.featureVersion = newFeatureVersion);
+    }
+
+    public ClusterMap withReplicaCounts(int newReplicaCount, int newIndexReplicaCount) {
+        return copy(fields -> {
+            fields.replicaCount = newReplicaCount;
+            fields.indexReplicaCount = newIndexReplicaCount;
+        });
     }
 
     /** Adds {@code node}, or replaces the node of the same name. */
@@ -137,28 +143,67 @@ public record ClusterMap(
 
     public ClusterMap withPlacements(
             PartitionPlacement newMetadata, List<PartitionPlacement> newPartitions, List<ShardPlacement> newShards) {
-        return new ClusterMap(
-                version,
-                replicaCount,
-                indexReplicaCount,
-                nodes,
-                decommissions,
-                newMetadata,
-                newPartitions,
-                newShards,
-                schema);
+        return copy(fields -> {
+            fields.metadata = newMetadata;
+            fields.partitions = newPartitions;
+            fields.shards = newShards;
+        });
     }
 
     private ClusterMap withMembers(List<NodeInfo> newNodes, List<Decommission> newDecommissions) {
-        return new ClusterMap(
-                version,
-                replicaCount,
-                indexReplicaCount,
-                newNodes,
-                newDecommissions,
-                metadata,
-                partitions,
-                shards,
-                schema);
+        return copy(fields -> {
+            fields.nodes = newNodes;
+            fields.decommissions = newDecommissions;
+        });
+    }
+
+    private ClusterMap copy(Consumer<Fields> change) {
+        Fields fields = new Fields(this);
+        change.accept(fields);
+        return fields.toMap();
+    }
+
+    /** A mutable copy of the components. */
+    private static final class Fields {
+        long version;
+        ClusterId clusterId;
+        FeatureVersion featureVersion;
+        int replicaCount;
+        int indexReplicaCount;
+        List<NodeInfo> nodes;
+        List<Decommission> decommissions;
+        PartitionPlacement metadata;
+        List<PartitionPlacement> partitions;
+        List<ShardPlacement> shards;
+        Schema schema;
+
+        Fields(ClusterMap map) {
+            version = map.version;
+            clusterId = map.clusterId;
+            featureVersion = map.featureVersion;
+            replicaCount = map.replicaCount;
+            indexReplicaCount = map.indexReplicaCount;
+            nodes = map.nodes;
+            decommissions = map.decommissions;
+            metadata = map.metadata;
+            partitions = map.partitions;
+            shards = map.shards;
+            schema = map.schema;
+        }
+
+        ClusterMap toMap() {
+            return new ClusterMap(
+                    version,
+                    clusterId,
+                    featureVersion,
+                    replicaCount,
+                    indexReplicaCount,
+                    nodes,
+                    decommissions,
+                    metadata,
+                    partitions,
+                    shards,
+                    schema);
+        }
     }
 }

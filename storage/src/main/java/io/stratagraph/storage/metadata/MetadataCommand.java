@@ -8,11 +8,15 @@ import io.stratagraph.protocol.cluster.ClusterMap;
  * An entry in the log of the metadata partition. Its first byte, the index in the {@code permits} clause, serves as its
  * format version: a changed layout, of {@link ClusterMap} too, must be a new command at the end of that clause.
  */
-sealed interface MetadataCommand permits MetadataCommand.ReserveTimestamps, MetadataCommand.ReplaceMap {
+sealed interface MetadataCommand
+        permits MetadataCommand.ReserveTimestamps, MetadataCommand.ReplaceMapFormat1, MetadataCommand.ReplaceMap {
     Codec<MetadataCommand> CODEC = Codecs.forType(MetadataCommand.class);
 
     /** Allows the leader to issue timestamps up to {@code limit}; every later leader starts above it. */
     record ReserveTimestamps(long limit) implements MetadataCommand {}
+
+    /** A {@link ReplaceMap} that release 0.1.0 logged. */
+    record ReplaceMapFormat1(ClusterMapFormat1 map) implements MetadataCommand {}
 
     /** Has no effect unless the version of {@code map} follows that of the stored map. */
     record ReplaceMap(ClusterMap map) implements MetadataCommand {}

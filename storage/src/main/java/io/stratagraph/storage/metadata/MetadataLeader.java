@@ -1,5 +1,7 @@
 package io.stratagraph.storage.metadata;
 
+import io.stratagraph.model.ClusterId;
+import io.stratagraph.model.FeatureVersion;
 import io.stratagraph.model.StratagraphException;
 import io.stratagraph.model.schema.Schema;
 import io.stratagraph.protocol.cluster.ClusterMap;
@@ -76,6 +78,9 @@ final class MetadataLeader {
             return CompletableFuture.failedFuture(createNotLeaderError(config));
         }
         MetadataState state = stateSupplier.get();
+        if (needsInitialization(state.map())) {
+            return updateMap(UnaryOperator.identity()).thenCompose(ignored -> grantTimestamp(request));
+        }
         long timestamp = oracle.issueTimestamp(request.floor(), state.reservedTimestamp(), loop.getNanos());
         if (oracle.needsReservation(state.reservedTimestamp()) && reservation.isDone()) {
             reservation = replicateCommand(new MetadataCommand.ReserveTimestamps(oracle.getNextReservation()));
@@ -204,6 +209,7 @@ final class MetadataLeader {
         for (MapUpdate update : updates) {
             map = update.function.apply(map);
         }
+        map = initializeIdAndFeatureVersion(map);
         updateInFlight = true;
         CompletableFuture<ClusterMap> stored = replicateCommand(
                         new MetadataCommand.ReplaceMap(map.withVersion(map.version() + 1)))
@@ -213,6 +219,21 @@ final class MetadataLeader {
             updateInFlight = false;
             proposeQueuedUpdates();
         });
+    }
+
+    /**
+     * Completes the first placement, or a map of release 0.1.0. No node of that release can connect to this one, so the
+     * upgrade from it needs no finalization by the operator.
+     */
+    private ClusterMap initializeIdAndFeatureVersion(ClusterMap map) {
+        return needsInitialization(map)
+                ? map.withClusterId(ClusterId.generate(loop.getRandom()))
+                        .withFeatureVersion(FeatureVersion.VALUE_EQUALITY)
+                : map;
+    }
+
+    private static boolean needsInitialization(ClusterMap map) {
+        return map.isPlaced() && !map.clusterId().isAssigned();
     }
 
     /** Every metadata command may be repeated, so an unknown outcome is retryable. */

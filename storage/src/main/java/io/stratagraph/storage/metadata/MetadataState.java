@@ -1,16 +1,19 @@
 package io.stratagraph.storage.metadata;
 
+import io.stratagraph.model.codec.ByteReader;
 import io.stratagraph.model.codec.Codec;
 import io.stratagraph.model.codec.Codecs;
 import io.stratagraph.protocol.cluster.ClusterMap;
+import java.util.List;
 
 /** The whole replicated state of the metadata partition, which is stored as one value. */
 record MetadataState(long appliedIndex, long reservedTimestamp, ClusterMap map) {
     static final MetadataState EMPTY = new MetadataState(0, 0, ClusterMap.EMPTY);
 
-    private static final int FORMAT_VERSION = 1;
     private static final Codec<MetadataState> VERSIONED_CODEC =
-            Codecs.forType(MetadataState.class).withFormatVersion("metadata", FORMAT_VERSION);
+            Codecs.forType(MetadataState.class).withEarlierFormats("metadata", List.of(MetadataState::decodeFormat1));
+
+    record Format1(long appliedIndex, long reservedTimestamp, ClusterMapFormat1 map) {}
 
     MetadataState apply(long index, byte[] command) {
         if (command.length == 0) {
@@ -19,9 +22,13 @@ record MetadataState(long appliedIndex, long reservedTimestamp, ClusterMap map) 
         return switch (MetadataCommand.CODEC.fromBytes(command)) {
             case MetadataCommand.ReserveTimestamps(long limit) ->
                 new MetadataState(index, Math.max(reservedTimestamp, limit), map);
-            case MetadataCommand.ReplaceMap(ClusterMap next) ->
-                new MetadataState(index, reservedTimestamp, next.version() == map.version() + 1 ? next : map);
+            case MetadataCommand.ReplaceMapFormat1(ClusterMapFormat1 next) -> replaceMap(index, next.toClusterMap());
+            case MetadataCommand.ReplaceMap(ClusterMap next) -> replaceMap(index, next);
         };
+    }
+
+    private MetadataState replaceMap(long index, ClusterMap next) {
+        return new MetadataState(index, reservedTimestamp, next.version() == map.version() + 1 ? next : map);
     }
 
     byte[] toBytes() {
@@ -30,5 +37,11 @@ record MetadataState(long appliedIndex, long reservedTimestamp, ClusterMap map) 
 
     static MetadataState fromBytes(byte[] bytes) {
         return VERSIONED_CODEC.fromBytes(bytes);
+    }
+
+    private static MetadataState decodeFormat1(ByteReader reader) {
+        Format1 state = Codecs.forType(Format1.class).decode(reader);
+        return new MetadataState(
+                state.appliedIndex(), state.reservedTimestamp(), state.map().toClusterMap());
     }
 }

@@ -1,5 +1,6 @@
 package io.stratagraph.storage.partition;
 
+import io.stratagraph.model.FeatureVersion;
 import io.stratagraph.model.codec.ByteReader;
 import io.stratagraph.model.codec.ByteWriter;
 import io.stratagraph.model.codec.Codec;
@@ -18,7 +19,8 @@ sealed interface Command
                 Command.ExtendLease,
                 Command.RaiseWatermark,
                 Command.SetSchema,
-                Command.TrimIntents {
+                Command.TrimIntents,
+                Command.RaiseFeatureVersion {
     int FORMAT_VERSION = 1;
 
     /** Creates a prepare record, or commits a transaction with a single participant, unless it has a record. */
@@ -52,6 +54,9 @@ sealed interface Command
 
     /** Discards the intent records through {@code position}. */
     record TrimIntents(long position) implements Command {}
+
+    /** Makes every later command apply by the rules of {@code version}, unless a higher one is active. */
+    record RaiseFeatureVersion(FeatureVersion version) implements Command {}
 
     /** The encoding of log entries. */
     final class Entries {

@@ -1,6 +1,8 @@
 package io.stratagraph.storage.partition;
 
+import io.stratagraph.model.FeatureVersion;
 import io.stratagraph.model.schema.Schema;
+import io.stratagraph.protocol.cluster.ClusterMap;
 import io.stratagraph.protocol.index.IntentBatch;
 import io.stratagraph.protocol.transaction.TransactionStatus;
 import io.stratagraph.raft.RaftGroup;
@@ -29,6 +31,7 @@ final class LeaderTerm {
     private final Runnable pollListener;
     private @Nullable Cancellable pollTimer;
     private long proposedSchemaVersion;
+    private FeatureVersion proposedFeatureVersion;
     private boolean isEnded;
 
     LeaderTerm(PartitionContext context, PartitionState state, RaftGroup group, Runnable pollListener) {
@@ -40,6 +43,7 @@ final class LeaderTerm {
         this.batcher = new CommandBatcher(context, group);
         this.clock = new LeaderClock(context, batcher, state.getLeaseTimestamp());
         this.proposedSchemaVersion = state.getSchema().version();
+        this.proposedFeatureVersion = state.getFeatureVersion();
     }
 
     long getNanos() {
@@ -60,7 +64,13 @@ final class LeaderTerm {
         return proposedSchemaVersion;
     }
 
-    void proposeSchemaIfNewer(Schema schema) {
+    /** Logs the feature version and then the schema of {@code map}, each if it is newer. */
+    void proposeMapChanges(ClusterMap map) {
+        if (!proposedFeatureVersion.includes(map.featureVersion())) {
+            proposedFeatureVersion = map.featureVersion();
+            batcher.append(new Command.RaiseFeatureVersion(proposedFeatureVersion));
+        }
+        Schema schema = map.schema();
         if (schema.version() > proposedSchemaVersion) {
             proposedSchemaVersion = schema.version();
             batcher.append(new Command.SetSchema(schema));

@@ -1,11 +1,13 @@
 package io.stratagraph.storage.partition;
 
+import io.stratagraph.model.FeatureVersion;
 import io.stratagraph.model.codec.Codec;
 import io.stratagraph.model.codec.Codecs;
 import io.stratagraph.model.schema.Schema;
 import io.stratagraph.runtime.KeyValueReader;
 import io.stratagraph.runtime.WriteBatch;
 import io.stratagraph.storage.partition.PartitionKeys.Section;
+import java.util.List;
 
 /** The scalars of a {@link PartitionState} as stored, after a format version that covers all sections but the graph. */
 record PartitionHeader(
@@ -16,15 +18,43 @@ record PartitionHeader(
         long highestCommitTimestamp,
         long trimmedIntentPosition,
         long intentLogEnd,
-        Schema schema) {
-    private static final int FORMAT_VERSION = 1;
-    private static final Codec<PartitionHeader> VERSIONED_CODEC =
-            Codecs.forType(PartitionHeader.class).withFormatVersion("partition header", FORMAT_VERSION);
+        Schema schema,
+        FeatureVersion featureVersion) {
+
+    private static final Codec<PartitionHeader> VERSIONED_CODEC = Codecs.forType(PartitionHeader.class)
+            .withEarlierFormats(
+                    "partition header",
+                    List.of(reader ->
+                            Codecs.forType(Format1.class).decode(reader).toHeader()));
+
+    /** The layout of release 0.1.0. It is only read, and must not change. */
+    record Format1(
+            long appliedIndex,
+            long leaseTimestamp,
+            long lowWatermark,
+            long highestAttemptTimestamp,
+            long highestCommitTimestamp,
+            long trimmedIntentPosition,
+            long intentLogEnd,
+            Schema schema) {
+        PartitionHeader toHeader() {
+            return new PartitionHeader(
+                    appliedIndex,
+                    leaseTimestamp,
+                    lowWatermark,
+                    highestAttemptTimestamp,
+                    highestCommitTimestamp,
+                    trimmedIntentPosition,
+                    intentLogEnd,
+                    schema,
+                    FeatureVersion.INITIAL);
+        }
+    }
 
     static PartitionHeader load(PartitionKeys keys, KeyValueReader store) {
         byte[] stored = store.get(keys.getPrefix(Section.HEADER));
         if (stored == null) {
-            return new PartitionHeader(0, 0, 0, 0, 0, 0, 0, Schema.EMPTY);
+            return new PartitionHeader(0, 0, 0, 0, 0, 0, 0, Schema.EMPTY, FeatureVersion.INITIAL);
         }
         return VERSIONED_CODEC.fromBytes(stored);
     }

@@ -175,7 +175,7 @@ public final class PartitionHost implements AutoCloseable {
             }
         }
         isStoreChecked |= map.isPlaced();
-        forEachLeader(leader -> leader.term.proposeSchemaIfNewer(map.schema()));
+        forEachLeader(leader -> leader.term.proposeMapChanges(map));
     }
 
     /** A crash in {@link #removeReplica} can keep the state of a replica whose Raft log is already discarded. */

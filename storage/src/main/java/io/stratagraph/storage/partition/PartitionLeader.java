@@ -28,7 +28,7 @@ final class PartitionLeader {
 
     void start() {
         term.state.getGraph().setLeader(true);
-        term.proposeSchemaIfNewer(term.context.view().getMap().schema());
+        term.proposeMapChanges(term.context.view().getMap());
         term.clock.fetchTimestamp();
         resolutions.adoptPreparedTransactions();
     }
@@ -50,7 +50,7 @@ final class PartitionLeader {
                 case Command.Resolve resolve -> resolutions.onResolveApplied(resolve, intentStart);
                 case Command.ExtendLease lease -> term.clock.onLeaseApplied(lease.timestamp());
                 case Command.RaiseWatermark watermark -> continueClaimExpiry(watermark);
-                case Command.SetSchema _, Command.TrimIntents _ -> {}
+                case Command.SetSchema _, Command.TrimIntents _, Command.RaiseFeatureVersion _ -> {}
             }
         }
     }

@@ -1,5 +1,6 @@
 package io.stratagraph.storage.partition;
 
+import io.stratagraph.model.FeatureVersion;
 import io.stratagraph.model.Version;
 import io.stratagraph.model.graph.IntentRecord;
 import io.stratagraph.model.schema.Schema;
@@ -45,6 +46,9 @@ final class PartitionState implements AutoCloseable {
     private long highestCommitTimestamp;
     private Schema schema;
 
+    /** The rules by which the next command applies. */
+    private FeatureVersion featureVersion;
+
     /** Loads the state as of the last write-back. */
     PartitionState(PartitionKeys keys, PartitionContext context) {
         PartitionHeader header = PartitionHeader.load(keys, context.store());
@@ -55,6 +59,7 @@ final class PartitionState implements AutoCloseable {
         highestAttemptTimestamp = header.highestAttemptTimestamp();
         highestCommitTimestamp = header.highestCommitTimestamp();
         schema = header.schema();
+        featureVersion = header.featureVersion();
         prepared = new PreparedTable(keys, context.store());
         outcomes = new OutcomeTable(keys, context.store());
         intentLog = new IntentLog(
@@ -89,6 +94,11 @@ final class PartitionState implements AutoCloseable {
                 }
             }
             case Command.TrimIntents trim -> intentLog.trim(trim.position());
+            case Command.RaiseFeatureVersion raise -> {
+                if (!featureVersion.includes(raise.version())) {
+                    featureVersion = raise.version();
+                }
+            }
         }
     }
 
@@ -186,7 +196,8 @@ final class PartitionState implements AutoCloseable {
                         highestCommitTimestamp,
                         intentLog.getTrimmedPosition(),
                         intentLog.getEnd(),
-                        schema)
+                        schema,
+                        featureVersion)
                 .writeTo(keys, batch);
         prepared.writeChanges(batch);
         outcomes.writeChanges(batch);
@@ -239,6 +250,10 @@ final class PartitionState implements AutoCloseable {
 
     long getHighestCommitTimestamp() {
         return highestCommitTimestamp;
+    }
+
+    FeatureVersion getFeatureVersion() {
+        return featureVersion;
     }
 
     Schema getSchema() {

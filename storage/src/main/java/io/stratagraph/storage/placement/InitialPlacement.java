@@ -47,20 +47,15 @@ public final class InitialPlacement {
                         chooseReplicas(indexNodes, id * shape.indexReplicaCount(), shape.indexReplicaCount()),
                         List.of()))
                 .toList();
-        return new ClusterMap(
-                map.version(),
-                shape.replicaCount(),
-                shape.indexReplicaCount(),
-                map.nodes(),
-                map.decommissions(),
-                new PartitionPlacement(
-                        ClusterMap.METADATA_PARTITION,
-                        List.of(),
-                        List.copyOf(config.metadataVoters().keySet()),
-                        List.of()),
-                partitions,
-                shards,
-                map.schema());
+        return map.withReplicaCounts(shape.replicaCount(), shape.indexReplicaCount())
+                .withPlacements(
+                        new PartitionPlacement(
+                                ClusterMap.METADATA_PARTITION,
+                                List.of(),
+                                List.copyOf(config.metadataVoters().keySet()),
+                                List.of()),
+                        partitions,
+                        shards);
     }
 
     /**

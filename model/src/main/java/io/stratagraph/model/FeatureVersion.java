@@ -1,0 +1,26 @@
+package io.stratagraph.model;
+
+/**
+ * A set of stored formats and rules for applying log entries. The cluster map holds the active version, which never
+ * decreases, and each partition adopts it at a log entry. An entry therefore has one meaning on every replica and in every
+ * release. The ordinal is stored, so constants are only appended.
+ */
+public enum FeatureVersion {
+    /** Release 0.1.0. */
+    INITIAL,
+    /** Release 0.2.0: values that Gremlin defines as equal have one index key, one claim and one position in an order. */
+    VALUE_EQUALITY;
+
+    /** The highest version that this release supports. */
+    public static final FeatureVersion LATEST = VALUE_EQUALITY;
+
+    /** Returns the number that operators see, which starts at 1. */
+    public int getNumber() {
+        return ordinal() + 1;
+    }
+
+    /** Returns whether the formats and rules of {@code other} are active under this version. */
+    public boolean includes(FeatureVersion other) {
+        return compareTo(other) >= 0;
+    }
+}
