@@ -17,6 +17,7 @@ public final class ClaimKey {
     private static final int UNIQUE_VALUE = 0;
     private static final int EDGE_ID = 1;
     private static final int IDEMPOTENCY_KEY = 2;
+    private static final int MATCH = 3;
 
     private final byte[] bytes;
     private final long hash;
@@ -42,6 +43,14 @@ public final class ClaimKey {
     /** The claim's value is the result of the request that used the key first. */
     public static ClaimKey forIdempotencyKey(String key) {
         return createKey(IDEMPOTENCY_KEY, writer -> writer.writeString(key));
+    }
+
+    /**
+     * The claim never has a value. Upserts whose match has {@code matchHash} read and remove it, so that they conflict
+     * with each other. A hash collision costs a retry.
+     */
+    public static ClaimKey forMatch(long matchHash) {
+        return createKey(MATCH, writer -> writer.writeLong(matchHash));
     }
 
     private static ClaimKey createKey(int kind, Consumer<ByteWriter> suffixWriter) {
