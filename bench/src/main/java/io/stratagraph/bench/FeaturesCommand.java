@@ -7,6 +7,7 @@ import io.stratagraph.cli.AdminClient;
 import io.stratagraph.cli.OutputOptions;
 import io.stratagraph.cli.schema.SchemaClient;
 import io.stratagraph.cli.schema.SchemaFile;
+import io.stratagraph.front.admin.schema.ApplyOptions;
 import io.stratagraph.runtime.NodeAddress;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -60,7 +61,7 @@ final class FeaturesCommand implements Callable<Integer> {
                     .collect(
                             Collectors.joining("", "indexes:\n  - {label: spare, property: number, type: long}\n", ""));
             new SchemaClient(new AdminClient(endpoint))
-                    .apply(SchemaFile.parse(schema, "features"), true, output::printProgress);
+                    .apply(SchemaFile.parse(schema, "features"), ApplyOptions.KEEP_EXISTING, output::printProgress);
             Cluster driver = Cluster.build(endpoint.host())
                     .port(endpoint.port())
                     .maxContentLength(MAX_RESPONSE_BYTES)

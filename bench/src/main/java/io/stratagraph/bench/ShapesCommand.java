@@ -8,6 +8,7 @@ import io.stratagraph.cli.CommandException;
 import io.stratagraph.cli.OutputOptions;
 import io.stratagraph.cli.schema.SchemaClient;
 import io.stratagraph.cli.schema.SchemaFile;
+import io.stratagraph.front.admin.schema.ApplyOptions;
 import io.stratagraph.runtime.NodeAddress;
 import java.util.List;
 import java.util.Map;
@@ -45,7 +46,10 @@ final class ShapesCommand implements Runnable {
                         "The graph at " + endpoint + " is not empty; this benchmark drops every vertex");
             }
             new SchemaClient(new AdminClient(endpoint))
-                    .apply(SchemaFile.parse(ShapeGraph.SCHEMA, "shapes"), true, output::printProgress);
+                    .apply(
+                            SchemaFile.parse(ShapeGraph.SCHEMA, "shapes"),
+                            ApplyOptions.KEEP_EXISTING,
+                            output::printProgress);
             output.printProgress("Timing %d shapes".formatted(shapes.size()));
             List<ShapeBenchmark.Row> rows = benchmark.measureShapes(shapes);
             output.printResult(Map.of("shapes", rows), formatTable(rows));

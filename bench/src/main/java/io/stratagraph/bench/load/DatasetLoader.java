@@ -13,6 +13,7 @@ import io.stratagraph.cli.load.BulkLoader;
 import io.stratagraph.cli.load.ProgressBar;
 import io.stratagraph.cli.schema.SchemaClient;
 import io.stratagraph.cli.schema.SchemaFile;
+import io.stratagraph.front.admin.schema.ApplyOptions;
 import io.stratagraph.protocol.load.LoadBatch;
 import java.io.IOException;
 import java.io.InputStream;
@@ -38,7 +39,11 @@ public record DatasetLoader(StockSender gremlin, DatasetSpec spec, int concurren
         LoadState state = beginLoad(batchRowCount, true);
         try (InputStream schema = Objects.requireNonNull(DatasetLoader.class.getResourceAsStream("schema.yaml"))) {
             String yaml = new String(schema.readAllBytes(), StandardCharsets.UTF_8);
-            new SchemaClient(client).apply(SchemaFile.parse(yaml, "the benchmark's schema"), true, progress::println);
+            new SchemaClient(client)
+                    .apply(
+                            SchemaFile.parse(yaml, "the benchmark's schema"),
+                            ApplyOptions.KEEP_EXISTING,
+                            progress::println);
         }
         return loadGraph(sender, state);
     }

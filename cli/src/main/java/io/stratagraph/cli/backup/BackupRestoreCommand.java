@@ -8,6 +8,7 @@ import io.stratagraph.cli.load.BatchSender;
 import io.stratagraph.cli.load.BulkLoader;
 import io.stratagraph.cli.load.ProgressBar;
 import io.stratagraph.cli.schema.SchemaClient;
+import io.stratagraph.front.admin.schema.ApplyOptions;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.concurrent.Callable;
@@ -31,6 +32,9 @@ final class BackupRestoreCommand implements Callable<Integer> {
             description = "Continue an interrupted restore of this backup; the cluster is not empty.")
     private boolean resumes;
 
+    @Option(names = "--allow-drop", description = "Drop the cluster's indexes and edge orders that the backup lacks.")
+    private boolean allowDrop;
+
     @Mixin
     private EndpointOptions endpoint;
 
@@ -51,7 +55,8 @@ final class BackupRestoreCommand implements Callable<Integer> {
                     "The cluster at endpoint=%s is not empty. To continue an interrupted restore, add --resume"
                             .formatted(endpoint.getEndpoint()));
         }
-        new SchemaClient(client).apply(manifest.schema(), false, output::printProgress);
+        new SchemaClient(client)
+                .apply(manifest.schema(), new ApplyOptions(false, allowDrop, false), output::printProgress);
         try (ProgressBar progressBar = new ProgressBar(command.commandLine().getErr());
                 BulkLoader loader = new BulkLoader(BatchSender.discoverServers(client), progressBar, 0, 1, false)) {
             new SnapshotImporter(directory, manifest, loader).importElements();

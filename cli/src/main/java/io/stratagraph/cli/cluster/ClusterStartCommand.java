@@ -6,6 +6,7 @@ import io.stratagraph.cli.OutputOptions;
 import io.stratagraph.cli.node.ShapeOptions;
 import io.stratagraph.cli.schema.SchemaClient;
 import io.stratagraph.cli.schema.SchemaFile;
+import io.stratagraph.front.admin.schema.ApplyOptions;
 import io.stratagraph.model.schema.SchemaSpec;
 import io.stratagraph.runtime.NodeAddress;
 import java.io.IOException;
@@ -93,7 +94,7 @@ final class ClusterStartCommand implements Callable<Integer> {
         }
         if (schema != null) {
             new SchemaClient(credentials.createClient(cluster.getEndpoints().getFirst()))
-                    .apply(schema, true, output::printProgress);
+                    .apply(schema, ApplyOptions.KEEP_EXISTING, output::printProgress);
         }
         List<String> endpoints =
                 cluster.getEndpoints().stream().map(NodeAddress::toString).toList();

@@ -2,6 +2,7 @@ package io.stratagraph.cli.schema;
 
 import io.stratagraph.cli.EndpointOptions;
 import io.stratagraph.cli.OutputOptions;
+import io.stratagraph.front.admin.schema.ApplyOptions;
 import io.stratagraph.front.admin.schema.SchemaChange;
 import io.stratagraph.model.schema.SchemaSpec;
 import java.nio.file.Path;
@@ -14,8 +15,8 @@ import picocli.CommandLine.Parameters;
         name = "apply",
         description =
                 "Make the schema match FILE while the cluster serves, and return when the new indexes and edge orders are ready."
-                        + " Indexes and edge orders that FILE lacks are dropped. Run it again to continue after an"
-                        + " interruption.")
+                        + " A FILE that lacks existing entries needs --allow-drop or --keep-existing. Run it again to"
+                        + " continue after an interruption.")
 @SuppressWarnings("NullAway.Init")
 final class SchemaApplyCommand implements Runnable {
     @Parameters(paramLabel = "FILE", description = "The schema in YAML; `schema show` prints the current one.")
@@ -23,6 +24,12 @@ final class SchemaApplyCommand implements Runnable {
 
     @Option(names = "--keep-existing", description = "Do not drop what FILE lacks.")
     private boolean keepExisting;
+
+    @Option(names = "--allow-drop", description = "Allow dropping indexes, edge orders and the uniqueness of an index.")
+    private boolean allowDrop;
+
+    @Option(names = "--dry-run", description = "Print the change without making it.")
+    private boolean dryRun;
 
     @Mixin
     private EndpointOptions endpoint;
@@ -33,11 +40,25 @@ final class SchemaApplyCommand implements Runnable {
     @Override
     public void run() {
         SchemaSpec spec = SchemaFile.read(file);
-        SchemaChange change =
-                new SchemaClient(endpoint.createClient()).apply(spec, keepExisting, output::printProgress);
+        SchemaChange change = new SchemaClient(endpoint.createClient())
+                .apply(spec, new ApplyOptions(keepExisting, allowDrop, dryRun), output::printProgress);
         StringBuilder text = new StringBuilder();
-        change.dropped().forEach(entry -> text.append("Dropped ").append(entry).append('\n'));
-        change.added().forEach(entry -> text.append("Added ").append(entry).append('\n'));
-        output.printResult(change, text + "All indexes are ready.");
+        change.dropped()
+                .forEach(entry -> text.append(dryRun ? "Would drop " : "Dropped ")
+                        .append(entry)
+                        .append('\n'));
+        change.added()
+                .forEach(entry -> text.append(dryRun ? "Would add " : "Added ")
+                        .append(entry)
+                        .append('\n'));
+        output.printResult(change, text + describeOutcome(change));
+    }
+
+    private String describeOutcome(SchemaChange change) {
+        if (!dryRun) {
+            return "All indexes are ready.";
+        }
+        return "Dry run: nothing was changed."
+                + (change.needsAllowDrop() && !allowDrop ? " This change needs --allow-drop." : "");
     }
 }

@@ -4,6 +4,7 @@ import io.stratagraph.cli.AdminClient;
 import io.stratagraph.cli.CommandException;
 import io.stratagraph.cli.Json;
 import io.stratagraph.cli.Retries;
+import io.stratagraph.front.admin.schema.ApplyOptions;
 import io.stratagraph.front.admin.schema.BuildProgress;
 import io.stratagraph.front.admin.schema.SchemaChange;
 import io.stratagraph.front.admin.schema.SchemaOperations;
@@ -31,17 +32,17 @@ public final class SchemaClient {
 
     /**
      * Makes {@code spec} the schema and returns when its indexes are ready. An index that existing data violates is not
-     * added; the others are finished before that failure is thrown.
-     *
-     * @param keepExisting whether to keep the entries that {@code spec} lacks
+     * added; the others are finished before that failure is thrown. A dry run returns the change at once.
      */
-    public SchemaChange apply(SchemaSpec spec, boolean keepExisting, Consumer<String> progressListener) {
+    public SchemaChange apply(SchemaSpec spec, ApplyOptions options, Consumer<String> progressListener) {
         // Fails at once, without retries, if the endpoint is wrong.
         show();
         SchemaChange change = callWithRetries(
-                SchemaOperations.APPLY, new SchemaOperations.ApplyRequest(spec, keepExisting), SchemaChange.class);
-        buildIndexes(progressListener);
-        checkReady(spec);
+                SchemaOperations.APPLY, new SchemaOperations.ApplyRequest(spec, options), SchemaChange.class);
+        if (!options.dryRun()) {
+            buildIndexes(progressListener);
+            checkReady(spec);
+        }
         return change;
     }
 

@@ -3,6 +3,7 @@ package io.stratagraph.verification.cluster;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.stratagraph.verification.cluster.TestCluster.CommandResult;
+import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
@@ -42,6 +43,9 @@ class IndexCommandsTest {
             assertThat(refused.errorOutput()).contains("CONSTRAINT_VIOLATION", "'192.0.2.1' on vertices a and b");
             assertThat(cluster.runSuccessfully("schema", "show")).isEqualToNormalizingNewlines(SCHEMA);
 
+            assertDropNeedsConsent(cluster, directory);
+            assertEdgeLabelIsRefused(cluster, directory);
+
             assertThat(cluster.runSuccessfully("index", "verify", "--json")).contains("\"clean\":true");
             String indexNodeName = cluster.getCluster().getNodes().getLast().name();
             cluster.getCluster().killNode(indexNodeName);
@@ -51,6 +55,42 @@ class IndexCommandsTest {
             cluster.getCluster().startNode(indexNodeName);
             assertThat(cluster.runSuccessfully("index", "repair")).contains("Clean: 2 replicas");
         }
+    }
+
+    private static void assertDropNeedsConsent(TestCluster cluster, Path directory) throws IOException {
+        String file = Files.writeString(
+                        directory.resolve("partial.yaml"), "indexes: [{label: card, property: bin, type: long}]")
+                .toString();
+
+        CommandResult refused = cluster.runCommand("schema", "apply", file);
+        assertThat(refused.exitStatus()).isOne();
+        assertThat(refused.errorOutput()).contains("ip index device.ip", "edge order paid.created_at", "--allow-drop");
+        assertThat(cluster.runSuccessfully("schema", "apply", "--dry-run", file))
+                .contains("Would drop ip index device.ip", "Would add long index card.bin", "needs --allow-drop");
+        cluster.runSuccessfully("schema", "apply", "--dry-run", "--allow-drop", file);
+        assertThat(cluster.runSuccessfully("schema", "show")).isEqualToNormalizingNewlines(SCHEMA);
+
+        assertThat(cluster.runSuccessfully("schema", "apply", "--keep-existing", file))
+                .contains("Added long index card.bin")
+                .doesNotContain("Dropped");
+        cluster.applySchema(SCHEMA);
+        assertThat(cluster.runSuccessfully("schema", "show")).isEqualToNormalizingNewlines(SCHEMA);
+    }
+
+    private static void assertEdgeLabelIsRefused(TestCluster cluster, Path directory) throws IOException {
+        cluster.runSuccessfully("query", "g.V('a').addE('paid').to(V('b'))");
+        String file = Files.writeString(
+                        directory.resolve("edge.yaml"),
+                        "indexes: [{label: paid, property: reference, type: string, unique: true}]")
+                .toString();
+
+        CommandResult refused = cluster.runCommand("schema", "apply", "--keep-existing", file);
+        assertThat(refused.exitStatus()).isOne();
+        assertThat(refused.errorOutput()).contains("INVALID_REQUEST", "only edges have label=paid");
+        assertThat(cluster.runSuccessfully("schema", "show")).isEqualToNormalizingNewlines(SCHEMA);
+
+        cluster.runSuccessfully("query", "g.addV('paid')");
+        cluster.runSuccessfully("schema", "apply", "--keep-existing", file);
     }
 
     private static String runSearch(TestCluster cluster, String parameters) {

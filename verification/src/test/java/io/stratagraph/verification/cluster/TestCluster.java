@@ -129,7 +129,7 @@ public final class TestCluster implements AutoCloseable {
 
     public void applySchema(String yaml) throws IOException {
         Path file = Files.writeString(cluster.getDirectory().resolveSibling("schema.yaml"), yaml);
-        runSuccessfully("schema", "apply", file.toString());
+        runSuccessfully("schema", "apply", "--allow-drop", file.toString());
     }
 
     @Override

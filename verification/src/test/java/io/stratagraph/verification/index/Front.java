@@ -6,6 +6,7 @@ import io.stratagraph.front.admin.index.IndexRepairer;
 import io.stratagraph.front.admin.index.IndexVerifier;
 import io.stratagraph.front.admin.index.RepairReport;
 import io.stratagraph.front.admin.index.VerificationReport;
+import io.stratagraph.front.admin.schema.ApplyOptions;
 import io.stratagraph.front.admin.schema.BuildProgress;
 import io.stratagraph.front.admin.schema.IndexActivator;
 import io.stratagraph.front.admin.schema.SchemaStore;
@@ -83,7 +84,7 @@ public final class Front {
     }
 
     List<String> applySchema(SchemaSpec spec) {
-        run(() -> new SchemaStore(view).apply(spec, false));
+        run(() -> new SchemaStore(view).apply(spec, ApplyOptions.ALLOW_DROP));
         IndexActivator activator = new IndexActivator(runtime, view, transactions);
         List<String> failures = new ArrayList<>();
         byte[] continuation = new byte[0];

@@ -4,6 +4,7 @@ import static io.stratagraph.verification.index.Front.KEY;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.stratagraph.front.admin.schema.ApplyOptions;
 import io.stratagraph.front.admin.schema.SchemaStore;
 import io.stratagraph.front.transaction.GraphTransaction;
 import io.stratagraph.model.ElementId;
@@ -95,7 +96,8 @@ class SchemaChangeTest {
     void indexServesUntilItsReplacementIsReadyAndSurvivesItsFailure() {
         front.applySchema(Front.STRING_INDEX);
         front.set(1, "value10");
-        front.run(() -> new SchemaStore(front.view).apply(new SchemaSpec(List.of(UNIQUE_INDEX), List.of()), false));
+        front.run(() -> new SchemaStore(front.view)
+                .apply(new SchemaSpec(List.of(UNIQUE_INDEX), List.of()), ApplyOptions.ALLOW_DROP));
         front.set(2, "changed");
         assertThat(listIndexes()).containsExactly(Front.STRING_INDEX, UNIQUE_INDEX);
         assertThat(front.find("changed")).containsExactly(2L);
@@ -175,7 +177,8 @@ class SchemaChangeTest {
         grants.interception().cancel();
 
         long searchTimestamp = front.run(front.view::getTimestamp);
-        front.run(() -> new SchemaStore(front.view).apply(new SchemaSpec(List.of(), List.of()), false));
+        front.run(
+                () -> new SchemaStore(front.view).apply(new SchemaSpec(List.of(), List.of()), ApplyOptions.ALLOW_DROP));
         writer.run(writer.view::getTimestamp);
         grants.release();
 
@@ -203,7 +206,8 @@ class SchemaChangeTest {
     @Test
     void enforcesDroppedUniqueIndexUntilEarlierTransactionsAreResolved() {
         front.applySchema(UNIQUE_INDEX);
-        front.run(() -> new SchemaStore(front.view).apply(new SchemaSpec(List.of(), List.of()), false));
+        front.run(
+                () -> new SchemaStore(front.view).apply(new SchemaSpec(List.of(), List.of()), ApplyOptions.ALLOW_DROP));
         assertThatThrownBy(() -> front.set(1, "value2")).hasMessageStartingWith("CONSTRAINT_VIOLATION");
 
         assertThat(front.applySchema()).isEmpty();

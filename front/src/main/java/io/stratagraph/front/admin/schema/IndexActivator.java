@@ -256,16 +256,16 @@ public final class IndexActivator {
                         }
                     }
                 }))
-                .thenApply(change -> BuildProgress.of(false, "Ready: " + String.join(", ", names)));
+                .thenApply(_ -> BuildProgress.of(false, "Ready: " + String.join(", ", names)));
     }
 
     private CompletableFuture<BuildProgress> dropFailedIndex(IndexDefinition failed, StratagraphException error) {
         return updateIndexes(indexes -> indexes.remove(failed))
-                .thenApply(change -> new BuildProgress(
+                .thenApply(_ -> new BuildProgress(
                         false, "Failed: " + failed.getName(), List.of(error.getMessage()), new byte[0]));
     }
 
-    private CompletableFuture<SchemaChange> updateIndexes(Consumer<List<IndexDefinition>> change) {
+    private CompletableFuture<Schema> updateIndexes(Consumer<List<IndexDefinition>> change) {
         return schemas.update(schema -> {
             List<IndexDefinition> indexes = new ArrayList<>(schema.indexes());
             change.accept(indexes);

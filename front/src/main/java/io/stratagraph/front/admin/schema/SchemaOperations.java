@@ -22,8 +22,8 @@ public final class SchemaOperations {
     /** Takes a {@link BuildRequest} and returns a {@link BuildProgress}. */
     public static final String BUILD = "schema/build";
 
-    /** With {@code keepExisting}, entries that {@code schema} lacks are kept and not dropped. */
-    public record ApplyRequest(SchemaSpec schema, boolean keepExisting) {}
+    /** The content of a schema file, and how to apply it. */
+    public record ApplyRequest(SchemaSpec schema, ApplyOptions options) {}
 
     /** {@code continuation} is empty at first, and then from the previous {@link BuildProgress}. */
     public record BuildRequest(byte[] continuation) {}
@@ -32,6 +32,7 @@ public final class SchemaOperations {
 
     public static List<AdminOperation> create(NodeRuntime runtime, ClusterView view, TransactionManager transactions) {
         SchemaStore schemas = new SchemaStore(view);
+        SchemaApplier applier = new SchemaApplier(schemas, transactions);
         IndexActivator activator = new IndexActivator(runtime, view, transactions);
         return List.of(
                 JsonOperation.of(SHOW, Role.READ, () -> schemas.read().thenApply(SchemaReport::of)),
@@ -39,7 +40,7 @@ public final class SchemaOperations {
                         APPLY,
                         Role.ADMIN,
                         ApplyRequest.class,
-                        request -> schemas.apply(request.schema(), request.keepExisting())),
+                        request -> applier.applySchema(request.schema(), request.options())),
                 JsonOperation.of(
                         BUILD, Role.ADMIN, BuildRequest.class, request -> activator.advance(request.continuation())));
     }

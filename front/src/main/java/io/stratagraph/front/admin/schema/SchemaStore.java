@@ -5,12 +5,15 @@ import io.stratagraph.model.schema.Schema;
 import io.stratagraph.model.schema.SchemaSpec;
 import io.stratagraph.protocol.cluster.ClusterView;
 import io.stratagraph.protocol.cluster.MetadataProtocol;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.UnaryOperator;
 
 /** Reads the schema from the metadata partition, and changes it by compare-and-set on its version. */
 public final class SchemaStore {
     private static final int MAX_ATTEMPT_COUNT = 8;
+
+    private record Plan(Schema successor, List<String> lostEntries) {}
 
     private final ClusterView view;
 
@@ -23,9 +26,31 @@ public final class SchemaStore {
         return view.getTimestamp().thenApply(timestamp -> view.getMap().schema());
     }
 
-    /** Drops what {@code spec} lacks and adds its new indexes as building; {@link IndexActivator} finishes those. */
-    public CompletableFuture<SchemaChange> apply(SchemaSpec spec, boolean keepExisting) {
-        return update(schema -> (keepExisting ? spec.addExisting(schema) : spec).applyTo(schema));
+    /**
+     * Drops what {@code spec} lacks, as far as {@code options} allow, and adds its new indexes as building; {@link
+     * IndexActivator} finishes those. Consent is checked against the very version that the change replaces.
+     */
+    public CompletableFuture<SchemaChange> apply(SchemaSpec spec, ApplyOptions options) {
+        return update(schema -> {
+                    Plan plan = planChange(schema, spec, options);
+                    if (options.dryRun()) {
+                        return schema;
+                    }
+                    if (!options.allowDrop() && !plan.lostEntries().isEmpty()) {
+                        throw DropGuard.createRefusal(plan.lostEntries(), options.keepExisting());
+                    }
+                    return plan.successor();
+                })
+                .thenApply(before -> {
+                    Plan plan = planChange(before, spec, options);
+                    return SchemaChange.between(
+                            before, plan.successor(), !plan.lostEntries().isEmpty());
+                });
+    }
+
+    private static Plan planChange(Schema schema, SchemaSpec spec, ApplyOptions options) {
+        SchemaSpec target = options.keepExisting() ? spec.addExisting(schema) : spec;
+        return new Plan(target.applyTo(schema), DropGuard.listLostEntries(schema, target, options.keepExisting()));
     }
 
     /** Removes the dropping indexes of {@code settled}, unless another change has intervened. */
@@ -37,13 +62,13 @@ public final class SchemaStore {
 
     /**
      * Stores the successor that {@code change} returns for the current schema, unless it returns that schema. It sees no
-     * dropping index, and a unique index that it removes becomes one.
+     * dropping index, and a unique index that it removes becomes one. Returns the schema that it saw last.
      */
-    CompletableFuture<SchemaChange> update(UnaryOperator<Schema> change) {
+    CompletableFuture<Schema> update(UnaryOperator<Schema> change) {
         return update(change, 1);
     }
 
-    private CompletableFuture<SchemaChange> update(UnaryOperator<Schema> change, int attempt) {
+    private CompletableFuture<Schema> update(UnaryOperator<Schema> change, int attempt) {
         return read().thenCompose(current -> {
             Schema before = current.withoutDroppingIndexes();
             Schema after = change.apply(before);
@@ -52,7 +77,7 @@ public final class SchemaStore {
                     : view.callMetadataLeader(MetadataProtocol.SET_SCHEMA, after.withDroppingIndexesOf(current));
             return stored.thenCompose(succeeded -> {
                 if (succeeded) {
-                    return CompletableFuture.completedFuture(SchemaChange.between(before, after));
+                    return CompletableFuture.completedFuture(before);
                 }
                 if (attempt == MAX_ATTEMPT_COUNT) {
                     throw StratagraphException.retryable(

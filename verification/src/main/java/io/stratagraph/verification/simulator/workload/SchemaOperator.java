@@ -1,5 +1,6 @@
 package io.stratagraph.verification.simulator.workload;
 
+import io.stratagraph.front.admin.schema.ApplyOptions;
 import io.stratagraph.front.admin.schema.IndexActivator;
 import io.stratagraph.front.admin.schema.SchemaStore;
 import io.stratagraph.model.schema.IndexDefinition;
@@ -49,8 +50,8 @@ public final class SchemaOperator {
 
     private void applySchema(SchemaSpec spec) {
         lastChange = lastChange
-                .thenCompose(
-                        ignored -> client.callWithRetries(front -> new SchemaStore(front.view()).apply(spec, false)))
+                .thenCompose(ignored -> client.callWithRetries(
+                        front -> new SchemaStore(front.view()).apply(spec, ApplyOptions.ALLOW_DROP)))
                 .thenCompose(change -> buildIndexes(new byte[0]));
     }
 

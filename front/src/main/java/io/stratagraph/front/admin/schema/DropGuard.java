@@ -1,0 +1,45 @@
+package io.stratagraph.front.admin.schema;
+
+import io.stratagraph.model.StratagraphException;
+import io.stratagraph.model.schema.IndexDefinition;
+import io.stratagraph.model.schema.Schema;
+import io.stratagraph.model.schema.SchemaSpec;
+import java.util.List;
+import java.util.stream.Stream;
+
+/** Finds the parts of a schema change that need the operator's consent. Performs no I/O. */
+final class DropGuard {
+    private DropGuard() {}
+
+    /**
+     * Returns the entries of {@code schema} that {@code target} omits or makes non-unique. With {@code keepExisting},
+     * an index whose type changes counts too.
+     */
+    static List<String> listLostEntries(Schema schema, SchemaSpec target, boolean keepExisting) {
+        return Stream.concat(
+                        schema.indexes().stream()
+                                .filter(existing -> target.indexes().stream()
+                                        .noneMatch(index -> preservesIndex(index, existing, keepExisting)))
+                                .map(SchemaChange::describeIndex),
+                        schema.edgeOrders().stream()
+                                .filter(existing -> !target.edgeOrders().contains(existing))
+                                .map(SchemaChange::describeEdgeOrder))
+                .toList();
+    }
+
+    static StratagraphException createRefusal(List<String> lostEntries, boolean keepExisting) {
+        return StratagraphException.invalidRequest(("Nothing was changed, because the schema would drop:\n  %s\n"
+                        + "To drop these entries, run `schema apply` with --allow-drop. To keep them, %s")
+                .formatted(
+                        String.join("\n  ", lostEntries),
+                        keepExisting
+                                ? "remove the entries that replace them from the file"
+                                : "add them to the file or use --keep-existing"));
+    }
+
+    private static boolean preservesIndex(SchemaSpec.Index index, IndexDefinition existing, boolean keepExisting) {
+        return existing.covers(index.label(), index.property())
+                && (index.unique() || !existing.unique())
+                && (index.type() == existing.type() || !keepExisting);
+    }
+}

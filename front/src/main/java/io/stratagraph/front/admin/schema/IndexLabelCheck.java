@@ -1,0 +1,77 @@
+package io.stratagraph.front.admin.schema;
+
+import io.stratagraph.front.transaction.GraphReader;
+import io.stratagraph.front.transaction.Page;
+import io.stratagraph.model.StratagraphException;
+import io.stratagraph.model.graph.EdgeRecord;
+import io.stratagraph.model.query.VertexQuery;
+import io.stratagraph.model.schema.IndexDefinition;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
+
+/**
+ * Refuses a new index on a label that only edges have, because indexes cover vertices.
+ *
+ * <p>Storage keeps no list of labels, so the check scans a bounded number of vertices and edges. If it has not seen
+ * every vertex, it refuses only an index whose property an edge has too.
+ */
+final class IndexLabelCheck {
+    /** About 1 million elements per scan. */
+    private static final int MAX_PAGE_COUNT = 256;
+
+    private IndexLabelCheck() {}
+
+    static CompletableFuture<?> checkLabels(GraphReader reader, List<IndexDefinition> indexes) {
+        if (indexes.isEmpty()) {
+            return CompletableFuture.completedFuture(null);
+        }
+        Set<String> unseenLabels = new LinkedHashSet<>();
+        indexes.forEach(index -> unseenLabels.add(index.label()));
+        return reader.findVertices(new VertexQuery(List.copyOf(unseenLabels), List.of(), true, List.of()), 1)
+                .thenCompose(page -> visitPages(page, MAX_PAGE_COUNT, vertices -> {
+                    vertices.forEach(vertex -> unseenLabels.remove(vertex.label()));
+                    return !unseenLabels.isEmpty();
+                }))
+                .thenCompose(hasSeenAllVertices -> unseenLabels.isEmpty()
+                        ? CompletableFuture.completedFuture(true)
+                        : checkEdges(
+                                reader,
+                                indexes.stream()
+                                        .filter(index -> unseenLabels.contains(index.label()))
+                                        .toList(),
+                                hasSeenAllVertices));
+    }
+
+    private static CompletableFuture<Boolean> checkEdges(
+            GraphReader reader, List<IndexDefinition> indexes, boolean hasSeenAllVertices) {
+        return reader.scanEdges(
+                        indexes.stream().map(IndexDefinition::label).distinct().toList(), List.of())
+                .thenCompose(page -> visitPages(page, MAX_PAGE_COUNT, edges -> {
+                    edges.forEach(edge -> checkEdge(edge, indexes, hasSeenAllVertices));
+                    return true;
+                }));
+    }
+
+    private static void checkEdge(EdgeRecord edge, List<IndexDefinition> indexes, boolean hasSeenAllVertices) {
+        for (IndexDefinition index : indexes) {
+            if (edge.key().label().equals(index.label())
+                    && (hasSeenAllVertices || edge.properties().containsKey(index.property()))) {
+                throw StratagraphException.invalidRequest(
+                        ("Nothing was changed: index=%s would have no effect, because indexes cover vertices and only"
+                                        + " edges have label=%s. To make edges unique, supply their ids; to search the edges of"
+                                        + " a vertex by a property, use edge_order")
+                                .formatted(index.getName(), index.label()));
+            }
+        }
+    }
+
+    /** Visits at most {@code pageCount} pages while {@code visitor} returns true. Returns whether it saw the last. */
+    private static <T> CompletableFuture<Boolean> visitPages(Page<T> page, int pageCount, Predicate<List<T>> visitor) {
+        return visitor.test(page.items()) && page.hasNext() && pageCount > 1
+                ? page.readNext().thenCompose(next -> visitPages(next, pageCount - 1, visitor))
+                : CompletableFuture.completedFuture(!page.hasNext());
+    }
+}

@@ -1,0 +1,54 @@
+package io.stratagraph.front.admin.schema;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.stratagraph.model.schema.EdgeOrder;
+import io.stratagraph.model.schema.IndexType;
+import io.stratagraph.model.schema.Schema;
+import io.stratagraph.model.schema.SchemaSpec;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class DropGuardTest {
+    private static final SchemaSpec PLAIN = createSpec(IndexType.STRING, false);
+    private static final SchemaSpec UNIQUE = createSpec(IndexType.STRING, true);
+    private static final SchemaSpec TEXT = createSpec(IndexType.TEXT, false);
+
+    @Test
+    void removingUniquenessNeedsConsentAndAddingItDoesNot() {
+        assertThat(listLostEntries(UNIQUE, PLAIN, false)).containsExactly("unique string index account.email");
+        assertThat(listLostEntries(UNIQUE, PLAIN, true)).hasSize(1);
+        assertThat(listLostEntries(PLAIN, UNIQUE, true)).isEmpty();
+    }
+
+    @Test
+    void changingTypeNeedsConsentOnlyWithKeepExisting() {
+        assertThat(listLostEntries(TEXT, PLAIN, false)).isEmpty();
+        assertThat(listLostEntries(TEXT, PLAIN, true)).containsExactly("text index account.email");
+    }
+
+    @Test
+    void replacingEdgeOrderNeedsConsent() {
+        SchemaSpec byTime = new SchemaSpec(List.of(), List.of(new EdgeOrder("paid", "time")));
+        SchemaSpec byAmount = new SchemaSpec(List.of(), List.of(new EdgeOrder("paid", "amount")));
+
+        assertThat(listLostEntries(byTime, byAmount, true)).containsExactly("edge order paid.time");
+    }
+
+    @Test
+    void reportsReplacedIndexAsDropped() {
+        Schema before = UNIQUE.applyTo(Schema.EMPTY);
+
+        assertThat(SchemaChange.between(before, PLAIN.applyTo(before), true))
+                .isEqualTo(new SchemaChange(
+                        List.of("string index account.email"), List.of("unique string index account.email"), true));
+    }
+
+    private static List<String> listLostEntries(SchemaSpec existing, SchemaSpec target, boolean keepExisting) {
+        return DropGuard.listLostEntries(existing.applyTo(Schema.EMPTY), target, keepExisting);
+    }
+
+    private static SchemaSpec createSpec(IndexType type, boolean unique) {
+        return new SchemaSpec(List.of(new SchemaSpec.Index("account", "email", type, unique)), List.of());
+    }
+}
