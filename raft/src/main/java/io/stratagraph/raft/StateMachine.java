@@ -26,6 +26,13 @@ public interface StateMachine {
      */
     void apply(long index, long term, byte[] command);
 
+    /**
+     * Directly follows {@link #apply} for the first entry of a leader that won {@code election}, on every replica and in
+     * every replay. It precedes that leader's {@link #onLeaderReady}. A snapshot replaces the call, so what the state
+     * machine concludes must be part of its state.
+     */
+    default void onUnanimousElection(long index, UnanimousElection election) {}
+
     /** Follows each run of {@link #apply} calls, in the same loop iteration. */
     default void onBatchApplied() {}
 
