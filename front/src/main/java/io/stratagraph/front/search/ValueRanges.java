@@ -6,9 +6,12 @@ import io.stratagraph.model.query.PropertyFilter;
 import io.stratagraph.model.query.ValuePredicate;
 import io.stratagraph.model.schema.IndexKeys;
 import io.stratagraph.model.schema.IndexType;
+import io.stratagraph.model.value.Dates;
 import io.stratagraph.model.value.GremlinValues;
 import io.stratagraph.protocol.index.KeyRange;
 import io.stratagraph.protocol.index.KeyRanges;
+import java.time.Instant;
+import java.time.ZoneOffset;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
@@ -64,26 +67,39 @@ final class ValueRanges {
     private static KeyRanges forValues(IndexType type, Collection<?> operands) {
         List<KeyRange> ranges = new ArrayList<>(operands.size());
         for (Object operand : operands) {
-            Neighborhood neighborhood = findNeighborhood(type, operand);
-            if (neighborhood != null) {
-                ranges.add(neighborhood.range());
-            }
+            findNeighborhoods(type, operand).forEach(neighborhood -> ranges.add(neighborhood.range()));
         }
         return KeyRanges.unionOf(ranges);
     }
 
     private static KeyRanges forComparison(IndexType type, Operator operator, Object operand) {
-        Neighborhood neighborhood = findNeighborhood(type, operand);
-        if (neighborhood == null) {
-            return KeyRanges.EMPTY;
-        }
+        List<KeyRange> ranges = new ArrayList<>();
+        findNeighborhoods(type, operand).forEach(neighborhood -> ranges.add(getRange(operator, neighborhood)));
+        return KeyRanges.unionOf(ranges);
+    }
+
+    private static KeyRange getRange(Operator operator, Neighborhood neighborhood) {
         KeyRange equal = neighborhood.range();
         KeyRange comparable = KeyRange.ofPrefix(IndexKeys.encodeTag(equal.from()[0]));
         boolean excludesEqual = neighborhood.exact() && (operator == Operator.LT || operator == Operator.GT);
-        return KeyRanges.of(
-                operator == Operator.LT || operator == Operator.LTE
-                        ? new KeyRange(comparable.from(), excludesEqual ? equal.from() : equal.to())
-                        : new KeyRange(excludesEqual ? equal.to() : equal.from(), comparable.to()));
+        return operator == Operator.LT || operator == Operator.LTE
+                ? new KeyRange(comparable.from(), excludesEqual ? equal.from() : equal.to())
+                : new KeyRange(excludesEqual ? equal.to() : equal.from(), comparable.to());
+    }
+
+    /** A date has one neighborhood per Java class. */
+    private static List<Neighborhood> findNeighborhoods(IndexType type, @Nullable Object operand) {
+        if (type != IndexType.DATETIME || operand == null || !Dates.isDate(operand)) {
+            Neighborhood neighborhood = findNeighborhood(type, operand);
+            return neighborhood == null ? List.of() : List.of(neighborhood);
+        }
+        Instant instant = Dates.toInstant(operand);
+        byte[] dateKey = IndexKeys.encodeDate(instant.toEpochMilli());
+        return List.of(
+                Neighborhood.between(dateKey, dateKey),
+                Neighborhood.between(
+                        IndexKeys.encodeDateTime(instant.atOffset(ZoneOffset.MIN)),
+                        IndexKeys.encodeDateTime(instant.atOffset(ZoneOffset.MAX))));
     }
 
     /** Returns null if no value of {@code type} is comparable with {@code operand}. */
@@ -116,8 +132,13 @@ final class ValueRanges {
     private static Neighborhood getDoubleNeighborhood(Number operand) {
         double value = operand.doubleValue();
         boolean exact = operand instanceof Double
-                ? Double.compare(value, -0.0) != 0
-                : GremlinValues.isIntegral(operand) && Math.abs(value) < IndexType.FLOAT_INTEGER_LIMIT;
+                || (GremlinValues.isIntegral(operand) && Math.abs(value) < IndexType.FLOAT_INTEGER_LIMIT);
+        if (exact && value == 0) {
+            return new Neighborhood(
+                    Neighborhood.between(IndexKeys.encodeDouble(-0.0), IndexKeys.encodeDouble(0.0))
+                            .range(),
+                    true);
+        }
         if (exact) {
             return Neighborhood.ofKey(IndexKeys.encodeDouble(value));
         }

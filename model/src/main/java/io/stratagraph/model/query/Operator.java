@@ -3,7 +3,6 @@ package io.stratagraph.model.query;
 import io.stratagraph.model.value.GremlinValues;
 import java.util.Collection;
 import org.apache.tinkerpop.gremlin.process.traversal.Compare;
-import org.apache.tinkerpop.gremlin.process.traversal.Contains;
 
 /** A predicate on a property value that storage and index nodes evaluate, with the meaning that it has in Gremlin. */
 public enum Operator {
@@ -27,24 +26,13 @@ public enum Operator {
             case EXISTS -> true;
             case EQ -> GremlinValues.areEqual(value, operand);
             case NEQ -> !GremlinValues.areEqual(value, operand);
-            case LT, LTE, GT, GTE -> testRange(value, operand);
-            case WITHIN -> Contains.within.test(value, (Collection<?>) operand);
-            case WITHOUT -> Contains.without.test(value, (Collection<?>) operand);
+            case LT -> GremlinValues.testComparison(Compare.lt, value, operand);
+            case LTE -> GremlinValues.testComparison(Compare.lte, value, operand);
+            case GT -> GremlinValues.testComparison(Compare.gt, value, operand);
+            case GTE -> GremlinValues.testComparison(Compare.gte, value, operand);
+            case WITHIN -> GremlinValues.isWithin(value, (Collection<?>) operand);
+            case WITHOUT -> !GremlinValues.isWithin(value, (Collection<?>) operand);
             case STARTING_WITH -> value instanceof String text && text.startsWith((String) operand);
         };
-    }
-
-    private boolean testRange(Object value, Object operand) {
-        if (GremlinValues.isIntegral(value) && GremlinValues.isIntegral(operand)) {
-            int order = Long.compare(((Number) value).longValue(), ((Number) operand).longValue());
-            return order == 0 ? this == LTE || this == GTE : (order < 0) == (this == LT || this == LTE);
-        }
-        Compare comparison = switch (this) {
-            case LT -> Compare.lt;
-            case LTE -> Compare.lte;
-            case GT -> Compare.gt;
-            default -> Compare.gte;
-        };
-        return comparison.test(value, operand);
     }
 }

@@ -1,11 +1,21 @@
 package io.stratagraph.model.value;
 
 import io.stratagraph.model.schema.IndexType;
+import java.time.OffsetDateTime;
+import java.util.Collection;
 import java.util.Objects;
+import org.apache.tinkerpop.gremlin.process.traversal.Compare;
+import org.apache.tinkerpop.gremlin.process.traversal.step.util.BulkSet;
+import org.apache.tinkerpop.gremlin.structure.Element;
 import org.apache.tinkerpop.gremlin.util.GremlinValueComparator;
 import org.jspecify.annotations.Nullable;
 
-/** Gremlin's equality and order. Values of the common types skip TinkerPop's type dispatch. */
+/**
+ * Gremlin's equality and order: TinkerPop's comparators applied to {@link CanonicalValues canonical forms}, so dates
+ * compare by instant and -0.0 equals 0.0. Values of the common types skip TinkerPop's type dispatch.
+ *
+ * <p>These definitions may change between releases, so the application of a log entry must not depend on them.
+ */
 public final class GremlinValues {
     private GremlinValues() {}
 
@@ -17,26 +27,60 @@ public final class GremlinValues {
             return ((Number) Objects.requireNonNull(left)).longValue()
                     == ((Number) Objects.requireNonNull(right)).longValue();
         }
-        return GremlinValueComparator.COMPARABILITY.equals(left, right);
+        return GremlinValueComparator.COMPARABILITY.equals(
+                CanonicalValues.canonicalizeNullable(left), CanonicalValues.canonicalizeNullable(right));
+    }
+
+    /** Evaluates {@code left comparison right}. Values of different types, and NaN, satisfy only {@code neq}. */
+    public static boolean testComparison(Compare comparison, @Nullable Object left, @Nullable Object right) {
+        if (comparison == Compare.eq || comparison == Compare.neq) {
+            return areEqual(left, right) == (comparison == Compare.eq);
+        }
+        if (left instanceof Number first && right instanceof Number second && isIntegral(first) && isIntegral(second)) {
+            int order = Long.compare(first.longValue(), second.longValue());
+            return order == 0
+                    ? comparison == Compare.lte || comparison == Compare.gte
+                    : (order < 0) == (comparison == Compare.lt || comparison == Compare.lte);
+        }
+        return comparison.test(CanonicalValues.canonicalizeNullable(left), CanonicalValues.canonicalizeNullable(right));
+    }
+
+    /** Returns whether {@code value} {@link #areEqual equals} one of {@code members}. */
+    public static boolean isWithin(@Nullable Object value, Collection<?> members) {
+        if (value instanceof Element
+                && members instanceof BulkSet<?> bulkSet
+                && value.getClass() == bulkSet.getAllContainedElementsClass()) {
+            return bulkSet.contains(value);
+        }
+        Object canonicalValue = CanonicalValues.canonicalizeNullable(value);
+        for (Object member :
+                members instanceof BulkSet<?> bulkSet ? bulkSet.asBulk().keySet() : members) {
+            if (areEqual(canonicalValue, member)) {
+                return true;
+            }
+        }
+        return false;
     }
 
     /**
-     * Returns a hash key for {@code value}: two values that have keys are equal exactly if their keys are. Strings have one,
-     * and so do the numbers that fit a {@code long} index. Another number may still equal one of those after rounding.
+     * Returns a hash key for {@code value}: two values that have keys are equal exactly if their keys are. Strings and dates
+     * have one, and so do the numbers that fit a {@code long} index. Another number may still equal one of those after rounding.
      */
     public static @Nullable Object findEqualityKey(@Nullable Object value) {
-        return switch (value) {
-            case String _, Long _ -> value;
+        Object canonicalValue = CanonicalValues.canonicalizeNullable(value);
+        return switch (canonicalValue) {
+            case String _, Long _, OffsetDateTime _ -> canonicalValue;
             case Number number when IndexType.LONG.fits(number) -> number.longValue();
             case null, default -> null;
         };
     }
 
     /** Compares in the total order of {@code order()}, which spans all types. */
-    public static int compareForOrder(Object left, Object right) {
-        return isIntegral(left) && isIntegral(right)
-                ? Long.compare(((Number) left).longValue(), ((Number) right).longValue())
-                : GremlinValueComparator.ORDERABILITY.compare(left, right);
+    public static int compareForOrder(@Nullable Object left, @Nullable Object right) {
+        return left instanceof Number first && right instanceof Number second && isIntegral(first) && isIntegral(second)
+                ? Long.compare(first.longValue(), second.longValue())
+                : GremlinValueComparator.ORDERABILITY.compare(
+                        CanonicalValues.canonicalizeNullable(left), CanonicalValues.canonicalizeNullable(right));
     }
 
     public static boolean isIntegral(@Nullable Object value) {

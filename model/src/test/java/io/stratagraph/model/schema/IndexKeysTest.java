@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.stratagraph.model.ElementId;
 import io.stratagraph.model.graph.IntentRecord;
-import io.stratagraph.model.value.GremlinValues;
 import java.math.BigDecimal;
 import java.time.Instant;
 import java.time.ZoneOffset;
@@ -17,6 +16,7 @@ import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import net.jqwik.api.Provide;
 import net.jqwik.api.constraints.IntRange;
+import org.apache.tinkerpop.gremlin.util.GremlinValueComparator;
 import org.junit.jupiter.api.Test;
 
 class IndexKeysTest {
@@ -114,7 +114,7 @@ class IndexKeysTest {
     private static void assertSameOrder(IndexType type, Object left, Object right) {
         byte[] leftKey = type.encodeKey(left);
         assertThat(Integer.signum(Arrays.compareUnsigned(leftKey, type.encodeKey(right))))
-                .isEqualTo(Integer.signum(GremlinValues.compareForOrder(left, right)));
+                .isEqualTo(Integer.signum(GremlinValueComparator.ORDERABILITY.compare(left, right)));
         assertThat(IndexKeys.getKeyLength(Arrays.copyOf(leftKey, leftKey.length + 3)))
                 .isEqualTo(leftKey.length);
     }

@@ -4,8 +4,21 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.math.BigDecimal;
 import java.math.BigInteger;
+import java.sql.Timestamp;
+import java.time.Instant;
+import java.time.OffsetDateTime;
+import java.time.ZoneOffset;
 import java.util.ArrayList;
+import java.util.Date;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.Set;
+import java.util.function.UnaryOperator;
+import org.apache.tinkerpop.gremlin.process.traversal.Compare;
+import org.apache.tinkerpop.gremlin.process.traversal.step.util.MutablePath;
+import org.apache.tinkerpop.gremlin.structure.util.detached.DetachedProperty;
 import org.junit.jupiter.api.Test;
 
 class GremlinValuesTest {
@@ -36,5 +49,73 @@ class GremlinValuesTest {
                         .isEqualTo(GremlinValues.areEqual(left, right));
             }
         }
+    }
+
+    @Test
+    void comparesDatesByInstantInEveryRepresentation() {
+        Random random = new Random(1);
+        List<UnaryOperator<Object>> containers = List.of(
+                value -> value,
+                List::of,
+                Set::of,
+                value -> Map.of("at", value),
+                value -> Map.of(value, 1),
+                value -> Map.entry("at", List.of(value)),
+                value -> new DetachedProperty<>("at", value),
+                value -> MutablePath.make().extend(value, Set.of("a")));
+        for (int trial = 0; trial < 5_000; trial++) {
+            long leftMillis = random.nextInt(-2, 3) * 1_800_001L;
+            long rightMillis = random.nextInt(-2, 3) * 1_800_001L;
+            UnaryOperator<Object> container = containers.get(random.nextInt(containers.size()));
+            Object left = container.apply(drawDate(random, leftMillis));
+            Object right = container.apply(drawDate(random, rightMillis));
+
+            for (Compare comparison : Compare.values()) {
+                assertThat(GremlinValues.testComparison(comparison, left, right))
+                        .as("%s %s %s", left, comparison, right)
+                        .isEqualTo(comparison.test(leftMillis, rightMillis));
+            }
+            assertThat(Integer.signum(GremlinValues.compareForOrder(left, right)))
+                    .isEqualTo(Long.compare(leftMillis, rightMillis));
+            assertThat(GremlinValues.isWithin(left, List.of("other", right))).isEqualTo(leftMillis == rightMillis);
+            assertThat(new HashSet<>(List.of(CanonicalValues.canonicalize(left), CanonicalValues.canonicalize(right))))
+                    .hasSize(leftMillis == rightMillis ? 1 : 2);
+        }
+    }
+
+    @Test
+    void ordersDatesThatUtcCannotRepresent() {
+        assertThat(GremlinValues.compareForOrder(OffsetDateTime.MIN, OffsetDateTime.MAX))
+                .isNegative();
+        assertThat(GremlinValues.areEqual(
+                        OffsetDateTime.MAX.minusHours(1),
+                        OffsetDateTime.MAX.withOffsetSameLocal(ZoneOffset.ofHours(-17))))
+                .isTrue();
+    }
+
+    @Test
+    void treatsEveryZeroAsEqual() {
+        List<Object> zeros = List.of(0, 0L, 0.0, -0.0, 0.0f, -0.0f, new BigDecimal("0.00"));
+        for (Object left : zeros) {
+            for (Object right : zeros) {
+                assertThat(GremlinValues.compareForOrder(left, right)).isZero();
+                for (Compare comparison : Compare.values()) {
+                    assertThat(GremlinValues.testComparison(comparison, left, right))
+                            .as("%s %s %s", left, comparison, right)
+                            .isEqualTo(comparison.test(0, 0));
+                }
+            }
+        }
+        assertThat(zeros.stream().map(CanonicalValues::canonicalize).distinct())
+                .containsExactly(0, 0L, 0.0, 0.0f, BigDecimal.ZERO);
+    }
+
+    private static Object drawDate(Random random, long epochMillis) {
+        Instant instant = Instant.ofEpochMilli(epochMillis);
+        return switch (random.nextInt(3)) {
+            case 0 -> Date.from(instant);
+            case 1 -> Timestamp.from(instant);
+            default -> instant.atOffset(ZoneOffset.ofHours(random.nextInt(-3, 4)));
+        };
     }
 }
