@@ -3,6 +3,7 @@ package io.stratagraph.index;
 import io.stratagraph.model.StratagraphException;
 import io.stratagraph.protocol.cluster.ClusterMap;
 import io.stratagraph.protocol.cluster.ClusterView;
+import io.stratagraph.protocol.cluster.IdentityFile;
 import io.stratagraph.protocol.cluster.NodeConfig;
 import io.stratagraph.protocol.cluster.NodeStatus;
 import io.stratagraph.protocol.cluster.ShardPlacement;
@@ -52,6 +53,7 @@ public final class IndexNode implements AutoCloseable {
     private boolean closed;
 
     public IndexNode(NodeRuntime runtime, NodeConfig config) {
+        new IdentityFile(runtime, config.node()).createAfterJoin();
         this.runtime = runtime;
         this.view = new ClusterView(runtime, config);
         this.store = runtime.openStore(STORE_NAME);

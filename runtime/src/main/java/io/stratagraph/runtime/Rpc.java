@@ -41,4 +41,6 @@ public interface Rpc {
 
     /** Returns false while so many bytes are queued for {@code address} that bulk senders should wait. */
     boolean isWritable(NodeAddress address);
+
+    ClusterMembership getMembership();
 }

@@ -2,6 +2,7 @@ package io.stratagraph.simulation;
 
 import io.stratagraph.model.StratagraphException;
 import io.stratagraph.runtime.Cancellable;
+import io.stratagraph.runtime.ClusterMembership;
 import io.stratagraph.runtime.Futures;
 import io.stratagraph.runtime.RpcException;
 import io.stratagraph.runtime.RpcMethod;
@@ -128,11 +129,17 @@ final class SimulatedConnection implements RpcPeer {
 
     private void bindEndpoint() {
         SimulatedRuntime process = target.getProcess();
-        if (process != null) {
+        if (process != null && completeHandshake(process.getRpc().getMembership())) {
             server = process.getRpc();
             responses = new Pipe(server);
             connectionId = server.accept(this);
         }
+    }
+
+    private boolean completeHandshake(ClusterMembership serverMembership) {
+        ClusterMembership clientMembership = client.getMembership();
+        boolean isServerAdmitted = clientMembership.admitPeer(target.getAddress(), serverMembership.getClusterId());
+        return serverMembership.admitPeer(null, clientMembership.getClusterId()) && isServerAdmitted;
     }
 
     private <R> void sendResponse(

@@ -1,6 +1,7 @@
 package io.stratagraph.simulation;
 
 import io.stratagraph.model.codec.ByteReader;
+import io.stratagraph.runtime.ClusterMembership;
 import io.stratagraph.runtime.HandlerTable;
 import io.stratagraph.runtime.NodeAddress;
 import io.stratagraph.runtime.Rpc;
@@ -25,6 +26,7 @@ final class SimulatedRpc implements Rpc {
     private final Simulation simulation;
     private final SimulatedNode node;
     private final SimulatedLoop loop;
+    private final ClusterMembership membership;
     private final HandlerTable handlers = new HandlerTable();
     private final Map<NodeAddress, SimulatedConnection> outbound = new LinkedHashMap<>();
     private final Set<SimulatedConnection> inbound = new LinkedHashSet<>();
@@ -37,6 +39,7 @@ final class SimulatedRpc implements Rpc {
         this.simulation = simulation;
         this.node = node;
         this.loop = loop;
+        this.membership = new ClusterMembership(loop);
         loop.setFlushAction(() -> {
             while (!unflushedPipes.isEmpty() && !loop.isStopped()) {
                 unflushedPipes.remove().flush();
@@ -77,6 +80,11 @@ final class SimulatedRpc implements Rpc {
     @Override
     public void addOutboundCloseListener(Consumer<NodeAddress> listener) {
         outboundCloseListeners.add(listener);
+    }
+
+    @Override
+    public ClusterMembership getMembership() {
+        return membership;
     }
 
     @Override

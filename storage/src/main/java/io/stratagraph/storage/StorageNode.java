@@ -1,6 +1,7 @@
 package io.stratagraph.storage;
 
 import io.stratagraph.protocol.cluster.ClusterView;
+import io.stratagraph.protocol.cluster.IdentityFile;
 import io.stratagraph.protocol.cluster.NodeConfig;
 import io.stratagraph.protocol.cluster.NodeStatus;
 import io.stratagraph.protocol.transaction.TransactionKey;
@@ -57,9 +58,11 @@ public final class StorageNode implements AutoCloseable {
             RaftOptions raftOptions,
             PartitionOptions partitionOptions,
             Duration rebuildDelay) {
+        IdentityFile identity = new IdentityFile(runtime, config.node());
         KeyValueStore store = runtime.openStore("state", PartitionKeys.getBloomPrefixLength());
         this.view = new ClusterView(runtime, config);
         this.raftHost = RaftHost.open(runtime, config.name(), config.address(), view::findAddress, raftOptions);
+        UnnamedDirectoryCheck.bindDirectory(runtime, view, identity, raftHost.getStoredGroupIds());
         this.partitions = new PartitionHost(runtime, view, raftHost, store, partitionOptions);
         this.metadata =
                 new MetadataService(runtime, view, raftHost, store, PartitionKeys.getMetadataPrefix(), rebuildDelay);

@@ -40,11 +40,15 @@ public final class ClusterView implements AutoCloseable {
     private final NodeConfig config;
     private final TimestampClient timestamps;
     private final PartitionRouter router;
+    private final ClusterSelector selector;
     private final List<Consumer<ClusterMap>> listeners = new ArrayList<>();
     private final Map<String, NodeAddress> addresses;
 
     private final Set<String> hintedReplicas = new LinkedHashSet<>();
     private volatile ClusterMap map = ClusterMap.EMPTY;
+    /** Whether a placed map has arrived in which no other address holds this node's name. */
+    private volatile boolean isReady;
+
     private boolean closed;
 
     public ClusterView(NodeRuntime runtime, NodeConfig config) {
@@ -53,6 +57,12 @@ public final class ClusterView implements AutoCloseable {
         this.addresses = new HashMap<>(config.metadataVoters());
         this.timestamps = new TimestampClient(runtime, this);
         this.router = new PartitionRouter(runtime, this);
+        this.selector = new ClusterSelector(runtime, config);
+        runtime.getRpc().getMembership().addRefusalListener(peer -> {
+            if (!isReady()) {
+                selector.onPeerRefused(peer);
+            }
+        });
     }
 
     /** Registers the node and reports {@code statusSupplier} in heartbeats. One view per process does so. */
@@ -93,9 +103,9 @@ public final class ClusterView implements AutoCloseable {
         }
     }
 
-    /** Returns whether a map with partitions has arrived. Thread-safe. */
+    /** Returns whether a map with partitions has arrived and no other process holds the name. Thread-safe. */
     public boolean isReady() {
-        return map.isPlaced();
+        return isReady;
     }
 
     /** Returns the newest map, which has no partitions until {@link #isReady}. Thread-safe. */
@@ -207,7 +217,7 @@ public final class ClusterView implements AutoCloseable {
      * until their entry in the map changes: if the voters have moved, they can register only through these addresses.
      */
     void install(ClusterMap newMap, List<String> reachedNodes) {
-        if (newMap.version() <= map.version()) {
+        if (newMap.version() <= map.version() || (newMap.isPlaced() && !selector.requireCluster(newMap.clusterId()))) {
             return;
         }
         LOG.debug("Installing cluster map version={}", newMap.version());
@@ -223,6 +233,12 @@ public final class ClusterView implements AutoCloseable {
         hintedReplicas.clear();
         if (newMap.isPlaced()) {
             router.update(newMap);
+            NodeInfo holder = newMap.findNode(config.name());
+            if (holder == null || holder.address().equals(config.address())) {
+                isReady = true;
+            }
+        }
+        if (isReady) {
             try {
                 List.copyOf(listeners).forEach(listener -> listener.accept(newMap));
             } catch (RuntimeException e) {

@@ -12,14 +12,19 @@ import java.nio.channels.OverlappingFileLockException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.nio.file.attribute.PosixFilePermission;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Set;
 
 /**
  * A node's data directory: {@code files/} for its {@link Disk}, {@code stores/NAME/} for each store, and {@code lock},
- * which keeps a second process out.
+ * which keeps a second process out. Only its owner can read it.
  */
 public final class DataDirectory implements AutoCloseable {
+    private static final Set<PosixFilePermission> OWNER_ONLY = PosixFilePermissions.fromString("rwx------");
+
     private final Path root;
     private final DiskContext context;
     private final MeterRegistry registry;
@@ -33,8 +38,12 @@ public final class DataDirectory implements AutoCloseable {
         this.context = context;
         this.registry = registry;
         try {
-            Files.createDirectories(root.resolve("files"));
-            Files.createDirectories(root.resolve("stores"));
+            Path files = Files.setPosixFilePermissions(Files.createDirectories(root.resolve("files")), OWNER_ONLY);
+            Files.setPosixFilePermissions(Files.createDirectories(root.resolve("stores")), OWNER_ONLY);
+            // The root may be a mount point that another user owns.
+            if (Files.getOwner(root).equals(Files.getOwner(files))) {
+                Files.setPosixFilePermissions(root, OWNER_ONLY);
+            }
             DurableFiles.syncPath(root);
             DurableFiles.syncPath(root.resolve(".."));
             this.lockFile = acquireLock(root.resolve("lock"));

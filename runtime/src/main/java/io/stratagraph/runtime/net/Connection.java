@@ -79,7 +79,8 @@ abstract class Connection extends ChannelInboundHandlerAdapter {
         }
         Handshake handshake = new Handshake(
                 rpc.getSecurity(),
-                server != null,
+                rpc.getMembership(),
+                server,
                 () -> loop.runNowOrExecute(() -> {
                     isEstablished = true;
                     scheduleFlush();

@@ -4,6 +4,10 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.handler.codec.ByteToMessageDecoder;
+import io.stratagraph.model.ClusterId;
+import io.stratagraph.runtime.ClusterMembership;
+import io.stratagraph.runtime.NodeAddress;
+import java.io.IOException;
 import java.net.ProtocolException;
 import java.security.GeneralSecurityException;
 import java.security.MessageDigest;
@@ -13,34 +17,43 @@ import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Checks the wire version and proves the cluster secret in both directions, then removes itself from the pipeline.
+ * Checks the wire version, proves the cluster secret in both directions and compares the cluster ids, then removes itself
+ * from the pipeline.
  *
- * <p>Each side sends a greeting: magic number, version and a random nonce. The client then sends its proof, {@code
- * HMAC(secret, role, own nonce, peer's nonce)}. The server answers a valid proof with its own, and an invalid one with
- * zeros, so an unauthenticated client learns nothing that depends on the secret. No frame is read before that.
+ * <p>Each side sends a {@link Greeting}. The client then sends its proof, {@code HMAC(secret, role, own greeting, peer's
+ * greeting)}. The server responds to a valid proof with its own, and to an invalid one with zeros, so an unauthenticated
+ * client learns nothing that depends on the secret. No frame is read before that.
  */
 final class Handshake extends ByteToMessageDecoder {
-    private static final int MAGIC = 0x53475250;
-    private static final int WIRE_VERSION = 2;
-    private static final int NONCE_BYTES = 32;
     private static final int PROOF_BYTES = 32;
-    private static final int GREETING_BYTES = 2 * Integer.BYTES + NONCE_BYTES;
     private static final byte CLIENT_ROLE = 1;
     private static final byte SERVER_ROLE = 2;
     private static final long TIMEOUT_SECONDS = 10;
 
     private final TransportSecurity security;
-    private final boolean isClient;
+    private final ClusterMembership membership;
+    private final @Nullable NodeAddress server;
     private final Runnable onSuccess;
-    private final byte[] nonce = new byte[NONCE_BYTES];
-    private byte @Nullable [] peerNonce;
+    private final Greeting greeting;
+    private @Nullable Greeting peerGreeting;
     private @Nullable ScheduledFuture<?> timeout;
 
-    Handshake(TransportSecurity security, boolean isClient, Runnable onSuccess) {
+    /** Creates the client's side of a connection to {@code server}, or the server's side if that is null. */
+    Handshake(
+            TransportSecurity security,
+            ClusterMembership membership,
+            @Nullable NodeAddress server,
+            Runnable onSuccess) {
         this.security = security;
-        this.isClient = isClient;
+        this.membership = membership;
+        this.server = server;
         this.onSuccess = onSuccess;
-        security.fillNonce(nonce);
+        this.greeting = new Greeting(
+                Greeting.MAX_WIRE_VERSION,
+                Greeting.MIN_WIRE_VERSION,
+                membership.getClusterId(),
+                new byte[Greeting.NONCE_BYTES]);
+        security.fillNonce(greeting.nonce());
     }
 
     @Override
@@ -48,35 +61,23 @@ final class Handshake extends ByteToMessageDecoder {
         Runnable fail = () -> context.fireExceptionCaught(
                 new ProtocolException("No handshake within timeoutSeconds=" + TIMEOUT_SECONDS));
         timeout = context.executor().schedule(fail, TIMEOUT_SECONDS, TimeUnit.SECONDS);
-        context.writeAndFlush(context.alloc()
-                .buffer(GREETING_BYTES)
-                .writeInt(MAGIC)
-                .writeInt(WIRE_VERSION)
-                .writeBytes(nonce));
+        sendBytes(context, greeting.toBytes());
         context.fireChannelActive();
     }
 
     @Override
     protected void decode(ChannelHandlerContext context, ByteBuf input, List<Object> output)
-            throws ProtocolException, GeneralSecurityException {
+            throws IOException, GeneralSecurityException {
         if (!context.channel().isActive()) {
             input.skipBytes(input.readableBytes());
-        } else if (peerNonce == null && input.readableBytes() >= GREETING_BYTES) {
-            peerNonce = readGreeting(input);
-            if (isClient) {
-                send(context, security.computeProof(CLIENT_ROLE, nonce, peerNonce));
+        } else if (peerGreeting == null) {
+            peerGreeting = Greeting.readFrom(input);
+            if (peerGreeting != null && server != null) {
+                sendBytes(context, security.computeProof(CLIENT_ROLE, greeting, peerGreeting));
             }
-        } else if (peerNonce != null && input.readableBytes() >= PROOF_BYTES) {
-            byte[] proof = new byte[PROOF_BYTES];
-            input.readBytes(proof);
-            byte[] expected = security.computeProof(isClient ? SERVER_ROLE : CLIENT_ROLE, peerNonce, nonce);
-            boolean isValid = MessageDigest.isEqual(expected, proof);
-            if (!isClient) {
-                send(context, isValid ? security.computeProof(SERVER_ROLE, nonce, peerNonce) : new byte[PROOF_BYTES]);
-            }
-            if (!isValid) {
-                throw new ProtocolException("The peer has a different cluster secret");
-            }
+        } else if (input.readableBytes() >= PROOF_BYTES) {
+            verifyProof(context, input, peerGreeting);
+            verifyClusterId(peerGreeting.clusterId());
             onSuccess.run();
             context.pipeline().remove(this);
         }
@@ -89,20 +90,34 @@ final class Handshake extends ByteToMessageDecoder {
         }
     }
 
-    private static byte[] readGreeting(ByteBuf input) throws ProtocolException {
-        if (input.readInt() != MAGIC) {
-            throw new ProtocolException("The peer is not a Stratagraph node, or only one side uses TLS");
+    private void verifyProof(ChannelHandlerContext context, ByteBuf input, Greeting peer)
+            throws ProtocolException, GeneralSecurityException {
+        byte[] proof = new byte[PROOF_BYTES];
+        input.readBytes(proof);
+        byte[] expected = security.computeProof(server == null ? CLIENT_ROLE : SERVER_ROLE, peer, greeting);
+        boolean isValid = MessageDigest.isEqual(expected, proof);
+        if (server == null) {
+            sendBytes(context, isValid ? security.computeProof(SERVER_ROLE, greeting, peer) : new byte[PROOF_BYTES]);
         }
-        int version = input.readInt();
-        if (version != WIRE_VERSION) {
-            throw new ProtocolException("The peer has wireVersion=%d, expected %d".formatted(version, WIRE_VERSION));
+        if (!isValid) {
+            throw new ProtocolException("The peer has a different cluster secret");
         }
-        byte[] received = new byte[NONCE_BYTES];
-        input.readBytes(received);
-        return received;
     }
 
-    private static void send(ChannelHandlerContext context, byte[] proof) {
-        context.writeAndFlush(Unpooled.wrappedBuffer(proof));
+    private void verifyClusterId(ClusterId peerClusterId) throws IOException {
+        if (membership.admitPeer(server, peerClusterId)) {
+            return;
+        }
+        ClusterId clusterId = membership.getClusterId();
+        String message =
+                "The peer has clusterId=%s, but this node has clusterId=%s".formatted(peerClusterId, clusterId);
+        // Only a ProtocolException is logged. A node without an id learns it from this routine refusal.
+        throw clusterId.isAssigned() && peerClusterId.isAssigned()
+                ? new ProtocolException(message)
+                : new IOException(message);
+    }
+
+    private static void sendBytes(ChannelHandlerContext context, byte[] bytes) {
+        context.writeAndFlush(Unpooled.wrappedBuffer(bytes));
     }
 }

@@ -2,6 +2,7 @@ package io.stratagraph.runtime.net;
 
 import io.netty.channel.Channel;
 import io.netty.channel.EventLoopGroup;
+import io.stratagraph.runtime.ClusterMembership;
 import io.stratagraph.runtime.HandlerTable;
 import io.stratagraph.runtime.NodeAddress;
 import io.stratagraph.runtime.Rpc;
@@ -40,6 +41,7 @@ public final class NettyRpc implements Rpc {
     private final TransportSecurity security;
     private final RpcMetrics metrics;
     private final PendingCalls pendingCalls;
+    private final ClusterMembership membership;
     private final HandlerTable handlers = new HandlerTable();
     private final Map<NodeAddress, OutboundConnection> outbound = new HashMap<>();
     private final Set<NodeAddress> unreachableAddresses = new HashSet<>();
@@ -55,6 +57,7 @@ public final class NettyRpc implements Rpc {
 
     public NettyRpc(NettyLoop loop, TransportSecurity security, RpcMetrics metrics) {
         this.loop = loop;
+        this.membership = new ClusterMembership(loop);
         this.security = security;
         this.metrics = metrics;
         this.pendingCalls = new PendingCalls(loop, metrics);
@@ -138,6 +141,11 @@ public final class NettyRpc implements Rpc {
     @Override
     public void addOutboundCloseListener(Consumer<NodeAddress> closeListener) {
         outboundCloseListeners.add(closeListener);
+    }
+
+    @Override
+    public ClusterMembership getMembership() {
+        return membership;
     }
 
     @Override

@@ -49,12 +49,12 @@ public final class TransportSecurity {
         random.nextBytes(nonce);
     }
 
-    byte[] computeProof(byte role, byte[] firstNonce, byte[] secondNonce) throws GeneralSecurityException {
+    byte[] computeProof(byte role, Greeting sender, Greeting receiver) throws GeneralSecurityException {
         Mac mac = Mac.getInstance(MAC_ALGORITHM);
         mac.init(secret);
         mac.update(role);
-        mac.update(firstNonce);
-        return mac.doFinal(secondNonce);
+        mac.update(sender.toBytes());
+        return mac.doFinal(receiver.toBytes());
     }
 
     private static SslContext createClientContext(TlsFiles tls) throws SSLException {

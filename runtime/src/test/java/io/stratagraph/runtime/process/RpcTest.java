@@ -3,6 +3,7 @@ package io.stratagraph.runtime.process;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.stratagraph.model.ClusterId;
 import io.stratagraph.model.StratagraphException;
 import io.stratagraph.model.codec.ByteReader;
 import io.stratagraph.model.codec.ByteWriter;
@@ -131,6 +132,18 @@ class RpcTest {
         CompletableFuture<byte[]> call = callServer(startRuntime("other secret", null), server, TIMEOUT_NANOS);
         assertFailsAs(RpcException.Kind.NOT_SENT, call);
         assertThat(call.exceptionNow()).hasMessageContaining("different cluster secret");
+        assertThat(requestCount).hasValue(0);
+    }
+
+    @Test
+    void refusesAPeerOfAnotherClusterAndNamesBothIds() {
+        NettyRuntime server = startRuntime("secret", null);
+        NettyRuntime client = startRuntime("secret", null);
+        server.getRpc().getMembership().joinCluster(new ClusterId(0xA));
+        client.getRpc().getMembership().joinCluster(new ClusterId(0xB));
+        CompletableFuture<byte[]> call = callServer(client, startEcho(server), TIMEOUT_NANOS);
+        assertFailsAs(RpcException.Kind.NOT_SENT, call);
+        assertThat(call.exceptionNow()).hasMessageContainingAll("000000000000000a", "000000000000000b");
         assertThat(requestCount).hasValue(0);
     }
 

@@ -16,8 +16,10 @@ import io.stratagraph.protocol.cluster.NodeConfig;
 import io.stratagraph.protocol.cluster.NodeInfo;
 import io.stratagraph.raft.RaftGroup;
 import io.stratagraph.runtime.Cancellable;
+import io.stratagraph.runtime.ClusterMembership;
 import io.stratagraph.runtime.EventLoop;
 import io.stratagraph.runtime.Futures;
+import io.stratagraph.runtime.NodeRuntime;
 import io.stratagraph.storage.placement.Decommissions;
 import io.stratagraph.storage.placement.InitialPlacement;
 import io.stratagraph.storage.placement.PlacementController;
@@ -35,12 +37,14 @@ final class MetadataLeader {
     private record MapUpdate(UnaryOperator<ClusterMap> function, CompletableFuture<ClusterMap> result) {}
 
     private final EventLoop loop;
+    private final ClusterMembership membership;
     private final NodeConfig config;
     private final RaftGroup group;
     private final Supplier<MetadataState> stateSupplier;
     private final TimestampOracle oracle;
     private final PlacementController placement;
     private final Cancellable placementTimer;
+    private final NameConflicts nameConflicts = new NameConflicts();
 
     /** Updates that wait for the one log entry in flight; they all go into the next entry. */
     private final List<MapUpdate> queuedUpdates = new ArrayList<>();
@@ -53,12 +57,13 @@ final class MetadataLeader {
     private boolean closed;
 
     MetadataLeader(
-            EventLoop loop,
+            NodeRuntime runtime,
             NodeConfig config,
             RaftGroup group,
             Supplier<MetadataState> stateSupplier,
             Duration rebuildDelay) {
-        this.loop = loop;
+        this.loop = runtime.getLoop();
+        this.membership = runtime.getRpc().getMembership();
         this.config = config;
         this.group = group;
         this.stateSupplier = stateSupplier;
@@ -103,6 +108,9 @@ final class MetadataLeader {
         }
         if (isExpelled(map, node.name())) {
             throw StratagraphException.invalidRequest(Decommission.describeRefusal(node.name()));
+        }
+        if (registered != null) {
+            nameConflicts.checkHeartbeat(node, placement.createReport(registered));
         }
         placement.recordHeartbeat(heartbeat);
         finishLivenessCheck(node.name());
@@ -227,9 +235,14 @@ final class MetadataLeader {
      */
     private ClusterMap initializeIdAndFeatureVersion(ClusterMap map) {
         return needsInitialization(map)
-                ? map.withClusterId(ClusterId.generate(loop.getRandom()))
-                        .withFeatureVersion(FeatureVersion.VALUE_EQUALITY)
+                ? map.withClusterId(chooseClusterId()).withFeatureVersion(FeatureVersion.VALUE_EQUALITY)
                 : map;
+    }
+
+    /** The node has an id and the map has none only if the metadata partition has lost data. */
+    private ClusterId chooseClusterId() {
+        ClusterId known = membership.getClusterId();
+        return known.isAssigned() ? known : ClusterId.generate(loop.getRandom());
     }
 
     private static boolean needsInitialization(ClusterMap map) {

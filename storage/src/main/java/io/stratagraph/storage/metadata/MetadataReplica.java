@@ -6,8 +6,8 @@ import io.stratagraph.raft.KeyValueSnapshots;
 import io.stratagraph.raft.RaftGroup;
 import io.stratagraph.raft.RaftHost;
 import io.stratagraph.raft.StateMachine;
-import io.stratagraph.runtime.EventLoop;
 import io.stratagraph.runtime.KeyValueStore;
+import io.stratagraph.runtime.NodeRuntime;
 import io.stratagraph.runtime.WriteBatch;
 import java.time.Duration;
 import java.util.Arrays;
@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
 
 /** One replica of the metadata partition: its Raft state machine. */
 final class MetadataReplica implements StateMachine {
-    private final EventLoop loop;
+    private final NodeRuntime runtime;
     private final Duration rebuildDelay;
     private final NodeConfig config;
     private final KeyValueStore store;
@@ -34,19 +34,19 @@ final class MetadataReplica implements StateMachine {
 
     /** Opens the replica, whose state lies under {@code keyPrefix} in {@code store}. */
     MetadataReplica(
-            EventLoop loop,
+            NodeRuntime runtime,
             NodeConfig config,
             RaftHost host,
             KeyValueStore store,
             byte[] keyPrefix,
             List<String> initialVoters,
             Duration rebuildDelay) {
-        this.loop = loop;
+        this.runtime = runtime;
         this.rebuildDelay = rebuildDelay;
         this.config = config;
         this.store = store;
         this.stateKey = Arrays.copyOf(keyPrefix, keyPrefix.length + 1);
-        this.snapshots = KeyValueSnapshots.open(loop, store, keyPrefix);
+        this.snapshots = KeyValueSnapshots.open(runtime.getLoop(), store, keyPrefix);
         loadState();
         this.group = host.openGroup(ClusterMap.METADATA_PARTITION, initialVoters, this);
     }
@@ -106,7 +106,7 @@ final class MetadataReplica implements StateMachine {
 
     @Override
     public void onLeaderReady(long term) {
-        leader = new MetadataLeader(loop, config, group, () -> state, rebuildDelay);
+        leader = new MetadataLeader(runtime, config, group, () -> state, rebuildDelay);
     }
 
     @Override

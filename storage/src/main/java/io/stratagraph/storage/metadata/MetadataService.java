@@ -164,8 +164,7 @@ public final class MetadataService {
     }
 
     private void openReplica(List<String> initialVoters) {
-        replica =
-                new MetadataReplica(runtime.getLoop(), config, host, store, replicaPrefix, initialVoters, rebuildDelay);
+        replica = new MetadataReplica(runtime, config, host, store, replicaPrefix, initialVoters, rebuildDelay);
     }
 
     private static byte[] appendByte(byte[] prefix, byte suffix) {
