@@ -167,7 +167,7 @@ public final class AdminClient {
 
     private JsonNode parseJson(byte[] body) {
         try {
-            return Json.MAPPER.readTree(body);
+            return Json.readExactTree(body);
         } catch (IOException e) {
             throw new CommandException(
                     "endpoint=%s did not answer with JSON: %s".formatted(endpoint, e.getMessage()), e);

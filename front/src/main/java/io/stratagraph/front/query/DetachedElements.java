@@ -21,15 +21,6 @@ import org.apache.tinkerpop.gremlin.structure.util.reference.ReferenceVertex;
 public final class DetachedElements {
     private DetachedElements() {}
 
-    /** Returns the id of {@code value}, which is at {@code index} among the values of {@code key}. */
-    public static Object getPropertyId(ElementId vertex, String key, int index, PropertyValue value) {
-        if (value.id() != null) {
-            return value.id();
-        }
-        byte[] keyBytes = key.getBytes(StandardCharsets.UTF_8);
-        return Slots.hash(vertex.getHash() + Slots.hash(keyBytes, 0, keyBytes.length) + index) >>> 1;
-    }
-
     /** Converts {@code record}; without {@code withProperties} the result has only its id and label. */
     public static Vertex toVertex(VertexRecord record, boolean withProperties) {
         if (!withProperties) {
@@ -45,7 +36,7 @@ public final class DetachedElements {
         for (int index = 0; index < values.size(); index++) {
             PropertyValue value = values.get(index);
             DetachedVertexProperty.Builder property = DetachedVertexProperty.build()
-                    .setId(getPropertyId(id, key, index, value))
+                    .setId(VertexPropertyIds.getId(id, key, index, value))
                     .setLabel(key)
                     .setValue(value.value());
             value.metaProperties().forEach((name, meta) -> property.addProperty(new DetachedProperty<>(name, meta)));

@@ -1,5 +1,6 @@
 package io.stratagraph.front.server;
 
+import io.stratagraph.front.server.wire.DriverProfile;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import io.stratagraph.front.server.access.Role;
 import io.stratagraph.front.server.wire.MalformedRequestException;
@@ -104,6 +105,6 @@ record ClientError(
     }
 
     WireResponse toResponse(@Nullable UUID requestId) {
-        return new WireResponse(requestId, status, message, attributes, null, false);
+        return new WireResponse(requestId, status, message, attributes, null, false, DriverProfile.UNKNOWN);
     }
 }

@@ -1,5 +1,6 @@
 package io.stratagraph.front.server;
 
+import io.stratagraph.front.server.wire.DriverProfile;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
@@ -239,7 +240,7 @@ final class HttpHandler extends ChannelInboundHandlerAdapter {
 
         private final class HttpResponder extends Responder {
             HttpResponder(WireFormat format, UUID requestId, boolean asTraversers) {
-                super(format, requestId, asTraversers);
+                super(format, DriverProfile.fromUserAgent(request.headers().get(HttpHeaderNames.USER_AGENT, ""), false), requestId, asTraversers);
             }
 
             @Override

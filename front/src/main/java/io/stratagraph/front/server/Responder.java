@@ -1,5 +1,6 @@
 package io.stratagraph.front.server;
 
+import io.stratagraph.front.server.wire.DriverProfile;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.UnpooledByteBufAllocator;
 import io.netty.buffer.UnpooledHeapByteBuf;
@@ -23,11 +24,13 @@ abstract class Responder {
     private static final int MAX_MESSAGE_BYTES = 256 << 20;
 
     private final WireFormat format;
+    private final DriverProfile driver;
     private final UUID requestId;
     private final boolean asTraversers;
     private boolean sentPartial;
 
-    Responder(WireFormat format, UUID requestId, boolean asTraversers) {
+    Responder(WireFormat format, DriverProfile driver, UUID requestId, boolean asTraversers) {
+        this.driver = driver;
         this.format = format;
         this.requestId = requestId;
         this.asTraversers = asTraversers;
@@ -73,7 +76,7 @@ abstract class Responder {
             return encodeResponse(WireResponse.ofStatus(requestId, ResponseStatusCode.NO_CONTENT, ""));
         }
         ResponseStatusCode status = last ? ResponseStatusCode.SUCCESS : ResponseStatusCode.PARTIAL_CONTENT;
-        return encodeResponse(WireResponse.ofResults(requestId, status, results, asTraversers));
+        return encodeResponse(WireResponse.ofResults(requestId, status, results, asTraversers, driver));
     }
 
     final ByteBuf encodeError(ClientError error) {
@@ -105,6 +108,8 @@ abstract class Responder {
         try {
             format.encodeResponse(response, message);
             return message;
+        } catch (StratagraphException e) {
+            throw e;
         } catch (IOException | RuntimeException e) {
             throw StratagraphException.invalidRequest("cannot encode the results as %s in at most %d bytes: %s"
                     .formatted(format.getMimeType(), MAX_MESSAGE_BYTES, e.getMessage()));

@@ -1,5 +1,7 @@
 package io.stratagraph.front.server;
 
+import io.stratagraph.front.server.wire.DriverProfile;
+import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.ChannelFutureListener;
 import io.netty.channel.ChannelHandlerContext;
@@ -44,8 +46,10 @@ final class WebSocketHandler extends SimpleChannelInboundHandler<WebSocketFrame>
 
     private final ClientConnection connection;
     private final SaslGate gate;
+    private final DriverProfile driver;
 
-    private WebSocketHandler(ClientConnection connection, @Nullable Login login) {
+    private WebSocketHandler(ClientConnection connection, @Nullable Login login, DriverProfile driver) {
+        this.driver = driver;
         this.connection = connection;
         this.gate = new SaslGate(connection, login);
     }
@@ -65,11 +69,12 @@ final class WebSocketHandler extends SimpleChannelInboundHandler<WebSocketFrame>
         } catch (WebSocketHandshakeException e) {
             throw StratagraphException.invalidRequest("invalid WebSocket handshake: " + e.getMessage());
         }
+        DriverProfile driver = DriverProfile.fromUserAgent(request.headers().get(HttpHeaderNames.USER_AGENT, ""), true);
         context.pipeline()
                 .addLast(
                         new FrameBatcher(),
                         new WebSocketFrameAggregator(MAX_FRAME_BYTES),
-                        new WebSocketHandler(connection, login))
+                        new WebSocketHandler(connection, login, driver))
                 .remove(context.handler());
     }
 
@@ -156,7 +161,7 @@ final class WebSocketHandler extends SimpleChannelInboundHandler<WebSocketFrame>
         private final boolean text;
 
         FrameResponder(WireFormat format, UUID requestId, boolean asTraversers, boolean text) {
-            super(format, requestId, asTraversers);
+            super(format, driver, requestId, asTraversers);
             this.text = text && format instanceof GraphSonFormat;
         }
 

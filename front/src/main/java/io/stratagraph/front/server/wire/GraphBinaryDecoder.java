@@ -135,7 +135,7 @@ final class GraphBinaryDecoder extends GraphBinaryReader {
             case LAMBDA -> throw StratagraphException.invalidRequest("lambdas are not supported");
             case GRAPH, TREE, BULKSET, TRAVERSER, METRICS, TRAVERSALMETRICS ->
                 throw StratagraphException.invalidRequest("a value of type " + type + " is not supported in a request");
-            default -> readWithSerializer(type);
+            default -> WireDates.convertRequestValue(readWithSerializer(type));
         };
     }
 

@@ -1,5 +1,7 @@
 package io.stratagraph.front.server.wire;
 
+import java.math.BigInteger;
+import java.time.OffsetDateTime;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import java.io.IOException;
@@ -25,8 +27,10 @@ final class GraphBinaryEncoder extends GraphBinaryWriter {
     private static final int ABSENT = 1;
 
     private final ByteBuf output;
+    private final DriverProfile driver;
 
-    GraphBinaryEncoder(ByteBuf output) {
+    GraphBinaryEncoder(ByteBuf output, DriverProfile driver) {
+        this.driver = driver;
         this.output = output;
     }
 
@@ -68,6 +72,7 @@ final class GraphBinaryEncoder extends GraphBinaryWriter {
                 writeHeader(DataType.STRING);
                 writeString(text);
             }
+            case Long number when driver.roundsLong(number) -> writeQualifiedValue(BigInteger.valueOf(number));
             case Long number -> writeHeader(DataType.LONG).writeLong(number);
             case Integer number -> writeHeader(DataType.INT).writeInt(number);
             case Double number -> writeHeader(DataType.DOUBLE).writeDouble(number);
@@ -87,6 +92,7 @@ final class GraphBinaryEncoder extends GraphBinaryWriter {
                     writeQualifiedValue(item);
                 }
             }
+            case OffsetDateTime date when !driver.readsOffsetDateTime() -> writeQualifiedValue(WireDates.toDate(date));
             default -> super.write(value, BUFFER_FACTORY.create(output));
         }
     }

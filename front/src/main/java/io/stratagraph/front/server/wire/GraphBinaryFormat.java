@@ -29,6 +29,7 @@ public final class GraphBinaryFormat implements WireFormat {
 
     @Override
     public void encodeResponse(WireResponse response, ByteBuf output) throws IOException {
-        new GraphBinaryEncoder(output).encodeResponse(response, resultsAsStrings);
+        MapKeyCheck.checkForDriver(response, true);
+        new GraphBinaryEncoder(output, response.driver()).encodeResponse(response, resultsAsStrings);
     }
 }

@@ -44,15 +44,22 @@ public final class GraphSonFormat implements WireFormat {
             Pattern.compile("\"requestId\".{0,60}?\"(\\p{XDigit}{8}(?:-\\p{XDigit}{4}){3}-\\p{XDigit}{12})\"");
     private static final int REQUEST_ID_SEARCH_BYTES = 512;
 
-    public static final GraphSonFormat TYPED = new GraphSonFormat(MIME_TYPE, TypeInfo.PARTIAL_TYPES);
-    static final GraphSonFormat UNTYPED = new GraphSonFormat(UNTYPED_MIME_TYPE, TypeInfo.NO_TYPES);
+    public static final GraphSonFormat TYPED = new GraphSonFormat(MIME_TYPE, createMapper(TypeInfo.PARTIAL_TYPES));
+    static final GraphSonFormat UNTYPED = new GraphSonFormat(UNTYPED_MIME_TYPE, createMapper(TypeInfo.NO_TYPES).registerModule(GraphSonModules.createPlainJsonModule()));
+
+    private static final ObjectMapper DATE_ONLY_MAPPER =
+            createMapper(TypeInfo.PARTIAL_TYPES).registerModule(GraphSonModules.createDateOnlyModule());
 
     private final String mimeType;
     private final ObjectMapper mapper;
 
-    private GraphSonFormat(String mimeType, TypeInfo typeInfo) {
+    private GraphSonFormat(String mimeType, ObjectMapper mapper) {
         this.mimeType = mimeType;
-        this.mapper = GraphSONMapper.build()
+        this.mapper = mapper;
+    }
+
+    private static ObjectMapper createMapper(TypeInfo typeInfo) {
+        return GraphSONMapper.build()
                 .version(GraphSONVersion.V3_0)
                 .typeInfo(typeInfo)
                 .maxNestingDepth(MAX_JSON_DEPTH)
@@ -62,7 +69,7 @@ public final class GraphSonFormat implements WireFormat {
                 .addRegistry(TinkerIoRegistryV3.instance())
                 .create()
                 .createMapper()
-                .registerModule(new RestrictedGraphSonModule());
+                .registerModule(new RestrictedGraphSonModule()).registerModule(GraphSonModules.createRequestDateModule());
     }
 
     @Override
@@ -112,6 +119,13 @@ public final class GraphSonFormat implements WireFormat {
 
     @Override
     public void encodeResponse(WireResponse response, ByteBuf output) throws IOException {
+        boolean isTyped = mimeType.equals(MIME_TYPE);
+        if (isTyped) {
+            MapKeyCheck.checkForDriver(response, false);
+        } else {
+            MapKeyCheck.checkForPlainJson(response);
+        }
+        ObjectMapper writer = isTyped && !response.driver().readsOffsetDateTime() ? DATE_ONLY_MAPPER : mapper;
         List<?> results = response.results();
         ResponseMessage message = ResponseMessage.build(response.requestId())
                 .code(response.status())
@@ -120,7 +134,7 @@ public final class GraphSonFormat implements WireFormat {
                 .result(results != null && response.asTraversers() ? toTraversers(results) : results)
                 .create();
         try (OutputStream stream = new ByteBufOutputStream(output)) {
-            mapper.writeValue(stream, message);
+            writer.writeValue(stream, message);
         }
     }
 

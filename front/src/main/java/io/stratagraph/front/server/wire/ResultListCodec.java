@@ -25,7 +25,7 @@ public final class ResultListCodec implements Codec<List<@Nullable Object>> {
     public void encode(ByteWriter writer, List<@Nullable Object> results) {
         ByteBuf bytes = Unpooled.buffer();
         try {
-            new GraphBinaryEncoder(bytes).write(results, wrapBuffer(bytes));
+            new GraphBinaryEncoder(bytes, DriverProfile.UNKNOWN).write(results, wrapBuffer(bytes));
         } catch (IOException e) {
             throw StratagraphException.invalidRequest(
                     "cannot store the results with idempotencyKey: " + e.getMessage());

@@ -11,6 +11,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param results null in a message without data; an item is a value, or a {@code Traverser} that carries a bulk
  * @param asTraversers whether every result is sent as a traverser, as the response to bytecode requires
+ * @param driver the reader of the results
  */
 public record WireResponse(
         @Nullable UUID requestId,
@@ -18,14 +19,14 @@ public record WireResponse(
         String message,
         Map<String, Object> attributes,
         @Nullable List<?> results,
-        boolean asTraversers) {
+        boolean asTraversers, DriverProfile driver) {
 
     public static WireResponse ofStatus(@Nullable UUID requestId, ResponseStatusCode status, String message) {
-        return new WireResponse(requestId, status, message, Map.of(), null, false);
+        return new WireResponse(requestId, status, message, Map.of(), null, false, DriverProfile.UNKNOWN);
     }
 
     public static WireResponse ofResults(
-            UUID requestId, ResponseStatusCode status, List<?> results, boolean asTraversers) {
-        return new WireResponse(requestId, status, "", Map.of(), results, asTraversers);
+            UUID requestId, ResponseStatusCode status, List<?> results, boolean asTraversers, DriverProfile driver) {
+        return new WireResponse(requestId, status, "", Map.of(), results, asTraversers, driver);
     }
 }

@@ -1,5 +1,6 @@
 package io.stratagraph.front.tinkerpop.structure;
 
+import io.stratagraph.front.query.VertexPropertyIds;
 import io.stratagraph.front.query.DetachedElements;
 import io.stratagraph.model.graph.PropertyValue;
 import java.util.ArrayList;
@@ -32,7 +33,7 @@ final class StoredVertexProperty<V> implements VertexProperty<V> {
     }
 
     private Object getId(int index, PropertyValue value) {
-        return DetachedElements.getPropertyId(vertex.getId(), key, index, value);
+        return VertexPropertyIds.getId(vertex.getId(), key, index, value);
     }
 
     @Override

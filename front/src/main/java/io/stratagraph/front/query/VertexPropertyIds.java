@@ -1,0 +1,48 @@
+package io.stratagraph.front.query;
+
+import io.stratagraph.model.ElementId;
+import io.stratagraph.model.graph.PropertyValue;
+import io.stratagraph.model.Slots;
+import java.nio.charset.StandardCharsets;
+import java.util.stream.LongStream;
+
+/**
+ * The ids of vertex properties. A value without a stored id has the top 53 bits of a hash of its vertex, key and index,
+ * which JavaScript represents exactly.
+ *
+ * <p>Release 0.1.0 took 63 bits, and stored them for a value whose index changed. Such an id is shortened in the same
+ * way. Inverting the hash distinguishes it from an id that a client supplied.
+ */
+public final class VertexPropertyIds {
+    private static final int ID_BITS = 53;
+    private static final int WIDE_ID_BITS = 63;
+
+    /** Exceeds the number of values that one write can hold. A random supplied id matches with probability 2^-39. */
+    private static final long INDEX_LIMIT = 1 << 24;
+
+    private VertexPropertyIds() {}
+
+    /** Returns the id of {@code value}, which is at {@code index} among the values of {@code key}. */
+    public static Object getId(ElementId vertex, String key, int index, PropertyValue value) {
+        Object storedId = value.id();
+        if (storedId == null) {
+            return Slots.hash(computeHashBase(vertex, key) + index) >>> (Long.SIZE - ID_BITS);
+        }
+        if (storedId instanceof Long id && id >= 1L << ID_BITS && isWideDerivedId(id, computeHashBase(vertex, key))) {
+            return id >>> (WIDE_ID_BITS - ID_BITS);
+        }
+        return storedId;
+    }
+
+    private static long computeHashBase(ElementId vertex, String key) {
+        byte[] keyBytes = key.getBytes(StandardCharsets.UTF_8);
+        return vertex.getHash() + Slots.hash(keyBytes, 0, keyBytes.length);
+    }
+
+    /** Tries both values of the hash's lowest bit, which {@code id} lacks. */
+    private static boolean isWideDerivedId(long id, long hashBase) {
+        return LongStream.of(id << 1, id << 1 | 1)
+                .map(hash -> Slots.invertHash(hash) - hashBase)
+                .anyMatch(index -> index >= 0 && index < INDEX_LIMIT);
+    }
+}

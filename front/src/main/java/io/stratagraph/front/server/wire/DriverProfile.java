@@ -1,0 +1,54 @@
+package io.stratagraph.front.server.wire;
+
+import java.util.Locale;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+
+/**
+ * The driver of a client, as far as its {@code User-Agent} header identifies it.
+ *
+ * @param readsOffsetDateTime false if {@code Date} is the only date type that the driver is known to read
+ */
+public record DriverProfile(Language language, boolean readsOffsetDateTime) {
+    public enum Language {
+        JAVA,
+        JAVASCRIPT,
+        PYTHON,
+        GO,
+        DOTNET,
+        UNKNOWN
+    }
+
+    /** Gets every value in the type that it has. */
+    public static final DriverProfile UNKNOWN = new DriverProfile(Language.UNKNOWN, true);
+
+    private static final Pattern STOCK_USER_AGENT = Pattern.compile(
+            "gremlin-(?<language>java|javascript|python|go|dotnet)[./](?<before38>3\\.[0-7]\\b)?",
+            Pattern.CASE_INSENSITIVE);
+
+    /** The JavaScript driver sends its runtime's user agent where there is one, as in Node.js 21 and later. */
+    private static final Pattern JAVASCRIPT_RUNTIME =
+            Pattern.compile("(?:Node\\.js|Deno|Bun|Mozilla)/.*|node|Cloudflare-Workers");
+
+    /** Identifies the sender of an HTTP request or, with {@code isWebSocket}, of a WebSocket handshake. */
+    public static DriverProfile fromUserAgent(String userAgent, boolean isWebSocket) {
+        Matcher stock = STOCK_USER_AGENT.matcher(userAgent);
+        if (stock.find()) {
+            Language language = Language.valueOf(stock.group("language").toUpperCase(Locale.ROOT));
+            return new DriverProfile(language, language == Language.JAVA || stock.group("before38") == null);
+        }
+        return isWebSocket && JAVASCRIPT_RUNTIME.matcher(userAgent).matches()
+                ? new DriverProfile(Language.JAVASCRIPT, false)
+                : UNKNOWN;
+    }
+
+    /** Returns whether this may be the Python driver, whose {@code tx.commit()} does not read the response. */
+    public boolean mayIgnoreCommitResponse() {
+        return language == Language.PYTHON || language == Language.UNKNOWN;
+    }
+
+    /** Returns whether the driver reads a 64-bit integer as a double, and {@code value} has over 53 bits. */
+    boolean roundsLong(long value) {
+        return language == Language.JAVASCRIPT && (value >= 1L << 53 || value <= -(1L << 53));
+    }
+}

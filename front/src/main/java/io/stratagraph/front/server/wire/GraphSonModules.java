@@ -1,0 +1,126 @@
+package io.stratagraph.front.server.wire;
+
+import java.util.Base64;
+import org.apache.tinkerpop.gremlin.process.traversal.step.util.BulkSet;
+import java.nio.ByteBuffer;
+import java.util.Date;
+import org.apache.tinkerpop.shaded.jackson.databind.DeserializationContext;
+import java.util.function.Function;
+import java.io.IOException;
+import org.jspecify.annotations.Nullable;
+import java.time.OffsetDateTime;
+import org.apache.tinkerpop.shaded.jackson.databind.module.SimpleModule;
+import java.nio.charset.StandardCharsets;
+import java.sql.Timestamp;
+import java.time.temporal.Temporal;
+import io.stratagraph.model.value.Dates;
+import org.apache.tinkerpop.shaded.jackson.core.JsonGenerator;
+import org.apache.tinkerpop.shaded.jackson.core.JsonParser;
+import org.apache.tinkerpop.shaded.jackson.databind.BeanDescription;
+import org.apache.tinkerpop.shaded.jackson.databind.DeserializationConfig;
+import org.apache.tinkerpop.shaded.jackson.databind.JsonDeserializer;
+import org.apache.tinkerpop.shaded.jackson.databind.JsonSerializer;
+import org.apache.tinkerpop.shaded.jackson.databind.SerializerProvider;
+import org.apache.tinkerpop.shaded.jackson.databind.deser.BeanDeserializerModifier;
+import org.apache.tinkerpop.shaded.jackson.databind.deser.std.DelegatingDeserializer;
+import org.apache.tinkerpop.shaded.jackson.databind.jsontype.TypeSerializer;
+
+/** Jackson modules that change how TinkerPop's GraphSON mapper reads and writes some types. */
+final class GraphSonModules {
+    private GraphSonModules() {}
+
+    /** Applies {@link WireDates#convertRequestValue} to the dates of a request. */
+    static SimpleModule createRequestDateModule() {
+        return new SimpleModule("stratagraph-request-dates").setDeserializerModifier(new BeanDeserializerModifier() {
+            @Override
+            public JsonDeserializer<?> modifyDeserializer(
+                    DeserializationConfig config, BeanDescription description, JsonDeserializer<?> deserializer) {
+                Class<?> type = description.getBeanClass();
+                return type == Timestamp.class || Temporal.class.isAssignableFrom(type)
+                        ? new DateDeserializer(deserializer)
+                        : deserializer;
+            }
+        });
+    }
+
+    /** Writes an {@link OffsetDateTime} as {@code g:Date}. */
+    static SimpleModule createDateOnlyModule() {
+        return new SimpleModule("stratagraph-date-only")
+                .addSerializer(OffsetDateTime.class, new ConvertingSerializer<>(WireDates::toDate));
+    }
+
+    /**
+     * Corrects plain JSON, in which TinkerPop writes a {@link Date} as a number, a binary key as its length, and a
+     * {@link BulkSet} as a list of alternating items and counts.
+     */
+    static SimpleModule createPlainJsonModule() {
+        JsonSerializer<Object> keySerializer = new JsonSerializer<>() {
+            @Override
+            public void serialize(Object key, JsonGenerator generator, SerializerProvider provider) throws IOException {
+                generator.writeFieldName(toJsonName(key));
+            }
+        };
+        return new SimpleModule("stratagraph-plain-json")
+                .addSerializer(Date.class, new ConvertingSerializer<>(Dates::toOffsetDateTime))
+                .addSerializer(BulkSet.class, new JsonSerializer<Object>() {
+                    @Override
+                    public void serialize(Object items, JsonGenerator generator, SerializerProvider provider)
+                            throws IOException {
+                        generator.writeStartArray();
+                        for (Object item : (BulkSet<?>) items) {
+                            provider.defaultSerializeValue(item, generator);
+                        }
+                        generator.writeEndArray();
+                    }
+                })
+                .addKeySerializer(Date.class, keySerializer)
+                .addKeySerializer(ByteBuffer.class, keySerializer);
+    }
+
+    /** Returns the member name of the map key {@code key} in plain JSON. */
+    static String toJsonName(Object key) {
+        return switch (key) {
+            case Date date -> Dates.toOffsetDateTime(date).toString();
+            case ByteBuffer bytes ->
+                StandardCharsets.US_ASCII.decode(Base64.getEncoder().encode(bytes.duplicate())).toString();
+            default -> key.toString();
+        };
+    }
+
+    private static final class ConvertingSerializer<T> extends JsonSerializer<T> {
+        private final Function<T, Object> conversion;
+
+        ConvertingSerializer(Function<T, Object> conversion) {
+            this.conversion = conversion;
+        }
+
+        @Override
+        public void serialize(T value, JsonGenerator generator, SerializerProvider provider) throws IOException {
+            provider.defaultSerializeValue(conversion.apply(value), generator);
+        }
+
+        /** The serializer of the converted value writes the type tag. */
+        @Override
+        public void serializeWithType(
+                T value, JsonGenerator generator, SerializerProvider provider, TypeSerializer typeSerializer)
+                throws IOException {
+            serialize(value, generator, provider);
+        }
+    }
+
+    private static final class DateDeserializer extends DelegatingDeserializer {
+        DateDeserializer(JsonDeserializer<?> delegate) {
+            super(delegate);
+        }
+
+        @Override
+        protected JsonDeserializer<?> newDelegatingInstance(JsonDeserializer<?> delegate) {
+            return new DateDeserializer(delegate);
+        }
+
+        @Override
+        public @Nullable Object deserialize(JsonParser parser, DeserializationContext context) throws IOException {
+            return WireDates.convertRequestValue(super.deserialize(parser, context));
+        }
+    }
+}

@@ -1,0 +1,180 @@
+package io.stratagraph.front.server.wire;
+
+import java.math.BigDecimal;
+import java.math.BigInteger;
+import org.apache.tinkerpop.gremlin.process.traversal.step.util.BulkSet;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
+import java.nio.ByteBuffer;
+import org.junit.jupiter.params.provider.CsvSource;
+import java.util.Date;
+import org.apache.tinkerpop.gremlin.structure.util.detached.DetachedVertex;
+import org.apache.tinkerpop.gremlin.structure.util.detached.DetachedVertexProperty;
+import org.junit.jupiter.params.provider.EnumSource;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.io.IOException;
+import java.time.Instant;
+import java.util.List;
+import java.util.Map;
+import java.time.OffsetDateTime;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.apache.tinkerpop.gremlin.structure.util.reference.ReferenceVertex;
+import org.apache.tinkerpop.gremlin.util.message.ResponseStatusCode;
+import java.util.Set;
+import org.junit.jupiter.api.Test;
+import java.util.UUID;
+import io.netty.buffer.Unpooled;
+import org.apache.tinkerpop.gremlin.structure.Vertex;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import io.stratagraph.front.server.wire.WireFormatTest.Format;
+import java.sql.Timestamp;
+import java.time.ZoneId;
+import java.util.Random;
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import org.apache.tinkerpop.gremlin.structure.T;
+import org.apache.tinkerpop.gremlin.structure.Direction;
+import org.junit.jupiter.params.provider.Arguments;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/** The form in which values reach each driver. The user agents are those of the stock drivers. */
+class DriverValuesTest {
+    private static final String PYTHON = "NotAvailable Gremlin-Python.3.8.3 3.11.14 Linux.6.1 x86_64";
+    private static final String JAVASCRIPT = "NotAvailable Gremlin-Javascript.3.8.2 v20.20.2 linux.6.1 x64";
+    private static final OffsetDateTime DATE_TIME = OffsetDateTime.parse("2024-01-31T10:30:00.123456+02:00");
+    private static final Date DATE = Date.from(Instant.parse("2024-01-31T08:30:00.123Z"));
+
+    private static ByteBuf encodeResult(WireFormat format, String userAgent, Object result) throws IOException {
+        ByteBuf message = Unpooled.buffer();
+        DriverProfile driver = DriverProfile.fromUserAgent(userAgent, true);
+        format.encodeResponse(
+                WireResponse.ofResults(new UUID(0, 1), ResponseStatusCode.SUCCESS, List.of(result), false, driver), message);
+        return message;
+    }
+
+    private static Object transferResult(Format format, String userAgent, Object result) throws IOException {
+        ByteBuf message = encodeResult(format.getFormat(), userAgent, result);
+        return ((List<?>) format.createStockSerializer().deserializeResponse(message).getResult().getData()).getFirst();
+    }
+
+    private static JsonNode toPlainJson(Object result) throws IOException {
+        return new ObjectMapper()
+                .readTree(ByteBufUtil.getBytes(encodeResult(GraphSonFormat.UNTYPED, "curl/8", result)))
+                .at("/result/data/0");
+    }
+
+    private static Vertex createVertex(Object value) {
+        return DetachedVertex.build()
+                .setId(1L)
+                .setLabel("account")
+                .addProperty(DetachedVertexProperty.build().setId(2L).setLabel("key").setValue(value).create())
+                .create();
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "NotAvailable Gremlin-Python.3.7.4 3.11.14 Linux.6.1 x86_64, false",
+        "app Gremlin-Go.3.7.4 go1.26.3 linux.NotAvailable amd64, false",
+        "app gremlin-dotnet.3.7.4 10.0.12 Unix.6.1 X64, false",
+        "NotAvailable Gremlin-Javascript.3.7.4 v20.20.2 linux.6.1 x64, false",
+        "Node.js/22, false",
+        "NotAvailable Gremlin-Java.3.7.4 25 Linux.6.1 amd64, true",
+        "app Gremlin-Go.3.8.3 go1.26.3 linux.NotAvailable amd64, true",
+        "app gremlin-dotnet.3.10.0 10.0.12 Unix.6.1 X64, true",
+        PYTHON + ", true",
+        "'', true"
+    })
+    void returnsDatesInATypeThatTheDriverReads(String userAgent, boolean readsOffset) throws IOException {
+        Object expected = readsOffset ? DATE_TIME : DATE;
+        for (Format format : Format.values()) {
+            assertThat(transferResult(format, userAgent, Map.of(DATE_TIME, List.of(DATE, Set.of(DATE_TIME)))))
+                    .isEqualTo(Map.of(expected, List.of(DATE, Set.of(expected))));
+            Vertex vertex = (Vertex) transferResult(format, userAgent, createVertex(DATE_TIME));
+            assertThat(vertex.<Object>value("key")).isEqualTo(expected);
+        }
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void acceptsEveryDateType(Format format) throws IOException {
+        OffsetDateTime midnight = OffsetDateTime.parse("2024-01-31T00:00Z");
+        Map<Object, Object> expectedBySent = Map.of(
+                Timestamp.from(DATE.toInstant()), DATE,
+                DATE_TIME.atZoneSameInstant(ZoneId.of("Europe/Athens")), DATE_TIME,
+                midnight.toInstant(), midnight,
+                midnight.toLocalDateTime(), midnight,
+                midnight.toLocalDate(), midnight);
+        for (Map.Entry<Object, Object> entry : expectedBySent.entrySet()) {
+            assertThat(format.decodeGremlin(format.encodeRequest(entry.getKey())))
+                    .hasSameClassAs(entry.getValue())
+                    .isEqualTo(entry.getValue());
+        }
+    }
+
+    @Test
+    void writesDatesBinaryKeysAndBulkSetsAsPlainJson() throws IOException {
+        BulkSet<Integer> items = new BulkSet<>();
+        items.addAll(List.of(7, 7, 9));
+        assertThat(toPlainJson(items)).hasToString("[7,7,9]");
+        assertThat(toPlainJson(Map.of(DATE, DATE)))
+                .hasToString("{\"2024-01-31T08:30:00.123Z\":\"2024-01-31T08:30:00.123Z\"}");
+        assertThat(toPlainJson(Map.of(ByteBuffer.wrap(new byte[] {65, 66, 67}), 1))).hasToString("{\"QUJD\":1}");
+    }
+
+    @Test
+    void refusesAPlainJsonMapExactlyIfTwoKeysHaveOneName() throws IOException {
+        List<Object> keys = List.of(1, 1L, "1", '1', 1.0, 1f, "1.0", BigDecimal.ONE, true, "true", T.id, "id",
+                Direction.IN, "IN", List.of(1), List.of("1"), DATE, DATE_TIME, DATE.toInstant().toString(),
+                new ReferenceVertex(1L), new ReferenceVertex("1"));
+        Random random = new Random(1);
+        for (int round = 0; round < 500; round++) {
+            Map<Object, Integer> map = new HashMap<>();
+            random.ints(4, 0, keys.size()).forEach(index -> map.put(keys.get(index), index));
+            Set<String> names = new HashSet<>();
+            for (Object key : map.keySet()) {
+                names.add(toPlainJson(Map.of(key, 0)).fieldNames().next());
+            }
+            if (names.size() == map.size()) {
+                assertThat(toPlainJson(map)).hasSize(map.size());
+            } else {
+                assertThatThrownBy(() -> toPlainJson(map), "%s", map).hasMessageContaining("distinct keys");
+            }
+        }
+    }
+
+    static List<Arguments> listCollidingKeys() {
+        return List.of(
+                Arguments.of(JAVASCRIPT, 1, 1L),
+                Arguments.of(JAVASCRIPT, new UUID(0, 0), new UUID(0, 0).toString()),
+                Arguments.of(PYTHON, 10L, 10.0),
+                Arguments.of(PYTHON, 1, true),
+                Arguments.of(PYTHON, Map.of("bin", List.of(1)), Map.of("bin", List.of(1L))),
+                Arguments.of("app Gremlin-Go.3.8.3", List.of("a b", 1), List.of("a", "b", 1.0)),
+                Arguments.of("app Gremlin-Go.3.7.4", DATE, DATE_TIME),
+                Arguments.of("app gremlin-dotnet.3.7.4", DATE, DATE_TIME));
+    }
+
+    @ParameterizedTest
+    @MethodSource("listCollidingKeys")
+    void refusesKeysThatTheDriverWouldMerge(String userAgent, Object first, Object second) throws IOException {
+        Map<Object, Integer> colliding = Map.of(first, 1, second, 2);
+        Map<Object, Integer> distinct = Map.of(first, 1, "1", 2, 2L, 3);
+        for (Format format : Format.values()) {
+            for (Object result : List.of(colliding, Map.of("a", List.of(colliding)), createVertex(colliding))) {
+                assertThatThrownBy(() -> transferResult(format, userAgent, result))
+                        .hasMessageStartingWith("INVALID_REQUEST: a map in the results has the distinct keys");
+            }
+            assertThat(transferResult(format, userAgent, distinct)).isEqualTo(distinct);
+            assertThat(transferResult(format, "app Gremlin-Java.3.8.1", colliding)).isEqualTo(colliding);
+        }
+    }
+
+    @Test
+    void sendsJavaScriptABigIntegerForALongThatItWouldRound() throws IOException {
+        long limit = 1L << 53;
+        assertThat(transferResult(Format.GRAPH_BINARY, JAVASCRIPT, List.of(limit - 1, limit + 1, Long.MIN_VALUE)))
+                .isEqualTo(List.of(limit - 1, BigInteger.valueOf(limit + 1), BigInteger.valueOf(Long.MIN_VALUE)));
+    }
+}
