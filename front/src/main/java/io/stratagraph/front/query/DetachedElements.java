@@ -1,12 +1,10 @@
 package io.stratagraph.front.query;
 
 import io.stratagraph.model.ElementId;
-import io.stratagraph.model.Slots;
 import io.stratagraph.model.graph.EdgeKey;
 import io.stratagraph.model.graph.EdgeRecord;
 import io.stratagraph.model.graph.PropertyValue;
 import io.stratagraph.model.graph.VertexRecord;
-import java.nio.charset.StandardCharsets;
 import java.util.List;
 import org.apache.tinkerpop.gremlin.structure.Edge;
 import org.apache.tinkerpop.gremlin.structure.Vertex;

@@ -1,8 +1,8 @@
 package io.stratagraph.front.query;
 
 import io.stratagraph.model.ElementId;
-import io.stratagraph.model.graph.PropertyValue;
 import io.stratagraph.model.Slots;
+import io.stratagraph.model.graph.PropertyValue;
 import java.nio.charset.StandardCharsets;
 import java.util.stream.LongStream;
 

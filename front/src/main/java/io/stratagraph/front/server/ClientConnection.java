@@ -2,16 +2,11 @@ package io.stratagraph.front.server;
 
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelPromise;
-import io.stratagraph.front.server.access.Authenticator;
-import io.stratagraph.front.server.access.Credentials;
-import io.stratagraph.front.server.access.Login;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
-import org.jspecify.annotations.Nullable;
 
 /**
  * One client socket and its sessions. Confined to its lane's loop. Messages written during one iteration of the loop
@@ -25,17 +20,15 @@ final class ClientConnection {
 
     private final Channel channel;
     private final ServerLane lane;
-    private final @Nullable Authenticator authenticator;
     private final Map<String, Session> sessions = new HashMap<>();
     private final CancellationScope cancellations = new CancellationScope();
     private final Runnable flushTask = this::flush;
     private boolean flushScheduled;
     private long nextFlushNanos;
 
-    ClientConnection(Channel channel, ServerLane lane, @Nullable Authenticator authenticator) {
+    ClientConnection(Channel channel, ServerLane lane) {
         this.channel = channel;
         this.lane = lane;
-        this.authenticator = authenticator;
         this.nextFlushNanos = lane.loop().getNanos();
     }
 
@@ -50,15 +43,6 @@ final class ClientConnection {
     /** Returns the work that stops when the connection closes. */
     CancellationScope getCancellations() {
         return cancellations;
-    }
-
-    /** Completes on the loop with the login of {@code credentials}, or empty if they are refused. */
-    CompletableFuture<Optional<Login>> authenticate(@Nullable Credentials credentials) {
-        if (authenticator == null) {
-            return CompletableFuture.completedFuture(Optional.of(Login.UNRESTRICTED));
-        }
-        CompletableFuture<Optional<Login>> verdict = authenticator.authenticate(credentials);
-        return verdict.isDone() ? verdict : verdict.thenApplyAsync(login -> login, lane.loop());
     }
 
     void write(Object message) {

@@ -1,8 +1,8 @@
 package io.stratagraph.front.server;
 
-import io.stratagraph.front.server.wire.DriverProfile;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import io.stratagraph.front.server.access.Role;
+import io.stratagraph.front.server.wire.DriverProfile;
 import io.stratagraph.front.server.wire.MalformedRequestException;
 import io.stratagraph.front.server.wire.WireResponse;
 import io.stratagraph.model.ErrorCode;

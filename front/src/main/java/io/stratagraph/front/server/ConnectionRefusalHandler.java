@@ -5,6 +5,7 @@ import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.handler.codec.http.HttpRequest;
 import io.stratagraph.model.StratagraphException;
+import java.util.UUID;
 import java.util.concurrent.TimeUnit;
 
 /** Answers the first request of a connection past the connection limit, and closes it. */
@@ -28,7 +29,8 @@ final class ConnectionRefusalHandler extends SimpleChannelInboundHandler<Object>
         if (message instanceof HttpRequest) {
             ClientError error = ClientError.of(
                     StratagraphException.retryable("the server is at its limit of " + maxConnections + " connections"));
-            context.writeAndFlush(HttpResponses.createJsonError(error)).addListener(ChannelFutureListener.CLOSE);
+            context.writeAndFlush(HttpResponses.createJsonError(error, UUID.randomUUID()))
+                    .addListener(ChannelFutureListener.CLOSE);
         }
     }
 

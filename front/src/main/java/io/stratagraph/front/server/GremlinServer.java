@@ -22,6 +22,7 @@ import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.util.List;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -41,6 +42,7 @@ public final class GremlinServer implements AutoCloseable {
     private final @Nullable SslContext tlsContext;
     private final @Nullable Authenticator authenticator;
     private final BrowserGuard browserGuard;
+    private final Semaphore unauthenticatedBytes = new Semaphore(UnauthenticatedFrameLimiter.MAX_SHARED_BYTES);
     private final ServerChannel listener;
     private final ChannelGroup connections = new DefaultChannelGroup(ImmediateEventExecutor.INSTANCE, true);
 
@@ -126,13 +128,14 @@ public final class GremlinServer implements AutoCloseable {
             if (tlsContext != null) {
                 channel.pipeline().addLast(tlsContext.newHandler(channel.alloc()));
             }
-            ClientConnection connection = new ClientConnection(channel, lane, authenticator);
+            ClientConnection connection = new ClientConnection(channel, lane);
             channel.pipeline().addLast(new HttpServerCodec());
             if (excess >= 0) {
                 channel.pipeline().addLast(new ConnectionRefusalHandler(options.maxConnections()));
             } else {
-                channel.pipeline().addLast(new RequestAggregator());
-                channel.pipeline().addLast(new HttpHandler(connection, browserGuard));
+                ConnectionAuthenticator connectionAuthenticator = new ConnectionAuthenticator(channel, authenticator);
+                channel.pipeline().addLast(new HttpRequestReader(connectionAuthenticator, browserGuard));
+                channel.pipeline().addLast(new HttpHandler(connection, connectionAuthenticator, unauthenticatedBytes));
             }
             lane.loop().getNettyLoop().register(channel);
             connections.add(channel);

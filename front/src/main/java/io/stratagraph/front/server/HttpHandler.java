@@ -1,6 +1,5 @@
 package io.stratagraph.front.server;
 
-import io.stratagraph.front.server.wire.DriverProfile;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
@@ -9,27 +8,26 @@ import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.handler.codec.http.FullHttpRequest;
 import io.netty.handler.codec.http.FullHttpResponse;
 import io.netty.handler.codec.http.HttpHeaderNames;
-import io.netty.handler.codec.http.HttpHeaderValues;
-import io.netty.handler.codec.http.HttpHeaders;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.handler.codec.http.HttpUtil;
 import io.netty.handler.codec.http.QueryStringDecoder;
 import io.stratagraph.front.query.QueryLimits;
-import io.stratagraph.front.server.access.BrowserGuard;
-import io.stratagraph.front.server.access.Credentials;
 import io.stratagraph.front.server.access.Login;
 import io.stratagraph.front.server.access.Role;
+import io.stratagraph.front.server.wire.DriverProfile;
 import io.stratagraph.front.server.wire.GraphSonFormat;
+import io.stratagraph.front.server.wire.MalformedRequestException;
 import io.stratagraph.front.server.wire.WireFormat;
 import io.stratagraph.front.server.wire.WireRequest;
 import java.util.ArrayDeque;
 import java.util.Locale;
 import java.util.Map;
-import java.util.Optional;
+import java.util.Objects;
 import java.util.Queue;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Semaphore;
 import java.util.random.RandomGenerator;
 import org.apache.tinkerpop.gremlin.util.Tokens;
 import org.jspecify.annotations.Nullable;
@@ -43,22 +41,20 @@ final class HttpHandler extends ChannelInboundHandlerAdapter {
     private static final String ADMIN_PREFIX = "/admin/";
 
     private final ClientConnection connection;
-    private final BrowserGuard browserGuard;
+    private final ConnectionAuthenticator authenticator;
+    private final Semaphore unauthenticatedBytes;
     /** The request being served, then the pipelined ones. Reading pauses while there are any of the latter. */
-    private final Queue<FullHttpRequest> requests = new ArrayDeque<>();
+    private final Queue<ReceivedRequest> requests = new ArrayDeque<>();
 
-    HttpHandler(ClientConnection connection, BrowserGuard browserGuard) {
+    HttpHandler(ClientConnection connection, ConnectionAuthenticator authenticator, Semaphore unauthenticatedBytes) {
         this.connection = connection;
-        this.browserGuard = browserGuard;
+        this.authenticator = authenticator;
+        this.unauthenticatedBytes = unauthenticatedBytes;
     }
 
     @Override
     public void channelRead(ChannelHandlerContext context, Object message) {
-        FullHttpRequest pooled = (FullHttpRequest) message;
-        // A heap copy needs no release, whichever way the request ends.
-        FullHttpRequest request = pooled.replace(Unpooled.wrappedBuffer(ByteBufUtil.getBytes(pooled.content())));
-        request.setDecoderResult(pooled.decoderResult());
-        pooled.release();
+        ReceivedRequest request = (ReceivedRequest) message;
         requests.add(request);
         if (requests.size() == 1) {
             new Exchange(context, request).start();
@@ -92,46 +88,46 @@ final class HttpHandler extends ChannelInboundHandlerAdapter {
         return null;
     }
 
+    private static WireRequest decodeMessage(WireFormat format, ByteBuf message) {
+        if (MessageHeader.isPresent(message)) {
+            MessageHeader.readFormat(message);
+        }
+        return format.decodeRequest(message);
+    }
+
     /** One request and its response. */
     private final class Exchange {
         private final ChannelHandlerContext context;
         private final FullHttpRequest request;
+        private final ReceivedRequest received;
         private final String path;
 
-        Exchange(ChannelHandlerContext context, FullHttpRequest request) {
+        Exchange(ChannelHandlerContext context, ReceivedRequest received) {
             this.context = context;
-            this.request = request;
+            this.request = received.message();
+            this.received = received;
             this.path = new QueryStringDecoder(request.uri()).rawPath();
         }
 
         void start() {
-            HttpHeaders headers = request.headers();
-            String violation =
-                    browserGuard.findViolation(headers.get(HttpHeaderNames.HOST), headers.get(HttpHeaderNames.ORIGIN));
-            if (request.decoderResult().isFailure()) {
-                HttpUtil.setKeepAlive(request, false);
-                sendFailure(ClientError.invalidHttpRequest(HttpResponseStatus.BAD_REQUEST, "malformed HTTP request"));
-            } else if (violation != null) {
-                sendFailure(ClientError.forbidden(violation));
-            } else {
-                Credentials credentials = Credentials.fromBasicHeader(headers.get(HttpHeaderNames.AUTHORIZATION));
-                connection
-                        .authenticate(credentials)
-                        .thenAccept(login -> routeRequest(login, credentials != null))
-                        .exceptionally(failure -> {
-                            sendFailure(ClientError.of(failure));
-                            return null;
-                        });
+            try {
+                routeRequest();
+            } catch (RuntimeException | OutOfMemoryError | StackOverflowError e) {
+                sendFailure(ClientError.of(e));
             }
         }
 
-        private void routeRequest(Optional<Login> login, boolean hasCredentials) {
+        private void routeRequest() {
+            Login login = received.login();
+            ClientError refusal = received.refusal();
             boolean gremlinPath = path.equals("/gremlin") || path.equals("/");
-            boolean upgrade = gremlinPath
-                    && request.headers().containsValue(HttpHeaderNames.UPGRADE, HttpHeaderValues.WEBSOCKET, true);
-            if (upgrade && (login.isPresent() || !hasCredentials)) {
-                WebSocketHandler.upgrade(context, request, connection, login.orElse(null));
-            } else if (login.isEmpty()) {
+            if (refusal != null) {
+                sendFailure(refusal);
+            } else if (gremlinPath && HttpRequestReader.isUpgrade(request)) {
+                SaslGate gate =
+                        new SaslGate(authenticator, new UnauthenticatedFrameLimiter(unauthenticatedBytes), login);
+                WebSocketHandler.upgrade(context, request, connection, gate);
+            } else if (login == null) {
                 sendFailure(ClientError.UNAUTHENTICATED);
             } else if (!gremlinPath && !path.startsWith(ADMIN_PREFIX)) {
                 sendFailure(ClientError.invalidHttpRequest(HttpResponseStatus.NOT_FOUND, "unknown path; use /gremlin"));
@@ -140,9 +136,9 @@ final class HttpHandler extends ChannelInboundHandlerAdapter {
                         HttpResponseStatus.METHOD_NOT_ALLOWED,
                         "method " + request.method() + " is not supported; use POST"));
             } else if (gremlinPath) {
-                runQuery(login.get().role());
+                runQuery(login.role());
             } else {
-                runAdminOperation(login.get().role(), path.substring(ADMIN_PREFIX.length()));
+                runAdminOperation(login.role(), path.substring(ADMIN_PREFIX.length()));
             }
         }
 
@@ -160,19 +156,14 @@ final class HttpHandler extends ChannelInboundHandlerAdapter {
                 sendFailure(ClientError.missingRole(role, operation.requiredRole()));
             } else {
                 ByteBuf body = request.content();
-                operation
-                        .handler()
-                        .apply(body.isReadable() ? body.array() : new byte[0])
-                        .whenComplete((result, failure) -> {
-                            if (failure != null) {
-                                sendFailure(ClientError.of(failure));
-                            } else {
-                                sendResponse(HttpResponses.create(
-                                        HttpResponseStatus.OK,
-                                        "application/octet-stream",
-                                        Unpooled.wrappedBuffer(result)));
-                            }
-                        });
+                operation.handler().apply(ByteBufUtil.getBytes(body)).whenComplete((result, failure) -> {
+                    if (failure != null) {
+                        sendFailure(ClientError.of(failure));
+                    } else {
+                        sendResponse(HttpResponses.create(
+                                HttpResponseStatus.OK, "application/octet-stream", Unpooled.wrappedBuffer(result)));
+                    }
+                });
             }
         }
 
@@ -197,41 +188,57 @@ final class HttpHandler extends ChannelInboundHandlerAdapter {
 
         /** The body is a JSON object, or a request message as the Java driver's HTTP channelizer sends it. */
         private WireRequest decodeQuery() {
-            String contentType = request.headers().get(HttpHeaderNames.CONTENT_TYPE, "");
-            WireFormat messageFormat =
-                    contentType.startsWith("application/vnd.") ? WireFormat.findFormat(contentType) : null;
+            WireFormat messageFormat = HttpRequestReader.findMessageFormat(request);
             if (messageFormat != null) {
-                ByteBuf body = request.content();
-                if (MessageHeader.isPresent(body)) {
-                    MessageHeader.readFormat(body);
-                }
-                return messageFormat.decodeRequest(body);
+                return decodeMessage(messageFormat, request.content().slice());
             }
             Map<?, ?> arguments = GraphSonFormat.decodeHttpArguments(request.content());
-            RandomGenerator random = connection.getLane().loop().getRandom();
             return new WireRequest(
-                    new UUID(random.nextLong(), random.nextLong()),
+                    generateRequestId(),
                     Tokens.OPS_EVAL,
                     arguments,
                     request.content().readableBytes());
+        }
+
+        private UUID generateRequestId() {
+            RandomGenerator random = connection.getLane().loop().getRandom();
+            return new UUID(random.nextLong(), random.nextLong());
+        }
+
+        /** Returns the id in a driver's message, by which the driver matches an error to its request. */
+        private @Nullable UUID findRequestId() {
+            WireFormat format = HttpRequestReader.findMessageFormat(request);
+            ByteBuf body = request.content();
+            ByteBuf prefix = body.slice(0, Math.min(body.writerIndex(), MessageHeader.PREFIX_BYTES));
+            try {
+                return format == null ? null : decodeMessage(format, prefix).id();
+            } catch (MalformedRequestException e) {
+                return e.getRequestId();
+            }
         }
 
         private void sendFailure(ClientError error) {
             sendResponse(
                     path.startsWith(ADMIN_PREFIX)
                             ? HttpResponses.createTextError(error)
-                            : HttpResponses.createJsonError(error));
+                            : HttpResponses.createJsonError(
+                                    error, Objects.requireNonNullElseGet(findRequestId(), this::generateRequestId)));
         }
 
         private void sendResponse(FullHttpResponse response) {
             boolean keepAlive = HttpUtil.isKeepAlive(request);
             HttpUtil.setKeepAlive(response.headers(), request.protocolVersion(), keepAlive);
-            connection.writeAndTrack(response).thenRun(keepAlive ? this::startNextExchange : context::close);
+            CompletableFuture<Void> written = connection.writeAndTrack(response);
+            if (keepAlive) {
+                written.thenRun(this::startNextExchange);
+            } else {
+                written.runAfterBoth(received.bodyEnd(), context::close);
+            }
         }
 
         private void startNextExchange() {
             requests.remove();
-            FullHttpRequest next = requests.peek();
+            ReceivedRequest next = requests.peek();
             context.channel().config().setAutoRead(requests.size() <= 1);
             if (next != null && context.channel().isActive()) {
                 context.executor().execute(new Exchange(context, next)::start);
@@ -240,7 +247,11 @@ final class HttpHandler extends ChannelInboundHandlerAdapter {
 
         private final class HttpResponder extends Responder {
             HttpResponder(WireFormat format, UUID requestId, boolean asTraversers) {
-                super(format, DriverProfile.fromUserAgent(request.headers().get(HttpHeaderNames.USER_AGENT, ""), false), requestId, asTraversers);
+                super(
+                        format,
+                        DriverProfile.fromUserAgent(request.headers().get(HttpHeaderNames.USER_AGENT, ""), false),
+                        requestId,
+                        asTraversers);
             }
 
             @Override
@@ -260,7 +271,7 @@ final class HttpHandler extends ChannelInboundHandlerAdapter {
 
             @Override
             void sendError(ClientError error) {
-                sendFailure(error);
+                sendResponse(HttpResponses.createJsonError(error, getRequestId()));
             }
         }
     }

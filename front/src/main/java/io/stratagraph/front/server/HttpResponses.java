@@ -9,6 +9,7 @@ import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.handler.codec.http.HttpVersion;
 import java.nio.charset.StandardCharsets;
+import java.util.UUID;
 
 /** Builds complete HTTP responses. */
 final class HttpResponses {
@@ -26,11 +27,12 @@ final class HttpResponses {
         return response;
     }
 
-    static FullHttpResponse createJsonError(ClientError error) {
+    static FullHttpResponse createJsonError(ClientError error, UUID requestId) {
         String body = JsonNodeFactory.instance
                 .objectNode()
                 .put("code", error.code().name())
                 .put("message", error.message())
+                .put("requestId", requestId.toString())
                 .toString();
         return create(error.httpStatus(), "application/json", Unpooled.copiedBuffer(body, StandardCharsets.UTF_8));
     }

@@ -1,9 +1,9 @@
 package io.stratagraph.front.server;
 
-import io.stratagraph.front.server.wire.DriverProfile;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.UnpooledByteBufAllocator;
 import io.netty.buffer.UnpooledHeapByteBuf;
+import io.stratagraph.front.server.wire.DriverProfile;
 import io.stratagraph.front.server.wire.WireFormat;
 import io.stratagraph.front.server.wire.WireResponse;
 import io.stratagraph.model.StratagraphException;
@@ -85,6 +85,10 @@ abstract class Responder {
 
     final ByteBuf encodeStatus(ResponseStatusCode status) {
         return encodeResponse(WireResponse.ofStatus(requestId, status, ""));
+    }
+
+    final UUID getRequestId() {
+        return requestId;
     }
 
     final String getMimeType() {

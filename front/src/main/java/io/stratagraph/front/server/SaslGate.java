@@ -18,65 +18,69 @@ import org.jspecify.annotations.Nullable;
  */
 final class SaslGate {
     private static final int MAX_HELD_REQUESTS = 256;
-    private static final int MAX_HELD_BYTES = 1 << 20;
 
-    private record HeldRequest(WireRequest request, Responder responder) {}
+    private record HeldRequest(Responder responder, Runnable action) {}
 
-    private final ClientConnection connection;
+    private final ConnectionAuthenticator authenticator;
+    private final UnauthenticatedFrameLimiter limiter;
     private final List<HeldRequest> heldRequests = new ArrayList<>();
     private @Nullable Login login;
+    private boolean isVerifying;
 
     /** Creates a gate that is already open if {@code login} is not null. */
-    SaslGate(ClientConnection connection, @Nullable Login login) {
-        this.connection = connection;
+    SaslGate(ConnectionAuthenticator authenticator, UnauthenticatedFrameLimiter limiter, @Nullable Login login) {
+        this.authenticator = authenticator;
+        this.limiter = limiter;
         this.login = login;
     }
 
-    /** Returns whether the user's entry in the user file has changed since this connection authenticated. */
-    boolean isRevoked() {
-        return login != null && !login.isValid();
+    /** Returns null until the connection has authenticated. */
+    @Nullable
+    Login getLogin() {
+        return login;
     }
 
-    void admit(WireRequest request, Responder responder) {
+    /** Returns the handler that bounds the bytes of the held requests. */
+    UnauthenticatedFrameLimiter getLimiter() {
+        return limiter;
+    }
+
+    /** Runs {@code action} once the connection has authenticated, or else sends an error to {@code responder}. */
+    void holdRequest(Responder responder, Runnable action) {
         if (login != null) {
-            connection.getLane().dispatcher().dispatch(connection, login.role(), request, responder);
-        } else if (request.operation().equals(Tokens.OPS_AUTHENTICATION)) {
-            if (heldRequests.isEmpty()) {
-                responder.sendError(ClientError.UNAUTHENTICATED);
-            } else {
-                verifyResponse(request);
-            }
-        } else if (heldRequests.size() >= MAX_HELD_REQUESTS || countHeldBytes() > MAX_HELD_BYTES) {
+            action.run();
+            return;
+        }
+        if (heldRequests.size() >= MAX_HELD_REQUESTS) {
             responder.sendError(ClientError.of(StratagraphException.retryable(
                     "too many requests are already waiting for this connection to authenticate")));
-        } else {
-            heldRequests.add(new HeldRequest(request, responder));
-            if (heldRequests.size() == 1) {
-                responder.send(responder.encodeStatus(ResponseStatusCode.AUTHENTICATE));
-            }
+            return;
+        }
+        heldRequests.add(new HeldRequest(responder, action));
+        if (heldRequests.size() == 1) {
+            authenticator.extendTimeout();
+            responder.send(responder.encodeStatus(ResponseStatusCode.AUTHENTICATE));
         }
     }
 
-    private int countHeldBytes() {
-        return heldRequests.stream()
-                .mapToInt(held -> held.request().byteCount())
-                .sum();
-    }
-
-    private void verifyResponse(WireRequest request) {
+    void verifyResponse(WireRequest request, Responder responder) {
+        if (heldRequests.isEmpty() || isVerifying) {
+            responder.sendError(ClientError.UNAUTHENTICATED);
+            return;
+        }
+        isVerifying = true;
         Credentials credentials = Credentials.fromSaslPlain(request.arguments().get(Tokens.ARGS_SASL));
-        connection.authenticate(credentials).whenComplete((verdict, failure) -> {
-            if (login == null && failure == null) {
-                login = verdict.orElse(null);
-            }
+        authenticator.authenticate(credentials).whenComplete((verdict, failure) -> {
+            isVerifying = false;
             List<HeldRequest> released = List.copyOf(heldRequests);
             heldRequests.clear();
-            for (HeldRequest held : released) {
-                if (login != null) {
-                    admit(held.request(), held.responder());
-                } else {
-                    held.responder().sendError(failure == null ? ClientError.UNAUTHENTICATED : ClientError.of(failure));
-                }
+            if (failure == null && verdict.isPresent()) {
+                login = verdict.get();
+                limiter.liftLimit();
+                released.forEach(held -> held.action().run());
+            } else {
+                ClientError error = failure == null ? ClientError.UNAUTHENTICATED : ClientError.of(failure);
+                released.forEach(held -> held.responder().sendError(error));
             }
         });
     }

@@ -1,13 +1,14 @@
 package io.stratagraph.front.server;
 
-import io.stratagraph.front.server.wire.DriverProfile;
-import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
 import io.netty.channel.ChannelFutureListener;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.handler.codec.TooLongFrameException;
 import io.netty.handler.codec.http.FullHttpRequest;
+import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.websocketx.BinaryWebSocketFrame;
 import io.netty.handler.codec.http.websocketx.CloseWebSocketFrame;
 import io.netty.handler.codec.http.websocketx.PingWebSocketFrame;
@@ -21,6 +22,7 @@ import io.netty.handler.codec.http.websocketx.WebSocketHandshakeException;
 import io.netty.handler.codec.http.websocketx.WebSocketServerHandshaker13;
 import io.stratagraph.front.query.QueryLimits;
 import io.stratagraph.front.server.access.Login;
+import io.stratagraph.front.server.wire.DriverProfile;
 import io.stratagraph.front.server.wire.GraphSonFormat;
 import io.stratagraph.front.server.wire.MalformedRequestException;
 import io.stratagraph.front.server.wire.WireFormat;
@@ -30,7 +32,6 @@ import java.util.Objects;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import org.apache.tinkerpop.gremlin.util.Tokens;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Serves the Gremlin Server protocol on one WebSocket. Requests run concurrently, and reading pauses while the client
@@ -43,27 +44,23 @@ final class WebSocketHandler extends SimpleChannelInboundHandler<WebSocketFrame>
     private static final int MAX_FRAME_BYTES = 2 * QueryLimits.MAX_REQUEST_BYTES;
 
     private static final UUID UNKNOWN_REQUEST_ID = new UUID(0, 0);
+    private static final ClientError TRUNCATED = ClientError.of(
+            StratagraphException.retryable(
+                    "the request was too large to keep until its connection had authenticated; send it again, or send a small request first"));
 
     private final ClientConnection connection;
     private final SaslGate gate;
     private final DriverProfile driver;
 
-    private WebSocketHandler(ClientConnection connection, @Nullable Login login, DriverProfile driver) {
+    private WebSocketHandler(ClientConnection connection, SaslGate gate, DriverProfile driver) {
         this.driver = driver;
         this.connection = connection;
-        this.gate = new SaslGate(connection, login);
+        this.gate = gate;
     }
 
-    /**
-     * Answers the handshake and replaces the HTTP handler of {@code context}.
-     *
-     * @param login null if the client has yet to authenticate
-     */
+    /** Answers the handshake and replaces the HTTP handlers of {@code context}. */
     static void upgrade(
-            ChannelHandlerContext context,
-            FullHttpRequest request,
-            ClientConnection connection,
-            @Nullable Login login) {
+            ChannelHandlerContext context, FullHttpRequest request, ClientConnection connection, SaslGate gate) {
         try {
             new Handshaker(request.uri()).handshake(context.channel(), request);
         } catch (WebSocketHandshakeException e) {
@@ -74,8 +71,14 @@ final class WebSocketHandler extends SimpleChannelInboundHandler<WebSocketFrame>
                 .addLast(
                         new FrameBatcher(),
                         new WebSocketFrameAggregator(MAX_FRAME_BYTES),
-                        new WebSocketHandler(connection, login, driver))
-                .remove(context.handler());
+                        new WebSocketHandler(connection, gate, driver))
+                .remove(context.handler())
+                .remove(HttpRequestReader.class);
+        if (gate.getLogin() == null) {
+            String decoderName =
+                    context.pipeline().context(RequestFrameDecoder.class).name();
+            context.pipeline().addBefore(decoderName, null, gate.getLimiter());
+        }
     }
 
     @Override
@@ -92,16 +95,47 @@ final class WebSocketHandler extends SimpleChannelInboundHandler<WebSocketFrame>
     }
 
     private void handleMessage(ChannelHandlerContext context, ByteBuf message, boolean text) {
-        boolean oversized = message.readableBytes() > QueryLimits.MAX_REQUEST_BYTES;
         WireFormat format = MessageHeader.isPresent(message) ? MessageHeader.readFormat(message) : GraphSonFormat.TYPED;
         if (format == null) {
             closeWithStatus(context, WebSocketCloseStatus.INVALID_MESSAGE_TYPE, "use GraphBinary 1 or GraphSON 3");
             return;
         }
+        if (gate.getLogin() == null || gate.getLimiter().isMessageTruncated()) {
+            handleBeforeLogin(context, format, message, text);
+        } else {
+            dispatchMessage(context, format, message, text);
+        }
+    }
+
+    /** Decodes only the start of {@code message}, which suffices to answer it or to verify a password. */
+    private void handleBeforeLogin(ChannelHandlerContext context, WireFormat format, ByteBuf message, boolean text) {
+        UUID requestId;
+        try {
+            WireRequest request = format.decodeRequest(message.slice(
+                    message.readerIndex(), Math.min(message.readableBytes(), MessageHeader.PREFIX_BYTES)));
+            requestId = request.id();
+            if (request.operation().equals(Tokens.OPS_AUTHENTICATION)) {
+                gate.verifyResponse(request, new FrameResponder(format, requestId, false, text));
+                return;
+            }
+        } catch (MalformedRequestException e) {
+            requestId = Objects.requireNonNullElse(e.getRequestId(), UNKNOWN_REQUEST_ID);
+        }
+        Responder responder = new FrameResponder(format, requestId, false, text);
+        if (gate.getLimiter().isMessageTruncated()) {
+            gate.holdRequest(responder, () -> responder.sendError(TRUNCATED));
+        } else {
+            ByteBuf copy = Unpooled.wrappedBuffer(ByteBufUtil.getBytes(message));
+            gate.holdRequest(responder, () -> dispatchMessage(context, format, copy, text));
+        }
+    }
+
+    private void dispatchMessage(ChannelHandlerContext context, WireFormat format, ByteBuf message, boolean text) {
+        boolean oversized = message.readableBytes() > QueryLimits.MAX_REQUEST_BYTES;
         WireRequest request;
         try {
             // Decoding a prefix of an oversized message fails, but finds the request id.
-            request = format.decodeRequest(oversized ? message.readSlice(1_024) : message);
+            request = format.decodeRequest(oversized ? message.readSlice(MessageHeader.PREFIX_BYTES) : message);
         } catch (MalformedRequestException e) {
             new FrameResponder(format, Objects.requireNonNullElse(e.getRequestId(), UNKNOWN_REQUEST_ID), false, text)
                     .sendError(ClientError.of(
@@ -110,12 +144,13 @@ final class WebSocketHandler extends SimpleChannelInboundHandler<WebSocketFrame>
         }
         boolean bytecode = request.operation().equals(Tokens.OPS_BYTECODE);
         Responder responder = new FrameResponder(format, request.id(), bytecode, text);
-        if (gate.isRevoked()) {
+        Login login = Objects.requireNonNull(gate.getLogin());
+        if (!login.isValid()) {
             // The Java driver cannot answer a second challenge, but it authenticates again on a new connection.
             responder.sendError(ClientError.UNAUTHENTICATED);
             closeWithStatus(context, WebSocketCloseStatus.POLICY_VIOLATION, "the user was changed or removed");
         } else {
-            gate.admit(request, responder);
+            connection.getLane().dispatcher().dispatch(connection, login.role(), request, responder);
         }
     }
 

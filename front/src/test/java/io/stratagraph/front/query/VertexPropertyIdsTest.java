@@ -1,13 +1,13 @@
 package io.stratagraph.front.query;
 
-import io.stratagraph.model.ElementId;
-import java.util.Map;
-import io.stratagraph.model.graph.PropertyValue;
-import io.stratagraph.model.Slots;
-import org.junit.jupiter.api.Test;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.stratagraph.model.ElementId;
+import io.stratagraph.model.Slots;
+import io.stratagraph.model.graph.PropertyValue;
+import java.util.Map;
 import java.util.Random;
+import org.junit.jupiter.api.Test;
 
 class VertexPropertyIdsTest {
     private static final String KEY = "k";
@@ -20,14 +20,16 @@ class VertexPropertyIdsTest {
             ElementId vertex = ElementId.of(random.nextLong());
             int index = random.nextInt(1 << random.nextInt(24));
             long wideId = Slots.hash(vertex.getHash() + Slots.hash(new byte[] {'k'}, 0, 1) + index) >>> 1;
-            assertThat(VertexPropertyIds.getId(vertex, KEY, index, PropertyValue.of(1))).isEqualTo(wideId >> 10);
+            assertThat(VertexPropertyIds.getId(vertex, KEY, index, PropertyValue.of(1)))
+                    .isEqualTo(wideId >> 10);
             assertThat(getIdOfStored(vertex, wideId)).isEqualTo(wideId < 1L << 53 ? wideId : wideId >> 10);
         }
     }
 
     @Test
     void keepsSuppliedIds() {
-        random.longs(10_000).forEach(id -> assertThat(getIdOfStored(ElementId.of("v"), id)).isEqualTo(id));
+        random.longs(10_000)
+                .forEach(id -> assertThat(getIdOfStored(ElementId.of("v"), id)).isEqualTo(id));
     }
 
     private static Object getIdOfStored(ElementId vertex, long storedId) {

@@ -1,10 +1,10 @@
 package io.stratagraph.front.server.wire;
 
-import java.math.BigInteger;
-import java.time.OffsetDateTime;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import java.io.IOException;
+import java.math.BigInteger;
+import java.time.OffsetDateTime;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;

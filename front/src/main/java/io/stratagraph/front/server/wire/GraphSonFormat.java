@@ -45,7 +45,8 @@ public final class GraphSonFormat implements WireFormat {
     private static final int REQUEST_ID_SEARCH_BYTES = 512;
 
     public static final GraphSonFormat TYPED = new GraphSonFormat(MIME_TYPE, createMapper(TypeInfo.PARTIAL_TYPES));
-    static final GraphSonFormat UNTYPED = new GraphSonFormat(UNTYPED_MIME_TYPE, createMapper(TypeInfo.NO_TYPES).registerModule(GraphSonModules.createPlainJsonModule()));
+    static final GraphSonFormat UNTYPED = new GraphSonFormat(
+            UNTYPED_MIME_TYPE, createMapper(TypeInfo.NO_TYPES).registerModule(GraphSonModules.createPlainJsonModule()));
 
     private static final ObjectMapper DATE_ONLY_MAPPER =
             createMapper(TypeInfo.PARTIAL_TYPES).registerModule(GraphSonModules.createDateOnlyModule());
@@ -69,7 +70,8 @@ public final class GraphSonFormat implements WireFormat {
                 .addRegistry(TinkerIoRegistryV3.instance())
                 .create()
                 .createMapper()
-                .registerModule(new RestrictedGraphSonModule()).registerModule(GraphSonModules.createRequestDateModule());
+                .registerModule(new RestrictedGraphSonModule())
+                .registerModule(GraphSonModules.createRequestDateModule());
     }
 
     @Override

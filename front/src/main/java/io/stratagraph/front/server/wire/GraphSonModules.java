@@ -1,29 +1,29 @@
 package io.stratagraph.front.server.wire;
 
-import java.util.Base64;
-import org.apache.tinkerpop.gremlin.process.traversal.step.util.BulkSet;
-import java.nio.ByteBuffer;
-import java.util.Date;
-import org.apache.tinkerpop.shaded.jackson.databind.DeserializationContext;
-import java.util.function.Function;
+import io.stratagraph.model.value.Dates;
 import java.io.IOException;
-import org.jspecify.annotations.Nullable;
-import java.time.OffsetDateTime;
-import org.apache.tinkerpop.shaded.jackson.databind.module.SimpleModule;
+import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.sql.Timestamp;
+import java.time.OffsetDateTime;
 import java.time.temporal.Temporal;
-import io.stratagraph.model.value.Dates;
+import java.util.Base64;
+import java.util.Date;
+import java.util.function.Function;
+import org.apache.tinkerpop.gremlin.process.traversal.step.util.BulkSet;
 import org.apache.tinkerpop.shaded.jackson.core.JsonGenerator;
 import org.apache.tinkerpop.shaded.jackson.core.JsonParser;
 import org.apache.tinkerpop.shaded.jackson.databind.BeanDescription;
 import org.apache.tinkerpop.shaded.jackson.databind.DeserializationConfig;
+import org.apache.tinkerpop.shaded.jackson.databind.DeserializationContext;
 import org.apache.tinkerpop.shaded.jackson.databind.JsonDeserializer;
 import org.apache.tinkerpop.shaded.jackson.databind.JsonSerializer;
 import org.apache.tinkerpop.shaded.jackson.databind.SerializerProvider;
 import org.apache.tinkerpop.shaded.jackson.databind.deser.BeanDeserializerModifier;
 import org.apache.tinkerpop.shaded.jackson.databind.deser.std.DelegatingDeserializer;
 import org.apache.tinkerpop.shaded.jackson.databind.jsontype.TypeSerializer;
+import org.apache.tinkerpop.shaded.jackson.databind.module.SimpleModule;
+import org.jspecify.annotations.Nullable;
 
 /** Jackson modules that change how TinkerPop's GraphSON mapper reads and writes some types. */
 final class GraphSonModules {
@@ -82,7 +82,9 @@ final class GraphSonModules {
         return switch (key) {
             case Date date -> Dates.toOffsetDateTime(date).toString();
             case ByteBuffer bytes ->
-                StandardCharsets.US_ASCII.decode(Base64.getEncoder().encode(bytes.duplicate())).toString();
+                StandardCharsets.US_ASCII
+                        .decode(Base64.getEncoder().encode(bytes.duplicate()))
+                        .toString();
             default -> key.toString();
         };
     }

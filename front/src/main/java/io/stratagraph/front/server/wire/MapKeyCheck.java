@@ -1,29 +1,29 @@
 package io.stratagraph.front.server.wire;
 
-import java.util.Arrays;
+import io.stratagraph.model.StratagraphException;
+import io.stratagraph.model.value.Dates;
 import java.math.BigDecimal;
 import java.math.BigInteger;
-import org.apache.tinkerpop.gremlin.process.traversal.step.util.BulkSet;
-import java.time.temporal.ChronoUnit;
-import java.util.Collection;
-import java.util.stream.Collectors;
-import java.util.HashMap;
 import java.time.Instant;
+import java.time.OffsetDateTime;
+import java.time.temporal.ChronoUnit;
+import java.util.Arrays;
+import java.util.Collection;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import org.jspecify.annotations.Nullable;
-import java.time.OffsetDateTime;
 import java.util.Optional;
 import java.util.Set;
-import io.stratagraph.model.StratagraphException;
-import org.apache.tinkerpop.gremlin.process.traversal.Traverser;
-import org.apache.tinkerpop.gremlin.process.traversal.step.util.Tree;
 import java.util.UUID;
 import java.util.function.UnaryOperator;
-import org.apache.tinkerpop.gremlin.structure.VertexProperty;
-import io.stratagraph.model.value.Dates;
-import org.apache.tinkerpop.gremlin.structure.Property;
+import java.util.stream.Collectors;
+import org.apache.tinkerpop.gremlin.process.traversal.Traverser;
+import org.apache.tinkerpop.gremlin.process.traversal.step.util.BulkSet;
+import org.apache.tinkerpop.gremlin.process.traversal.step.util.Tree;
 import org.apache.tinkerpop.gremlin.structure.Element;
+import org.apache.tinkerpop.gremlin.structure.Property;
+import org.apache.tinkerpop.gremlin.structure.VertexProperty;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Refuses results with a map of which the client would silently lose an entry, because two keys that Gremlin keeps apart,
@@ -79,9 +79,12 @@ final class MapKeyCheck {
             case OffsetDateTime date ->
                 driver.readsOffsetDateTime() ? date.toInstant().truncatedTo(ChronoUnit.MICROS) : WireDates.toDate(date);
             case Map<?, ?> map -> toPythonKey(map.entrySet(), driver, isBinary);
-            case Map.Entry<?, ?> entry -> toPythonKey(Arrays.asList(entry.getKey(), entry.getValue()), driver, isBinary);
+            case Map.Entry<?, ?> entry ->
+                toPythonKey(Arrays.asList(entry.getKey(), entry.getValue()), driver, isBinary);
             case Collection<?> items -> {
-                List<Object> keys = items.stream().map(item -> toPythonKey(item, driver, isBinary)).toList();
+                List<Object> keys = items.stream()
+                        .map(item -> toPythonKey(item, driver, isBinary))
+                        .toList();
                 yield items instanceof Set ? Set.copyOf(keys) : keys;
             }
             default -> key;
@@ -96,7 +99,9 @@ final class MapKeyCheck {
             case List<?> items ->
                 items.stream()
                         .map(item -> toGoKey(item, driver))
-                        .map(item -> item instanceof Number ? item.toString().replaceFirst("\\.0$", "") : GraphSonModules.toJsonName(item))
+                        .map(item -> item instanceof Number
+                                ? item.toString().replaceFirst("\\.0$", "")
+                                : GraphSonModules.toJsonName(item))
                         .collect(Collectors.joining(" ", "[", "]"));
             default -> key;
         };

@@ -1,14 +1,14 @@
 package io.stratagraph.front.server.wire;
 
-import java.util.Date;
+import java.sql.Timestamp;
 import java.time.Instant;
 import java.time.LocalDate;
 import java.time.LocalDateTime;
-import org.jspecify.annotations.Nullable;
 import java.time.OffsetDateTime;
 import java.time.ZoneOffset;
 import java.time.ZonedDateTime;
-import java.sql.Timestamp;
+import java.util.Date;
+import org.jspecify.annotations.Nullable;
 
 /** Converts between the date types of the drivers and the two of a query, {@link Date} and {@link OffsetDateTime}. */
 final class WireDates {

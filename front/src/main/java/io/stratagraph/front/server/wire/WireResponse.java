@@ -19,7 +19,8 @@ public record WireResponse(
         String message,
         Map<String, Object> attributes,
         @Nullable List<?> results,
-        boolean asTraversers, DriverProfile driver) {
+        boolean asTraversers,
+        DriverProfile driver) {
 
     public static WireResponse ofStatus(@Nullable UUID requestId, ResponseStatusCode status, String message) {
         return new WireResponse(requestId, status, message, Map.of(), null, false, DriverProfile.UNKNOWN);

@@ -1,7 +1,6 @@
 package io.stratagraph.front.tinkerpop.structure;
 
 import io.stratagraph.front.query.VertexPropertyIds;
-import io.stratagraph.front.query.DetachedElements;
 import io.stratagraph.model.graph.PropertyValue;
 import java.util.ArrayList;
 import java.util.Iterator;

@@ -1,42 +1,43 @@
 package io.stratagraph.front.server.wire;
 
-import java.math.BigDecimal;
-import java.math.BigInteger;
-import org.apache.tinkerpop.gremlin.process.traversal.step.util.BulkSet;
-import io.netty.buffer.ByteBuf;
-import io.netty.buffer.ByteBufUtil;
-import java.nio.ByteBuffer;
-import org.junit.jupiter.params.provider.CsvSource;
-import java.util.Date;
-import org.apache.tinkerpop.gremlin.structure.util.detached.DetachedVertex;
-import org.apache.tinkerpop.gremlin.structure.util.detached.DetachedVertexProperty;
-import org.junit.jupiter.params.provider.EnumSource;
-import java.util.HashMap;
-import java.util.HashSet;
-import java.io.IOException;
-import java.time.Instant;
-import java.util.List;
-import java.util.Map;
-import java.time.OffsetDateTime;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.apache.tinkerpop.gremlin.structure.util.reference.ReferenceVertex;
-import org.apache.tinkerpop.gremlin.util.message.ResponseStatusCode;
-import java.util.Set;
-import org.junit.jupiter.api.Test;
-import java.util.UUID;
-import io.netty.buffer.Unpooled;
-import org.apache.tinkerpop.gremlin.structure.Vertex;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import io.stratagraph.front.server.wire.WireFormatTest.Format;
-import java.sql.Timestamp;
-import java.time.ZoneId;
-import java.util.Random;
+
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
-import org.apache.tinkerpop.gremlin.structure.T;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
+import io.stratagraph.front.server.wire.WireFormatTest.Format;
+import java.io.IOException;
+import java.math.BigDecimal;
+import java.math.BigInteger;
+import java.nio.ByteBuffer;
+import java.sql.Timestamp;
+import java.time.Instant;
+import java.time.OffsetDateTime;
+import java.time.ZoneId;
+import java.util.Date;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.Set;
+import java.util.UUID;
+import org.apache.tinkerpop.gremlin.process.traversal.step.util.BulkSet;
 import org.apache.tinkerpop.gremlin.structure.Direction;
+import org.apache.tinkerpop.gremlin.structure.T;
+import org.apache.tinkerpop.gremlin.structure.Vertex;
+import org.apache.tinkerpop.gremlin.structure.util.detached.DetachedVertex;
+import org.apache.tinkerpop.gremlin.structure.util.detached.DetachedVertexProperty;
+import org.apache.tinkerpop.gremlin.structure.util.reference.ReferenceVertex;
+import org.apache.tinkerpop.gremlin.util.message.ResponseStatusCode;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.MethodSource;
 
 /** The form in which values reach each driver. The user agents are those of the stock drivers. */
@@ -50,13 +51,18 @@ class DriverValuesTest {
         ByteBuf message = Unpooled.buffer();
         DriverProfile driver = DriverProfile.fromUserAgent(userAgent, true);
         format.encodeResponse(
-                WireResponse.ofResults(new UUID(0, 1), ResponseStatusCode.SUCCESS, List.of(result), false, driver), message);
+                WireResponse.ofResults(new UUID(0, 1), ResponseStatusCode.SUCCESS, List.of(result), false, driver),
+                message);
         return message;
     }
 
     private static Object transferResult(Format format, String userAgent, Object result) throws IOException {
         ByteBuf message = encodeResult(format.getFormat(), userAgent, result);
-        return ((List<?>) format.createStockSerializer().deserializeResponse(message).getResult().getData()).getFirst();
+        return ((List<?>) format.createStockSerializer()
+                        .deserializeResponse(message)
+                        .getResult()
+                        .getData())
+                .getFirst();
     }
 
     private static JsonNode toPlainJson(Object result) throws IOException {
@@ -69,7 +75,11 @@ class DriverValuesTest {
         return DetachedVertex.build()
                 .setId(1L)
                 .setLabel("account")
-                .addProperty(DetachedVertexProperty.build().setId(2L).setLabel("key").setValue(value).create())
+                .addProperty(DetachedVertexProperty.build()
+                        .setId(2L)
+                        .setLabel("key")
+                        .setValue(value)
+                        .create())
                 .create();
     }
 
@@ -120,14 +130,34 @@ class DriverValuesTest {
         assertThat(toPlainJson(items)).hasToString("[7,7,9]");
         assertThat(toPlainJson(Map.of(DATE, DATE)))
                 .hasToString("{\"2024-01-31T08:30:00.123Z\":\"2024-01-31T08:30:00.123Z\"}");
-        assertThat(toPlainJson(Map.of(ByteBuffer.wrap(new byte[] {65, 66, 67}), 1))).hasToString("{\"QUJD\":1}");
+        assertThat(toPlainJson(Map.of(ByteBuffer.wrap(new byte[] {65, 66, 67}), 1)))
+                .hasToString("{\"QUJD\":1}");
     }
 
     @Test
     void refusesAPlainJsonMapExactlyIfTwoKeysHaveOneName() throws IOException {
-        List<Object> keys = List.of(1, 1L, "1", '1', 1.0, 1f, "1.0", BigDecimal.ONE, true, "true", T.id, "id",
-                Direction.IN, "IN", List.of(1), List.of("1"), DATE, DATE_TIME, DATE.toInstant().toString(),
-                new ReferenceVertex(1L), new ReferenceVertex("1"));
+        List<Object> keys = List.of(
+                1,
+                1L,
+                "1",
+                '1',
+                1.0,
+                1f,
+                "1.0",
+                BigDecimal.ONE,
+                true,
+                "true",
+                T.id,
+                "id",
+                Direction.IN,
+                "IN",
+                List.of(1),
+                List.of("1"),
+                DATE,
+                DATE_TIME,
+                DATE.toInstant().toString(),
+                new ReferenceVertex(1L),
+                new ReferenceVertex("1"));
         Random random = new Random(1);
         for (int round = 0; round < 500; round++) {
             Map<Object, Integer> map = new HashMap<>();
@@ -167,7 +197,8 @@ class DriverValuesTest {
                         .hasMessageStartingWith("INVALID_REQUEST: a map in the results has the distinct keys");
             }
             assertThat(transferResult(format, userAgent, distinct)).isEqualTo(distinct);
-            assertThat(transferResult(format, "app Gremlin-Java.3.8.1", colliding)).isEqualTo(colliding);
+            assertThat(transferResult(format, "app Gremlin-Java.3.8.1", colliding))
+                    .isEqualTo(colliding);
         }
     }
 

@@ -129,7 +129,10 @@ class WireFormatTest {
     void encodesWhatTheStockSerializerDecodes(Format format) throws IOException {
         ByteBuf message = Unpooled.buffer();
         format.getFormat()
-                .encodeResponse(WireResponse.ofResults(REQUEST_ID, ResponseStatusCode.SUCCESS, VALUES, false, DriverProfile.UNKNOWN), message);
+                .encodeResponse(
+                        WireResponse.ofResults(
+                                REQUEST_ID, ResponseStatusCode.SUCCESS, VALUES, false, DriverProfile.UNKNOWN),
+                        message);
         assertThat(format.createStockSerializer()
                         .deserializeResponse(message)
                         .getResult()

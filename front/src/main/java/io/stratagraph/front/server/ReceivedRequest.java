@@ -1,0 +1,19 @@
+package io.stratagraph.front.server;
+
+import io.netty.handler.codec.http.FullHttpRequest;
+import io.stratagraph.front.server.access.Login;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * An HTTP request whose headers have been checked.
+ *
+ * @param message with a {@code refusal}, holds at most the start of the body; needs no release
+ * @param login null with a {@code refusal}, and for a WebSocket handshake that leaves authentication to SASL
+ * @param bodyEnd completes when the client sends no more of the body. Closing earlier could lose the response.
+ */
+record ReceivedRequest(
+        FullHttpRequest message,
+        @Nullable Login login,
+        @Nullable ClientError refusal,
+        CompletableFuture<Void> bodyEnd) {}
