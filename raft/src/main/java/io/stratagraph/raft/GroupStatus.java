@@ -9,7 +9,6 @@ import org.jspecify.annotations.Nullable;
  * @param configurationIndex log index of the entry that set {@code configuration}; committed if at most {@code
  *     commitIndex}
  * @param followers the other members, on the leader only
- * @param awaitedVoters without a leader, the voters that did not answer this replica's last pre-vote
  */
 public record GroupStatus(
         int groupId,
@@ -22,8 +21,7 @@ public record GroupStatus(
         long appliedIndex,
         GroupConfiguration configuration,
         long configurationIndex,
-        List<Follower> followers,
-        List<String> awaitedVoters) {
+        List<Follower> followers) {
 
     /**
      * The leader's view of another member.

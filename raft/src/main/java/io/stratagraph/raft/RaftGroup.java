@@ -43,10 +43,21 @@ public interface RaftGroup {
     /** Returns false while the replica is recovering: its disk may be old, so it counts toward no majority. */
     boolean isActive();
 
+    /** Returns the random id that distinguishes this replica from those of other processes of the node. */
+    long getIncarnation();
+
+    /** Returns the index of the entry that made this replica active, or 0 while it is recovering. */
+    long getActivationIndex();
+
+    /** Returns what the whole log, committed or not, lists for {@code nodeName}. */
+    ListedIncarnation getListedIncarnation(String nodeName);
+
     /** Returns the newest configuration in the log, which may be uncommitted. */
     GroupConfiguration getConfiguration();
 
     GroupStatus getStatus();
+
+    ReplicaCondition getCondition();
 
     /**
      * Adds a replica that receives the log without voting. Like the other membership changes, it needs a ready leader
@@ -75,10 +86,24 @@ public interface RaftGroup {
     void stopCampaigning();
 
     /**
-     * Declares a voter lost for good, so that a unanimous election does not wait for it. Call it on every surviving
-     * replica, and again after a restart. It loses writes if a majority of the voters were lost or had old disks. If
-     * the remaining voters are no majority, the winner removes the waived ones from the configuration. The waiver ends
-     * when the voter answers again or leaves the configuration.
+     * Declares a voter lost for good, so that no unanimous election waits for it while it is silent. Call it on every
+     * surviving replica, and again after a restart. The configuration stays, and the group elects no leader if the lost
+     * and the empty voters are a majority.
      */
-    void waiveVoter(String nodeName);
+    void declareVoterLost(String nodeName);
+
+    /**
+     * Makes this replica campaign once for the first term of {@code epoch}, with its own log as the group's history and
+     * {@code survivors}, which include it, as the only members. Entries that it lacks are lost, even committed ones. Has
+     * no effect if {@code survivors} is outdated, if one of them has a leader, or if an omitted voter is not silent.
+     *
+     * @param epoch above every epoch that the group has had
+     */
+    void acceptDataLoss(Survivors survivors, long epoch);
+
+    /**
+     * Like {@link #declareVoterLost}, but only for three seconds, and only for an election among exactly {@code
+     * survivors}. It never lets empty replicas create the group.
+     */
+    void waiveVoter(String nodeName, Survivors survivors);
 }

@@ -33,8 +33,8 @@ public interface RaftHost extends AutoCloseable {
      * this method returns.
      *
      * @param initialVoters the voters with which the group was created, in the same order on every node; the first one
-     *     wins the first election. It is used only while the log is empty, and only if the log of every listed node is
-     *     empty too, so an outdated list is harmless. Pass an empty list on a node that joins an existing group.
+     *     wins the first election. It is used only while the log is empty. If the log of every listed node is empty,
+     *     they create the group, so pass an empty list as soon as the group is known to exist.
      */
     RaftGroup openGroup(int groupId, List<String> initialVoters, StateMachine stateMachine);
 

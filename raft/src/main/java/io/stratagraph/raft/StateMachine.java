@@ -54,7 +54,7 @@ public interface StateMachine {
      * Discards the whole state, in memory too, and starts to replace it with the state as of log {@code index}. No
      * entry is applied until the sink has finished. A sink may be abandoned at any point; the next call of this method
      * then replaces it. After a crash before {@link SnapshotSink#finish} completes, the state must be the old one, the
-     * empty one or the new one.
+     * empty one or the new one. A sink for {@code index} 0 receives no chunk, and yields the empty state.
      */
     SnapshotSink installSnapshot(long index);
 

@@ -8,6 +8,7 @@ import io.stratagraph.simulation.SimulatedNode;
 import io.stratagraph.simulation.Simulation;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
@@ -165,24 +166,21 @@ class RaftHostTest {
         getMember(1).start();
         simulation.runFor(Duration.ofSeconds(10));
         assertThat(cluster.findLeader(0)).isEmpty();
-        assertThat(getMember(0).getGroup(0).getStatus().awaitedVoters()).containsExactly("node-2");
-
-        getMember(0).getGroup(0).waiveVoter("node-2");
-        getMember(1).getGroup(0).waiveVoter("node-2");
+        getMember(0).getGroup(0).declareVoterLost("node-2");
+        getMember(1).getGroup(0).declareVoterLost("node-2");
         cluster.replicateCommands(0, 1, 10);
         assertThat(getMember(0).getGroup(0).getConfiguration().voters()).hasSize(3);
     }
 
     @Test
-    void removesWaivedMajorityFromConfiguration() {
+    void removesLostMajorityFromConfiguration() {
         startCluster(1, 3, 3, 1);
         cluster.replicateCommands(0, 5, 10);
         getMember(0).node.crash();
         getMember(1).node.crash();
         RaftGroup survivor = getMember(2).getGroup(0);
         simulation.runFor(Duration.ofSeconds(5));
-        survivor.waiveVoter("node-0");
-        survivor.waiveVoter("node-1");
+        survivor.acceptDataLoss(new Survivors(survivor.getTerm(), Map.of("node-2", survivor.getIncarnation())), 1);
         cluster.replicateCommands(0, 1, 10);
         assertThat(survivor.getConfiguration().voters()).containsExactly("node-2");
     }

@@ -2,6 +2,7 @@ package io.stratagraph.simulation;
 
 import io.stratagraph.runtime.Disk;
 import io.stratagraph.runtime.DiskFile;
+import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.NoSuchFileException;
 import java.util.ArrayDeque;
@@ -63,7 +64,9 @@ final class SimulatedDisk implements Disk {
         pendingSyncs.add(() -> {
             volume.getDirectory().markDurable(directoryNumber);
             syncFile.run();
-            future.complete(null);
+            if (!loop.isStopped()) {
+                future.complete(null);
+            }
         });
         loop.post(node.drawSyncNanos(), () -> pendingSyncs.remove().run());
         return future;
@@ -140,7 +143,15 @@ final class SimulatedDisk implements Disk {
         public CompletableFuture<Void> sync() {
             checkOpen();
             long changeCount = inode.getChangeCount();
-            return syncDirectoryAnd(() -> inode.markDurable(changeCount));
+            return syncDirectoryAnd(() -> {
+                if (node.isSyncFailing()) {
+                    inode.discardUnsyncedChanges();
+                    IOException cause = new IOException("Input/output error");
+                    node.fail("Cannot sync a file: " + cause.getMessage(), cause);
+                } else {
+                    inode.markDurable(changeCount);
+                }
+            });
         }
 
         @Override

@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * One file as the page cache and as the device hold it.
  *
- * <p>Invariant: {@code cached} equals {@code durable} with {@code unsyncedChanges} applied in order.
+ * <p>Invariant: {@code cached} equals {@code durable} with {@code unsyncedChanges} applied in order, except in the ranges that {@link #discardUnsyncedChanges} left in the page cache.
  */
 final class SimulatedInode {
     private static final int SECTOR_BYTES = 512;
@@ -60,6 +60,11 @@ final class SimulatedInode {
         while (changeCount - unsyncedChanges.size() < syncedCount) {
             unsyncedChanges.remove().applyTo(durable);
         }
+    }
+
+    /** Acts like Linux after a failed sync: the pages stay readable, but count as clean and are never written. */
+    void discardUnsyncedChanges() {
+        unsyncedChanges.clear();
     }
 
     /** Keeps nothing, everything or a random share of the unsynced writes; each sector keeps a prefix of its own. */

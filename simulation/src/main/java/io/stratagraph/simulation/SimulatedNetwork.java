@@ -4,6 +4,7 @@ import io.stratagraph.runtime.Cancellable;
 import io.stratagraph.runtime.NodeAddress;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -22,12 +23,18 @@ public final class SimulatedNetwork {
         boolean intercept(SimulatedMessage message);
     }
 
-    private record Link(String source, String target) {}
+    private record Link(SimulatedNode source, SimulatedNode target) {}
+
+    private record Route(SimulatedNode source, NodeAddress address) {}
 
     private final Scheduler scheduler;
     private final RandomGenerator random;
     private final Map<NodeAddress, SimulatedNode> nodes = new LinkedHashMap<>();
+
+    /** Like {@code routes}, hashed by identity and therefore never iterated. */
     private final Set<Link> blockedLinks = new HashSet<>();
+
+    private final Map<Route, SimulatedNode> routes = new HashMap<>();
     private final List<Interceptor> interceptors = new CopyOnWriteArrayList<>();
 
     private NetworkConditions conditions = NetworkConditions.RELIABLE;
@@ -43,11 +50,11 @@ public final class SimulatedNetwork {
 
     /** Drops what {@code source} sends to {@code target}. */
     public void block(SimulatedNode source, SimulatedNode target) {
-        blockedLinks.add(new Link(source.getName(), target.getName()));
+        blockedLinks.add(new Link(source, target));
     }
 
     public void unblock(SimulatedNode source, SimulatedNode target) {
-        blockedLinks.remove(new Link(source.getName(), target.getName()));
+        blockedLinks.remove(new Link(source, target));
     }
 
     /** Blocks both directions between the two sides. */
@@ -64,6 +71,11 @@ public final class SimulatedNetwork {
     public void isolate(SimulatedNode node) {
         partition(List.of(node), nodes.values());
         unblock(node, node);
+    }
+
+    /** Makes the new connections of {@code sources} to the address of {@code target} reach that machine. */
+    public void routeAddress(Collection<SimulatedNode> sources, SimulatedNode target) {
+        sources.forEach(source -> routes.put(new Route(source, target.getAddress()), target));
     }
 
     /** Unblocks every link. Conditions and interceptors stay. */
@@ -84,8 +96,8 @@ public final class SimulatedNetwork {
     }
 
     @Nullable
-    SimulatedNode findNode(NodeAddress address) {
-        return nodes.get(address);
+    SimulatedNode findNode(SimulatedNode source, NodeAddress address) {
+        return routes.getOrDefault(new Route(source, address), nodes.get(address));
     }
 
     /** Sends one frame. Its messages arrive together and after {@code previousArrivalNanos}; returns their arrival time. */
@@ -129,7 +141,7 @@ public final class SimulatedNetwork {
     }
 
     private boolean isBlocked(SimulatedNode source, SimulatedNode target) {
-        return !blockedLinks.isEmpty() && blockedLinks.contains(new Link(source.getName(), target.getName()));
+        return !blockedLinks.isEmpty() && blockedLinks.contains(new Link(source, target));
     }
 
     private void deliverLate(SimulatedMessage message, long delayNanos) {

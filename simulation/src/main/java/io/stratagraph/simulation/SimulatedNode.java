@@ -30,6 +30,7 @@ public final class SimulatedNode {
     private @Nullable String expectedFailure;
     private boolean isPoweredOn = true;
     private boolean isDiskFull;
+    private boolean isSyncFailing;
     private long minSyncNanos = 100_000;
     private long maxSyncNanos = 2_000_000;
 
@@ -147,6 +148,11 @@ public final class SimulatedNode {
         isDiskFull = isFull;
     }
 
+    /** While {@code isFailing}, a sync of a file writes nothing, now or later, and takes the node out of service. */
+    public void setSyncFailing(boolean isFailing) {
+        isSyncFailing = isFailing;
+    }
+
     public void setSyncLatency(Duration min, Duration max) {
         minSyncNanos = min.toNanos();
         maxSyncNanos = max.toNanos();
@@ -191,6 +197,10 @@ public final class SimulatedNode {
             fail("Cannot write to the data directory: " + cause.getMessage(), cause);
             throw new UncheckedIOException(cause);
         }
+    }
+
+    boolean isSyncFailing() {
+        return isSyncFailing;
     }
 
     long drawSyncNanos() {

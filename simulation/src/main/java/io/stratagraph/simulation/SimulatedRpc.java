@@ -155,7 +155,7 @@ final class SimulatedRpc implements Rpc {
     private @Nullable SimulatedConnection openConnection(NodeAddress address) {
         SimulatedConnection connection = outbound.get(address);
         if (connection == null) {
-            SimulatedNode target = simulation.getNetwork().findNode(address);
+            SimulatedNode target = simulation.getNetwork().findNode(node, address);
             if (target == null) {
                 return null;
             }

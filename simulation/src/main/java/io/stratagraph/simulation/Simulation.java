@@ -48,6 +48,14 @@ public final class Simulation {
         return node;
     }
 
+    /**
+     * Adds a stopped machine with an empty disk, and with the name and address of {@code original}, so that one node can
+     * have two processes. It receives no connection until {@link SimulatedNetwork#routeAddress} says so.
+     */
+    public SimulatedNode addReplacement(SimulatedNode original) {
+        return new SimulatedNode(this, original.getAddress(), random.split());
+    }
+
     public SimulatedNetwork getNetwork() {
         return network;
     }

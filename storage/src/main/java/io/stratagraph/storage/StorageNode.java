@@ -15,6 +15,7 @@ import io.stratagraph.storage.partition.PartitionHost;
 import io.stratagraph.storage.partition.PartitionKeys;
 import io.stratagraph.storage.partition.PartitionOptions;
 import io.stratagraph.storage.placement.PlacementAgent;
+import io.stratagraph.storage.placement.WaiverService;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -67,6 +68,7 @@ public final class StorageNode implements AutoCloseable {
         this.metadata =
                 new MetadataService(runtime, view, raftHost, store, PartitionKeys.getMetadataPrefix(), rebuildDelay);
         this.placement = new PlacementAgent(runtime.getLoop(), view, raftHost, partitions::getRequestCount);
+        new WaiverService(config.name(), raftHost).registerHandlers(runtime.getRpc());
     }
 
     /** Joins the cluster. Data partitions open when the first cluster map arrives. */

@@ -5,11 +5,12 @@ import picocli.CommandLine.Command;
 /** Groups the commands that act on a whole cluster. */
 @Command(
         name = "cluster",
-        description = "Start, extend, stop or inspect a cluster.",
+        description = "Start, extend, stop, inspect or recover a cluster.",
         subcommands = {
             ClusterStartCommand.class,
             ClusterAddCommand.class,
             ClusterStopCommand.class,
-            ClusterStatusCommand.class
+            ClusterStatusCommand.class,
+            ClusterRecoverCommand.class
         })
 public final class ClusterCommand {}

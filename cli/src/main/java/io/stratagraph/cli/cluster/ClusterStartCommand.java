@@ -84,11 +84,11 @@ final class ClusterStartCommand implements Callable<Integer> {
         SchemaSpec schema = schemaFile == null ? null : SchemaFile.read(schemaFile);
         LocalCluster cluster;
         if (nodeName != null) {
-            cluster = LocalCluster.open(directory);
+            cluster = openCluster();
             cluster.startNode(nodeName);
         } else if (LocalCluster.exists(directory)) {
             output.printProgress("Starting the nodes of " + directory + " that are down");
-            cluster = LocalCluster.open(directory).start();
+            cluster = openCluster().start();
         } else {
             cluster = startNewCluster();
         }
@@ -102,6 +102,14 @@ final class ClusterStartCommand implements Callable<Integer> {
                 Map.of("endpoints", endpoints, "nodes", cluster.getNodes()),
                 nodeName != null ? nodeName + " is ready" : "Ready. Gremlin endpoints: " + String.join(",", endpoints));
         return 0;
+    }
+
+    private LocalCluster openCluster() throws IOException {
+        LocalCluster cluster = LocalCluster.open(directory);
+        return cluster.setStallCheck(() -> cluster.getEndpoints().stream()
+                .limit(1)
+                .map(credentials::createClient)
+                .forEach(RecoveryClient::checkNoDecisionNeeded));
     }
 
     private LocalCluster startNewCluster() throws IOException, InterruptedException {

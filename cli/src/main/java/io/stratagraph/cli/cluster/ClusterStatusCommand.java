@@ -1,18 +1,13 @@
 package io.stratagraph.cli.cluster;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import io.stratagraph.cli.AdminClient;
-import io.stratagraph.cli.EndpointOptions;
 import io.stratagraph.cli.OutputOptions;
 import java.io.IOException;
-import java.nio.file.Path;
 import java.util.Map;
 import java.util.concurrent.Callable;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
-import picocli.CommandLine.Option;
 
 @Command(name = "status", description = "Show nodes, leaders, replicas, index lag and what needs attention.")
 @SuppressWarnings("NullAway.Init")
@@ -20,24 +15,14 @@ final class ClusterStatusCommand implements Callable<Integer> {
     private static final String ROW_FORMAT = "%-12s %-8s %-22s %-9s %7s %8s %9s%n";
 
     @Mixin
-    private EndpointOptions endpoint;
-
-    @Option(
-            names = "--directory",
-            paramLabel = "D",
-            description = "Ask a running front server of this local cluster instead of --endpoint.")
-    private @Nullable Path directory;
+    private FrontSelection front;
 
     @Mixin
     private OutputOptions output;
 
     @Override
     public Integer call() throws IOException {
-        AdminClient client = endpoint.createClient();
-        if (directory != null) {
-            client = client.withEndpoint(LocalCluster.open(directory).findRunningFront(""));
-        }
-        JsonNode status = client.callJson("status", Map.of());
+        JsonNode status = front.createClient().callJson("status", Map.of());
         output.printResult(status, formatStatus(status));
         return 0;
     }

@@ -33,9 +33,16 @@ public final class LocalCluster implements AutoCloseable {
     }
 
     private final Path directory;
+    private Runnable stallCheck = () -> {};
 
     private LocalCluster(Path directory) {
         this.directory = directory;
+    }
+
+    /** Makes every later wait for nodes run {@code check} periodically, which ends the wait by throwing. */
+    LocalCluster setStallCheck(Runnable check) {
+        stallCheck = check;
+        return this;
     }
 
     public static boolean exists(Path directory) {
@@ -106,14 +113,14 @@ public final class LocalCluster implements AutoCloseable {
     /** Starts the nodes that are down and returns when all nodes serve. */
     public LocalCluster start() throws IOException, InterruptedException {
         launchNodes(node -> true);
-        ReadinessWaiter.waitUntilReady(directory, getNodes());
+        ReadinessWaiter.waitUntilReady(directory, getNodes(), stallCheck);
         return this;
     }
 
     /** Starts one node if it is down and returns when it serves. */
     public void startNode(String name) throws IOException, InterruptedException {
         launchNode(name);
-        ReadinessWaiter.waitUntilReady(directory, List.of(getNode(name)));
+        ReadinessWaiter.waitUntilReady(directory, List.of(getNode(name)), stallCheck);
     }
 
     /** Starts the process of one node if it is down, without waiting for it. */

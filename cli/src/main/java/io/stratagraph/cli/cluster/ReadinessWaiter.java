@@ -17,18 +17,25 @@ final class ReadinessWaiter {
     private static final Duration TIMEOUT = Duration.ofMinutes(10);
     private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(2);
     private static final Duration POLL_INTERVAL = Duration.ofMillis(100);
+    private static final Duration STALL_CHECK_INTERVAL = Duration.ofSeconds(5);
     private static final int LOG_TAIL_LINES = 12;
 
     private ReadinessWaiter() {}
 
-    /** Fails with the end of a node's log as soon as that node's process has ended. */
-    static void waitUntilReady(Path directory, List<LocalNode> nodes) throws IOException, InterruptedException {
+    /** Fails with the end of a node's log as soon as that node's process has ended. Runs {@code stallCheck}, which may throw, every few seconds. */
+    static void waitUntilReady(Path directory, List<LocalNode> nodes, Runnable stallCheck)
+            throws IOException, InterruptedException {
         long startNanos = System.nanoTime();
+        long checkNanos = startNanos;
         try (HttpClient http = AdminClient.createHttpBuilder().build()) {
             for (LocalNode node : nodes) {
                 while (!isReady(http, node) && isListed(directory, node)) {
                     Thread.sleep(POLL_INTERVAL);
                     checkRunning(directory, nodes);
+                    if (System.nanoTime() - checkNanos > STALL_CHECK_INTERVAL.toNanos()) {
+                        stallCheck.run();
+                        checkNanos = System.nanoTime();
+                    }
                     if (System.nanoTime() - startNanos > TIMEOUT.toNanos()) {
                         throw createFailure(directory, node, "is not ready after " + TIMEOUT.toMinutes() + " minutes");
                     }

@@ -6,13 +6,16 @@ import io.stratagraph.cli.CommandException;
 import io.stratagraph.cli.EndpointOptions;
 import io.stratagraph.cli.Json;
 import io.stratagraph.cli.OutputOptions;
-import io.stratagraph.cli.Retries;
 import io.stratagraph.cli.cluster.LocalCluster;
+import io.stratagraph.cli.cluster.RecoveryClient;
+import io.stratagraph.model.StratagraphException;
 import io.stratagraph.protocol.cluster.Decommission.State;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -34,10 +37,20 @@ final class NodeDecommissionCommand implements Callable<Integer> {
     /** Long enough for the metadata partition to elect a leader without the node. */
     private static final Duration UNAVAILABLE_TIMEOUT = Duration.ofSeconds(20);
 
-    private record Result(String node, String state, boolean declaredLost) {}
+    /** {@code node} holds all names, separated by commas. */
+    private record Result(String node, String state, boolean declaredLost, List<Integer> recoveredPartitions) {}
 
-    @Parameters(paramLabel = "NAME", description = "The node, as `cluster status` names it.")
-    private String name;
+    @Parameters(
+            paramLabel = "NAME",
+            arity = "1..*",
+            description = "The node, as `cluster status` names it. Name dead nodes together.")
+    private List<String> names;
+
+    @Option(
+            names = "--accept-data-loss",
+            description =
+                    "Required if a partition loses its majority: continue with its running replicas, and lose the acknowledged writes that they lack.")
+    private boolean acceptsDataLoss;
 
     @Mixin
     private EndpointOptions endpoint;
@@ -52,26 +65,43 @@ final class NodeDecommissionCommand implements Callable<Integer> {
     @Mixin
     private OutputOptions output;
 
+    private final List<Integer> recoveredPartitions = new ArrayList<>();
     private String lastProgressLine = "";
 
     @Override
     public Integer call() throws IOException, InterruptedException {
         AdminClient client = endpoint.createClient();
         if (directory != null) {
-            client = client.withEndpoint(LocalCluster.open(directory).findRunningFront(name));
+            client = client.withEndpoint(LocalCluster.open(directory).findRunningFront(names.getFirst()));
         }
+        RecoveryClient recovery = new RecoveryClient(client, names, output::printProgress);
         boolean isLost = false;
-        while (true) {
-            JsonNode progress = pollProgress(client);
-            State state = State.valueOf(progress.path("state").asText());
-            if (state == State.REMOVED) {
-                break;
-            }
-            if (state == State.LOST && !isLost) {
+        for (String name : names) {
+            if (getState(pollProgress(client, recovery, name, acceptsDataLoss)) == State.LOST) {
                 isLost = true;
                 output.printProgress(
                         "%s is down and is declared lost. Acknowledged writes are lost only where a majority of a partition's replicas were lost or have old disks."
                                 .formatted(name));
+            }
+        }
+        for (String name : names) {
+            waitUntilRemoved(client, recovery, name);
+            if (directory != null) {
+                LocalCluster.open(directory).retireNode(name);
+            }
+        }
+        String nodes = String.join(",", names);
+        output.printResult(new Result(nodes, "removed", isLost, recoveredPartitions), "Decommissioned " + nodes);
+        return 0;
+    }
+
+    /** The operator's consent does not cover a majority that fails during the rebuild, which may take hours. */
+    private void waitUntilRemoved(AdminClient client, RecoveryClient recovery, String name)
+            throws IOException, InterruptedException {
+        while (true) {
+            JsonNode progress = pollProgress(client, recovery, name, false);
+            if (getState(progress) == State.REMOVED) {
+                return;
             }
             if (progress.hasNonNull("blocking_reason")) {
                 throw new CommandException(
@@ -83,18 +113,29 @@ final class NodeDecommissionCommand implements Callable<Integer> {
                     .formatted(progress.path("remaining_replica_count").asInt(), name));
             Thread.sleep(POLL_INTERVAL);
         }
-        if (directory != null) {
-            LocalCluster.open(directory).retireNode(name);
-        }
-        output.printResult(new Result(name, "removed", isLost), "Decommissioned " + name);
-        return 0;
     }
 
-    private JsonNode pollProgress(AdminClient client) throws IOException {
-        return Json.MAPPER.readTree(Retries.<byte[]>callWithRetries(
-                UNAVAILABLE_TIMEOUT,
-                failure -> printChangedProgress("Retrying: " + failure.getDetail()),
-                () -> client.call("decommission", name.getBytes(StandardCharsets.UTF_8))));
+    /** Each attempt resumes the node's partitions first, since the cluster declares it lost only while they serve. */
+    private JsonNode pollProgress(AdminClient client, RecoveryClient recovery, String name, boolean mayLoseData)
+            throws IOException, InterruptedException {
+        recoveredPartitions.addAll(recovery.resumePartitions(mayLoseData));
+        long startNanos = System.nanoTime();
+        while (true) {
+            try {
+                return Json.MAPPER.readTree(client.call("decommission", name.getBytes(StandardCharsets.UTF_8)));
+            } catch (StratagraphException e) {
+                if (!e.getCode().isTransient() || System.nanoTime() - startNanos > UNAVAILABLE_TIMEOUT.toNanos()) {
+                    throw e;
+                }
+                printChangedProgress("Retrying: " + e.getDetail());
+            }
+            Thread.sleep(POLL_INTERVAL);
+            recoveredPartitions.addAll(recovery.resumePartitions(mayLoseData));
+        }
+    }
+
+    private static State getState(JsonNode progress) {
+        return State.valueOf(progress.path("state").asText());
     }
 
     private void printChangedProgress(String line) {

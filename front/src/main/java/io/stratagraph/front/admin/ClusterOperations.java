@@ -2,19 +2,31 @@ package io.stratagraph.front.admin;
 
 import io.stratagraph.front.server.AdminOperation;
 import io.stratagraph.front.server.access.Role;
+import io.stratagraph.model.StratagraphException;
 import io.stratagraph.protocol.cluster.ClusterView;
+import io.stratagraph.protocol.cluster.MajorityRecovery;
 import io.stratagraph.protocol.cluster.MetadataProtocol;
+import io.stratagraph.protocol.cluster.Outage;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
-/** Serves {@code cluster status}, and one poll of {@code node decommission}, whose request is a node's name. */
+/** Serves {@code cluster status}, and the polls of {@code cluster recover} and {@code node decommission}. */
 public final class ClusterOperations {
     private ClusterOperations() {}
 
     public static List<AdminOperation> create(ClusterView view) {
         return List.of(
                 JsonOperation.of("status", Role.READ, () -> getStatus(view)),
+                JsonOperation.of(
+                        "outages",
+                        Role.READ,
+                        () -> view.createMajorityRecovery().findOutages()),
+                JsonOperation.of(
+                        "recover",
+                        Role.ADMIN,
+                        MajorityRecovery.Request.class,
+                        request -> view.createMajorityRecovery().poll(request)),
                 JsonOperation.ofRawRequest(
                         "decommission",
                         Role.ADMIN,
@@ -23,8 +35,17 @@ public final class ClusterOperations {
 
     @SuppressWarnings("NullAway") // null is the only value of Void.
     private static CompletableFuture<StatusReport> getStatus(ClusterView view) {
+        CompletableFuture<List<String>> advice = view.createMajorityRecovery()
+                .findOutages()
+                .thenApply(progress -> progress.outages().stream()
+                        .map(Outage::describeWithAdvice)
+                        .toList());
         return view.callMetadataLeader(MetadataProtocol.GET_STATUS, null)
-                .thenApply(status -> StatusReport.create(
-                        status, view.getConfig().metadataVoters().keySet()));
+                .exceptionallyCompose(error -> advice.thenCompose(lines -> CompletableFuture.failedFuture(
+                        lines.isEmpty() ? error : StratagraphException.retryable(String.join("\n", lines)))))
+                .thenCombine(
+                        advice,
+                        (status, lines) -> StatusReport.create(
+                                status, view.getConfig().metadataVoters().keySet(), lines));
     }
 }

@@ -14,7 +14,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
-import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -52,9 +51,10 @@ record StatusReport(
             List<String> activeReplicas,
             List<String> retiring) {}
 
-    static StatusReport create(ClusterStatus status, Set<String> configuredVoters) {
+    /** {@code outageAdvice} describes the partitions that have no leader. */
+    static StatusReport create(ClusterStatus status, Set<String> configuredVoters, List<String> outageAdvice) {
         ClusterMap map = status.map();
-        List<String> attention = new ArrayList<>();
+        List<String> attention = new ArrayList<>(outageAdvice);
         Map<String, NodeStatus> liveStatuses = new HashMap<>();
         List<Node> nodes = new ArrayList<>();
         for (NodeReport report : status.reports()) {
@@ -69,7 +69,7 @@ record StatusReport(
                     "The cluster has no partitions yet. Start all storage and index nodes that --storage and --index count.");
         }
         List<Partition> partitions = map.partitions().stream()
-                .map(placement -> describePartition(placement, liveStatuses, attention))
+                .map(placement -> describePartition(placement, liveStatuses))
                 .toList();
         for (ShardPlacement shard : map.shards()) {
             if (shard.replicas().stream().noneMatch(liveStatuses::containsKey)) {
@@ -77,7 +77,7 @@ record StatusReport(
                         .formatted(shard.id(), shard.replicas()));
             }
         }
-        Partition metadata = describePartition(map.metadata(), liveStatuses, new ArrayList<>());
+        Partition metadata = describePartition(map.metadata(), liveStatuses);
         attention.addAll(new PlacementAdvice(map, liveStatuses.keySet(), configuredVoters).listNotices());
         return new StatusReport(status.metadataLeader(), nodes, metadata, partitions, map.shards(), attention);
     }
@@ -123,33 +123,25 @@ record StatusReport(
         return liveStatus.ready() ? "ready" : "starting";
     }
 
-    private static Partition describePartition(
-            PartitionPlacement placement, Map<String, NodeStatus> liveStatuses, List<String> attention) {
+    private static Partition describePartition(PartitionPlacement placement, Map<String, NodeStatus> liveStatuses) {
         String leader = null;
         List<String> activeReplicas = new ArrayList<>();
-        Set<String> awaitedVoters = new TreeSet<>();
+
         for (String name : placement.replicas()) {
             NodeStatus status = liveStatuses.get(name);
             if (status == null) {
-                awaitedVoters.add(name);
+
                 continue;
             }
             for (NodeStatus.Replica replica : status.replicas()) {
                 if (replica.partition() == placement.id()) {
                     leader = replica.leader() ? name : leader;
-                    awaitedVoters.addAll(replica.awaitedVoters());
+
                     if (replica.active()) {
                         activeReplicas.add(name);
                     }
                 }
             }
-        }
-        if (leader == null) {
-            attention.add(
-                    awaitedVoters.isEmpty()
-                            ? "Partition %d is electing a leader.".formatted(placement.id())
-                            : "Partition %d has no leader and waits for %s. Restart them, or run `node decommission` for one that is gone for good."
-                                    .formatted(placement.id(), awaitedVoters));
         }
         return new Partition(placement.id(), leader, placement.replicas(), activeReplicas, placement.retiring());
     }

@@ -154,22 +154,15 @@ public final class ClusterView implements AutoCloseable {
     }
 
     /**
-     * Starts or continues to decommission {@code nodeName}. If the metadata partition has no leader, its replicas are
-     * asked to stop waiting for that node, and the call fails as retryable.
+     * Starts or continues to decommission {@code nodeName}. For a node that is down, it fails as retryable until {@link
+     * MajorityRecovery} has resumed all of its partitions.
      */
     public CompletableFuture<DecommissionProgress> decommissionNode(String nodeName) {
-        return getTimestamp()
-                .whenComplete((timestamp, error) -> {
-                    if (error != null) {
-                        getMetadataCandidates().stream()
-                                .map(addresses::get)
-                                .filter(Objects::nonNull)
-                                .forEach(address ->
-                                        runtime.getRpc().send(address, MetadataProtocol.WAIVE_VOTER, nodeName));
-                    }
-                })
-                .thenCompose(
-                        ignored -> callKnownLeader(MetadataProtocol.DECOMMISSION, nodeName, LEADER_CALL_TIMEOUT_NANOS));
+        return callMetadataLeader(MetadataProtocol.DECOMMISSION, nodeName);
+    }
+
+    public MajorityRecovery createMajorityRecovery() {
+        return new MajorityRecovery(runtime.getRpc(), this);
     }
 
     @Override

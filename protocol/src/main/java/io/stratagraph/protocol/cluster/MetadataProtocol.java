@@ -26,10 +26,6 @@ public final class MetadataProtocol {
     public static final RpcMethod<String, DecommissionProgress> DECOMMISSION =
             RpcMethod.of(30, "decommission", String.class, DecommissionProgress.class);
 
-    /** Waives the named voter if the receiver's leaderless metadata replica waits for it. One-way. */
-    public static final RpcMethod<String, Void> WAIVE_VOTER =
-            RpcMethod.of(31, "waiveMetadataVoter", String.class, Void.class);
-
     private MetadataProtocol() {}
 
     /**
@@ -48,16 +44,33 @@ public final class MetadataProtocol {
     /**
      * One replica's answer.
      *
-     * @param active false for a recovering replica, whose term confirms nothing
+     * @param activationIndex the log entry that activated {@code incarnation}; 0 for a recovering replica, whose term confirms nothing
      * @param grant null unless the replica believes that it leads
      * @param replicaHints the nodes that hold the metadata partition, if the caller's map is too old to name them
      */
     public record TimestampResponse(
-            long term, boolean active, @Nullable Grant grant, List<NodeInfo> replicaHints) {}
+            long term,
+            long incarnation,
+            long activationIndex,
+            @Nullable Grant grant,
+            List<NodeInfo> replicaHints) {}
 
     /** A timestamp that is valid once a majority of {@code voters} has reported no higher term. */
     public record Grant(
-            long timestamp, List<String> voters, @Nullable ClusterMap map) {}
+            long timestamp, List<Voter> voters, @Nullable ClusterMap map) {}
+
+    /**
+     * A voter as the leader's log lists it. An answer from another process of that node confirms nothing.
+     *
+     * @param otherIndex the last entry that lists another incarnation of the node, which ends earlier activations
+     */
+    public record Voter(String name, long incarnation, long otherIndex) {
+        boolean isActiveIn(String nodeName, TimestampResponse response) {
+            return name.equals(nodeName)
+                    && incarnation == response.incarnation()
+                    && otherIndex < response.activationIndex();
+        }
+    }
 
     /** Sent by every node about once a second. {@code status} describes the node under the map of {@code mapVersion}. */
     public record Heartbeat(NodeInfo node, NodeStatus status, long mapVersion) {}

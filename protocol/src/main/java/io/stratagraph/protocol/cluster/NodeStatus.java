@@ -13,19 +13,10 @@ public record NodeStatus(boolean ready, List<Replica> replicas, long indexLag, L
     /**
      * One Raft replica.
      *
-     * @param voter whether the newest configuration in its own log lists it as a voter
-     * @param awaitedVoters without a leader, the voters that do not answer
      * @param settled on the leader, whether the committed configuration is exactly the placement's targets
      * @param requestRate the requests per second that it serves as leader
      */
-    public record Replica(
-            int partition,
-            boolean leader,
-            boolean active,
-            boolean voter,
-            List<String> awaitedVoters,
-            boolean settled,
-            long requestRate) {}
+    public record Replica(int partition, boolean leader, boolean active, boolean settled, long requestRate) {}
 
     public static NodeStatus of(boolean ready) {
         return new NodeStatus(ready, List.of(), 0, List.of());

@@ -4,6 +4,7 @@ import io.stratagraph.model.StratagraphException;
 import io.stratagraph.protocol.cluster.MetadataProtocol.Grant;
 import io.stratagraph.protocol.cluster.MetadataProtocol.TimestampRequest;
 import io.stratagraph.protocol.cluster.MetadataProtocol.TimestampResponse;
+import io.stratagraph.protocol.cluster.MetadataProtocol.Voter;
 import io.stratagraph.runtime.EventLoop;
 import io.stratagraph.runtime.NodeAddress;
 import io.stratagraph.runtime.NodeRuntime;
@@ -93,6 +94,14 @@ final class TimestampClient {
         scheduleStart();
     }
 
+    private static List<String> listVoterNames(Grant grant) {
+        List<String> names = new ArrayList<>(grant.voters().size());
+        for (Voter voter : grant.voters()) {
+            names.add(voter.name());
+        }
+        return names;
+    }
+
     private static final class Batch {
         final List<CompletableFuture<Long>> callers = new ArrayList<>();
         final long deadlineNanos;
@@ -158,7 +167,7 @@ final class TimestampClient {
                     }
                 }
                 if (response.grant() != null) {
-                    knownVoters = response.grant().voters();
+                    knownVoters = listVoterNames(response.grant());
                     view.learnAddresses(response.grant().map());
                 }
             }
@@ -170,10 +179,10 @@ final class TimestampClient {
         private boolean isConfirmed(Grant grant, long term) {
             int confirmationCount = 0;
             for (Answer answer : answers) {
-                if (answer.response.active()
-                        && answer.response.term() <= term
-                        && grant.voters().contains(answer.nodeName)) {
-                    confirmationCount++;
+                for (Voter voter : grant.voters()) {
+                    if (answer.response.term() <= term && voter.isActiveIn(answer.nodeName, answer.response)) {
+                        confirmationCount++;
+                    }
                 }
             }
             return confirmationCount > grant.voters().size() / 2;
@@ -186,7 +195,7 @@ final class TimestampClient {
                 view.getRouter().avoidNode(leaderName);
             }
             leaderName = nodeName;
-            knownVoters = grant.voters();
+            knownVoters = listVoterNames(grant);
             latestTimestamp = Math.max(latestTimestamp, grant.timestamp());
             finishBatch();
             if (grant.map() != null) {
@@ -208,7 +217,7 @@ final class TimestampClient {
             }
             finishBatch();
             StratagraphException error = StratagraphException.retryable(
-                    "The metadata partition has no confirmed leader: of voters=%s, only %s answered. Restart the others, or run `node decommission` for one that is gone for good."
+                    "The metadata partition has no confirmed leader: of voters=%s, only %s answered. `cluster status` says what to do."
                             .formatted(
                                     view.getMetadataCandidates(),
                                     answers.stream().map(Answer::nodeName).toList()));

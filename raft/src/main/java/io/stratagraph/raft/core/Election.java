@@ -2,9 +2,8 @@ package io.stratagraph.raft.core;
 
 import io.stratagraph.raft.GroupConfiguration;
 import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
-import org.jspecify.annotations.Nullable;
+import java.util.TreeMap;
 
 /**
  * The tally of one pre-vote or vote.
@@ -14,18 +13,36 @@ import org.jspecify.annotations.Nullable;
  * were therefore alive when the vote began, and an old disk cannot outvote a current one.
  */
 final class Election {
-    private record Grant(long incarnation, boolean isActive) {}
+    /** What the candidate needs in order to win. */
+    enum Kind {
+        /** A majority of active voters. */
+        MAJORITY,
+        /** The required incarnations, of which so many are intact that every majority includes one. */
+        UNANIMOUS,
+        /** The required incarnations, whose logs are all empty: the first election of a new group. */
+        CREATION,
+        /** The required incarnations, whatever their logs hold: the operator has accepted data loss. */
+        DATA_LOSS
+    }
 
+    private record Grant(long incarnation, boolean isActive, boolean isIntact) {}
+
+    private final Kind kind;
     private final long term;
     private final boolean isPreVote;
     private final GroupConfiguration configuration;
     private final Map<String, Grant> grants = new HashMap<>();
 
-    /** In a unanimous vote, the incarnation of each required voter; otherwise empty. */
+    /** The incarnation of each required voter; empty if {@code kind} is {@link Kind#MAJORITY}. */
     private final Map<String, Long> requiredIncarnations;
 
     private Election(
-            long term, boolean isPreVote, GroupConfiguration configuration, Map<String, Long> requiredIncarnations) {
+            Kind kind,
+            long term,
+            boolean isPreVote,
+            GroupConfiguration configuration,
+            Map<String, Long> requiredIncarnations) {
+        this.kind = kind;
         this.term = term;
         this.isPreVote = isPreVote;
         this.configuration = configuration;
@@ -33,26 +50,24 @@ final class Election {
     }
 
     static Election createPreVote(long term, GroupConfiguration configuration) {
-        return new Election(term, true, configuration, Map.of());
+        return new Election(Kind.MAJORITY, term, true, configuration, Map.of());
     }
 
     static Election createMajorityVote(long term, GroupConfiguration configuration) {
-        return new Election(term, false, configuration, Map.of());
+        return new Election(Kind.MAJORITY, term, false, configuration, Map.of());
     }
 
-    /** Returns the vote that follows this pre-vote if every voter outside {@code waivedVoters} granted it, or null. */
-    @Nullable
-    Election createUnanimousVote(List<String> waivedVoters) {
-        Map<String, Long> incarnations = new HashMap<>();
-        for (String voter : configuration.voters()) {
-            Grant grant = grants.get(voter);
-            if (grant != null) {
-                incarnations.put(voter, grant.incarnation());
-            } else if (!waivedVoters.contains(voter)) {
-                return null;
-            }
-        }
-        return incarnations.isEmpty() ? null : new Election(term, false, configuration, incarnations);
+    static Election createDataLossPreVote(long term, GroupConfiguration configuration, Map<String, Long> incarnations) {
+        return new Election(Kind.DATA_LOSS, term, true, configuration, incarnations);
+    }
+
+    /** Returns the vote that follows this pre-vote, which requires every incarnation that has granted it. */
+    Election createUnanimousVote(Kind voteKind) {
+        return new Election(voteKind, term, false, configuration, getGrantedIncarnations());
+    }
+
+    Kind getKind() {
+        return kind;
     }
 
     long getTerm() {
@@ -63,15 +78,30 @@ final class Election {
         return isPreVote;
     }
 
+    /** Returns the candidate's configuration or, after data loss, the one that replaces it. */
+    GroupConfiguration getConfiguration() {
+        return configuration;
+    }
+
     /** Returns the incarnation under which {@code voter} must vote, or {@link Message#ANY_INCARNATION}. */
     long getRequiredIncarnation(String voter) {
         return requiredIncarnations.getOrDefault(voter, Message.ANY_INCARNATION);
     }
 
-    void recordGrant(String voter, long incarnation, boolean isActive) {
+    Map<String, Long> getRequiredIncarnations() {
+        return requiredIncarnations;
+    }
+
+    Map<String, Long> getGrantedIncarnations() {
+        Map<String, Long> incarnations = new TreeMap<>();
+        grants.forEach((voter, grant) -> incarnations.put(voter, grant.incarnation()));
+        return incarnations;
+    }
+
+    void recordGrant(String voter, long incarnation, boolean isActive, boolean isIntact) {
         long required = getRequiredIncarnation(voter);
         if (configuration.isVoter(voter) && (required == Message.ANY_INCARNATION || required == incarnation)) {
-            grants.put(voter, new Grant(incarnation, isActive));
+            grants.put(voter, new Grant(incarnation, isActive, isIntact));
         }
     }
 
@@ -79,24 +109,18 @@ final class Election {
         return grants.values().stream().filter(Grant::isActive).count() >= configuration.getMajoritySize();
     }
 
-    /** Returns true if this vote is won; a unanimous vote ignores majorities. */
+    /** Returns true if the voters that are absent or not intact are a majority, which may have committed entries. */
+    boolean isMajorityLost() {
+        long intactCount = grants.values().stream().filter(Grant::isIntact).count();
+        return configuration.voters().size() - intactCount >= configuration.getMajoritySize();
+    }
+
     boolean isWon() {
-        return isUnanimous() ? grants.keySet().containsAll(requiredIncarnations.keySet()) : hasActiveMajority();
-    }
-
-    boolean isUnanimous() {
-        return !requiredIncarnations.isEmpty();
-    }
-
-    /** Returns the configuration without its waived voters if the others could never commit an entry, or null. */
-    @Nullable
-    GroupConfiguration getRepairedConfiguration() {
-        if (!isUnanimous() || requiredIncarnations.size() >= configuration.getMajoritySize()) {
-            return null;
-        }
-        List<String> voters = configuration.voters().stream()
-                .filter(requiredIncarnations::containsKey)
-                .toList();
-        return new GroupConfiguration(voters, configuration.learners());
+        boolean isComplete = grants.keySet().containsAll(requiredIncarnations.keySet());
+        return switch (kind) {
+            case MAJORITY -> hasActiveMajority();
+            case UNANIMOUS -> isComplete && !isMajorityLost();
+            case CREATION, DATA_LOSS -> isComplete;
+        };
     }
 }

@@ -1,9 +1,10 @@
 package io.stratagraph.raft.core;
 
+import io.stratagraph.raft.GroupConfiguration;
+import io.stratagraph.raft.Survivors;
+import io.stratagraph.raft.core.Election.Kind;
 import io.stratagraph.raft.core.Message.VoteRequest;
 import io.stratagraph.raft.core.Message.VoteResponse;
-import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -23,8 +24,7 @@ final class Elector {
     private final Replica replica;
     private final ReplicaLog log;
     private final ReplicaEffects effects;
-    private final List<String> waivedVoters = new ArrayList<>();
-    private final Map<String, Long> lastResponseTicks = new HashMap<>();
+    private final Waivers waivers;
 
     private @Nullable Election election;
 
@@ -43,7 +43,11 @@ final class Elector {
     /** The timer stands still while a vote is being synced, so a slow disk causes no second election. */
     private int unsyncedVoteCount;
 
-    Elector(Replica replica, ReplicaLog log, ReplicaEffects effects) {
+    /** How long the last vote took to sync. A candidate expects the voters' disks to be as slow as its own. */
+    private int voteSyncTicks;
+
+    Elector(Replica replica, ReplicaLog log, ReplicaEffects effects, Waivers waivers) {
+        this.waivers = waivers;
         this.replica = replica;
         this.log = log;
         this.effects = effects;
@@ -52,11 +56,17 @@ final class Elector {
 
     void tick() {
         if (unsyncedVoteCount > 0) {
+            voteSyncTicks++;
             return;
         }
         currentTick++;
-        if (currentTick >= campaignTick + getOverloadTicks() && canLead()) {
-            sendPreVote();
+        if (currentTick >= campaignTick + getOverloadTicks()) {
+            if (election != null && election.getKind() == Kind.DATA_LOSS) {
+                election = null;
+            }
+            if (canLead()) {
+                sendPreVote();
+            }
         }
     }
 
@@ -97,27 +107,18 @@ final class Elector {
         mayCampaign = false;
     }
 
-    void waiveVoter(String nodeName) {
-        if (replica.getConfiguration().isVoter(nodeName)
-                && !nodeName.equals(replica.getName())
-                && !waivedVoters.contains(nodeName)) {
-            waivedVoters.add(nodeName);
+    /** Starts one election that makes {@code survivors} the voters of {@code epoch}. It is not repeated if it fails. */
+    void campaignAfterDataLoss(Survivors survivors, long epoch) {
+        Map<String, Long> incarnations = survivors.incarnations();
+        boolean isCurrent = survivors.term() == replica.getTerm()
+                && incarnations.getOrDefault(replica.getName(), Message.ANY_INCARNATION) == replica.getIncarnation()
+                && replica.getConfiguration().voters().stream()
+                        .allMatch(voter -> incarnations.containsKey(voter) || waivers.isSilent(voter));
+        if (isCurrent && !hasLeader() && epoch > Terms.getEpoch(replica.getTerm()) && epoch <= Terms.MAX_EPOCH) {
+            GroupConfiguration configuration = new GroupConfiguration(List.copyOf(incarnations.keySet()), List.of());
+            campaignTick = currentTick + Timing.MAX_PRE_VOTE_RETRY_TICKS;
+            startPreVote(Election.createDataLossPreVote(Terms.getFirstTerm(epoch), configuration, incarnations));
         }
-    }
-
-    void cancelWaiver(String nodeName) {
-        waivedVoters.remove(nodeName);
-    }
-
-    List<String> getAwaitedVoters() {
-        if (election == null) {
-            return List.of();
-        }
-        long oldestTick = currentTick - 3L * Timing.MAX_PRE_VOTE_RETRY_TICKS;
-        return replica.getConfiguration().voters().stream()
-                .filter(voter -> !voter.equals(replica.getName()) && !waivedVoters.contains(voter))
-                .filter(voter -> lastResponseTicks.getOrDefault(voter, Long.MIN_VALUE) < oldestTick)
-                .toList();
     }
 
     void campaignWithoutPreVote() {
@@ -129,7 +130,7 @@ final class Elector {
     void onVoteRequest(String candidate, Message message, VoteRequest request) {
         LogPosition ownPosition =
                 LogPosition.max(log.getLastPosition(), log.getHardState().voteFloor());
-        int logOrder = request.lastPosition().compareTo(ownPosition);
+        int logOrder = request.isDataLossAccepted() ? 1 : request.lastPosition().compareTo(ownPosition);
         if (request.isPreVote()) {
             answerPreVote(candidate, message, logOrder);
             return;
@@ -140,26 +141,28 @@ final class Elector {
                 ? replica.getLeaderName() == null
                 : candidate.equals(state.votedFor()) && state.votedForIncarnation() == message.fromIncarnation();
         if (!isCurrentTerm || !isVoteFree || logOrder < 0) {
-            replica.sendResponse(candidate, message, new VoteResponse(false, false, replica.isActive()));
+            replica.sendResponse(candidate, message, createResponse(false, false));
             return;
         }
         election = null;
         restartTimer(candidate);
-        VoteResponse grant = new VoteResponse(false, true, replica.isActive());
+        VoteResponse grant = createResponse(false, true);
         saveVote(
                 candidate,
                 message.fromIncarnation(),
+                request.lastPosition().index() == 0 && Terms.getEpoch(message.term()) == 0,
                 () -> replica.sendInTerm(candidate, message.term(), message.fromIncarnation(), grant));
     }
 
     void onVoteResponse(String voter, Message message, VoteResponse response) {
-        lastResponseTicks.put(voter, currentTick);
+
         if (!response.isGranted()) {
             replica.observeTerm(message.term());
         } else if (election != null
                 && election.isPreVote() == response.isPreVote()
                 && election.getTerm() == message.term()) {
-            election.recordGrant(voter, message.fromIncarnation(), response.isActive());
+            boolean isActive = replica.countsAsActive(voter, message.fromIncarnation(), response.activationIndex());
+            election.recordGrant(voter, message.fromIncarnation(), isActive, response.isIntact());
             countGrants(election);
         }
     }
@@ -169,27 +172,35 @@ final class Elector {
         if (isNewTerm && candidate.equals(lastContact)) {
             suspectLeader();
         }
-        boolean hasLeader = replica.getLeader() != null
-                || unsyncedVoteCount > 0
-                || (hasLeaderContact
-                        && currentTick - lastContactTick < Timing.LEADER_CONTACT_TICKS + getOverloadTicks());
+        boolean hasLeader = hasLeader();
         boolean isBetterCandidate = !hasLeader && (logOrder < 0 || (logOrder == 0 && claimPriority()));
         if (isNewTerm && !hasLeader && !isBetterCandidate) {
             if (election == null && preVoteAttemptCount == 0) {
                 preVoteAttemptCount++;
                 campaignTick = Math.max(campaignTick, currentTick + Timing.SUCCESSOR_DELAY_TICKS + 1);
             }
-            replica.sendInTerm(
-                    candidate,
-                    message.term(),
-                    message.fromIncarnation(),
-                    new VoteResponse(true, true, replica.isActive()));
+            replica.sendInTerm(candidate, message.term(), message.fromIncarnation(), createResponse(true, true));
             return;
         }
         if (isBetterCandidate && (election == null ? lastContact == null || hasLeaderContact : election.isPreVote())) {
             campaignTick = Math.min(campaignTick, currentTick + 1);
         }
-        replica.sendResponse(candidate, message, new VoteResponse(true, false, replica.isActive()));
+        replica.sendResponse(candidate, message, createResponse(true, false));
+    }
+
+    private VoteResponse createResponse(boolean isPreVote, boolean isGranted) {
+        return new VoteResponse(
+                isPreVote,
+                isGranted,
+                replica.getActivationIndex(),
+                log.getHardState().isIntact());
+    }
+
+    private boolean hasLeader() {
+        return replica.getLeader() != null
+                || unsyncedVoteCount > 0
+                || (hasLeaderContact
+                        && currentTick - lastContactTick < Timing.LEADER_CONTACT_TICKS + getOverloadTicks());
     }
 
     private boolean claimPriority() {
@@ -199,12 +210,10 @@ final class Elector {
                 && priorityDenialCount++ < MAX_PRIORITY_DENIALS;
     }
 
-    /** A leader must be able to apply its log, and to describe its state as a snapshot. */
     private boolean canLead() {
         return mayCampaign
                 && !replica.getConfiguration().voters().isEmpty()
-                && !replica.isStateMissing()
-                && replica.getAppliedIndex() <= log.getLastIndex()
+                && replica.hasState()
                 && log.getLastPosition().compareTo(log.getHardState().voteFloor()) >= 0;
     }
 
@@ -212,15 +221,17 @@ final class Elector {
     private void sendPreVote() {
         hasLeaderContact = false;
         lastContact = null;
-        waivedVoters.retainAll(replica.getConfiguration().voters());
-        if (election == null || !election.isPreVote()) {
-            election = Election.createPreVote(replica.getTerm() + 1, replica.getConfiguration());
-        }
         preVoteAttemptCount = Math.min(preVoteAttemptCount + 1, Timing.MAX_PRE_VOTE_RETRY_TICKS);
         campaignTick = currentTick + preVoteAttemptCount + effects.getRandomInt(2);
-        election.recordGrant(replica.getName(), replica.getIncarnation(), replica.isActive());
-        requestVotes(election);
-        countGrants(election);
+        startPreVote(
+                election != null && election.isPreVote()
+                        ? election
+                        : Election.createPreVote(replica.getTerm() + 1, replica.getConfiguration()));
+    }
+
+    private void startPreVote(Election preVote) {
+        election = preVote;
+        requestVotes(preVote);
     }
 
     private void startVote(Election vote) {
@@ -231,19 +242,21 @@ final class Elector {
         voteAttemptCount = Math.min(voteAttemptCount + 1, MAX_VOTE_BACKOFF);
         int timeoutTicks = Timing.VOTE_TICKS * voteAttemptCount;
         campaignTick = currentTick + timeoutTicks + effects.getRandomInt(timeoutTicks + 1);
-        boolean wasActive = replica.isActive();
-        saveVote(replica.getName(), replica.getIncarnation(), () -> {
-            vote.recordGrant(replica.getName(), replica.getIncarnation(), wasActive);
+        // The requests wait for the sync, because they must not describe entries that a crash can still take back.
+        saveVote(replica.getName(), replica.getIncarnation(), vote.getKind() == Kind.CREATION, () -> {
             if (vote.equals(election)) {
-                countGrants(vote);
+                campaignTick += 2L * voteSyncTicks;
+                requestVotes(vote);
             }
         });
-        requestVotes(vote);
     }
 
-    private void saveVote(String candidate, long candidateIncarnation, Runnable onDurable) {
-        log.saveHardState(log.getHardState().withVote(candidate, candidateIncarnation));
+    /** A vote that creates the group makes an empty disk intact, so that a crash before the first entry loses nothing. */
+    private void saveVote(String candidate, long candidateIncarnation, boolean isCreation, Runnable onDurable) {
+        HardState state = log.getHardState().withVote(candidate, candidateIncarnation);
+        log.saveHardState(state.withIntact(state.isIntact() || isCreation));
         unsyncedVoteCount++;
+        voteSyncTicks = 0;
         log.runAfterSync(() -> {
             unsyncedVoteCount--;
             onDurable.run();
@@ -251,16 +264,24 @@ final class Elector {
     }
 
     private void requestVotes(Election current) {
-        VoteRequest request = new VoteRequest(current.isPreVote(), log.getLastPosition());
-        for (String voter : replica.getConfiguration().voters()) {
+        VoteRequest request =
+                new VoteRequest(current.isPreVote(), log.getLastPosition(), current.getKind() == Kind.DATA_LOSS);
+        for (String voter : current.getConfiguration().voters()) {
             if (!voter.equals(replica.getName())) {
                 replica.sendInTerm(voter, current.getTerm(), current.getRequiredIncarnation(voter), request);
             }
         }
+        current.recordGrant(
+                replica.getName(),
+                replica.getIncarnation(),
+                replica.isActive(),
+                log.getHardState().isIntact());
+        countGrants(current);
     }
 
     private void countGrants(Election current) {
-        if (!canLead()) {
+        boolean isDataLoss = current.getKind() == Kind.DATA_LOSS;
+        if (isDataLoss ? !replica.hasState() : !canLead()) {
             election = null;
         } else if (!current.isPreVote()) {
             if (unsyncedVoteCount == 0 && current.isWon()) {
@@ -268,13 +289,29 @@ final class Elector {
                 voteAttemptCount = 0;
                 replica.becomeLeader(current);
             }
+        } else if (isDataLoss) {
+            if (current.isWon()) {
+                startVote(current.createUnanimousVote(Kind.DATA_LOSS));
+            }
         } else if (replica.isActive() && current.hasActiveMajority()) {
             startVote(Election.createMajorityVote(current.getTerm(), replica.getConfiguration()));
         } else {
-            Election vote = current.createUnanimousVote(waivedVoters);
-            if (vote != null) {
-                startVote(vote);
-            }
+            startUnanimousVoteIfComplete(current);
+        }
+    }
+
+    /** A waiver never helps to create a group, since the waived voter may be the only one that knows it exists. */
+    private void startUnanimousVoteIfComplete(Election preVote) {
+        Map<String, Long> incarnations = preVote.getGrantedIncarnations();
+        boolean isCreation = log.getLastIndex() == 0 && Terms.getEpoch(preVote.getTerm()) == 0;
+        boolean isComplete = incarnations.size() >= preVote.getConfiguration().getMajoritySize()
+                && preVote.getConfiguration().voters().stream()
+                        .filter(voter -> !incarnations.containsKey(voter))
+                        .allMatch(voter -> isCreation
+                                ? waivers.isLost(voter)
+                                : waivers.isWaived(voter, replica.getTerm(), incarnations));
+        if (isComplete && (isCreation || !preVote.isMajorityLost())) {
+            startVote(preVote.createUnanimousVote(isCreation ? Kind.CREATION : Kind.UNANIMOUS));
         }
     }
 

@@ -33,14 +33,15 @@ final class Follower {
 
     /** Handles {@code append}; {@code isAddressed} says whether the leader knows this incarnation. */
     void onAppend(Append append, boolean isAddressed) {
-        if (isAddressed && activationIndex == 0) {
-            activationIndex = append.activationIndex();
+        if (isAddressed) {
+            activationIndex = Math.max(activationIndex, append.activationIndex());
         }
         long index = append.previousIndex();
         if (!log.contains(index, append.previousTerm())) {
             long hintIndex = Math.max(log.getBaseIndex(), log.findLastIndex(index, append.previousTerm()));
             LogPosition hint = new LogPosition(log.getTerm(hintIndex), hintIndex);
-            replica.sendMessage(leaderName, leaderIncarnation, new AppendRejected(index, hint, replica.isActive()));
+            replica.sendMessage(
+                    leaderName, leaderIncarnation, new AppendRejected(index, hint, replica.getActivationIndex()));
             return;
         }
         for (LogEntry entry : append.entries()) {
@@ -57,8 +58,7 @@ final class Follower {
 
     void flush() {
         long matchIndex = Math.min(verifiedIndex, log.getDurableIndex());
-        if (!replica.isActive() && activationIndex > 0 && matchIndex >= activationIndex) {
-            replica.activate();
+        if (!replica.isActive() && matchIndex >= activationIndex && replica.tryActivate(activationIndex)) {
             isResponseDue = true;
         }
         if (isResponseDue || matchIndex > reportedMatchIndex) {
@@ -71,7 +71,7 @@ final class Follower {
                             verifiedIndex,
                             matchIndex,
                             replica.getAppliedIndex(),
-                            replica.isActive(),
+                            replica.getActivationIndex(),
                             replica.isStateMissing()));
         }
     }

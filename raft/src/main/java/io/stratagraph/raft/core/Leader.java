@@ -2,6 +2,7 @@ package io.stratagraph.raft.core;
 
 import io.stratagraph.raft.GroupConfiguration;
 import io.stratagraph.raft.GroupStatus;
+import io.stratagraph.raft.core.LogEntry.Activation;
 import io.stratagraph.raft.core.Message.Append;
 import io.stratagraph.raft.core.Message.AppendAccepted;
 import io.stratagraph.raft.core.Message.AppendRejected;
@@ -9,6 +10,8 @@ import io.stratagraph.raft.core.Message.TimeoutNow;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -33,6 +36,17 @@ public final class Leader {
     /** One element per member of the configuration, except this replica. */
     private final List<Progress> followers = new ArrayList<>();
 
+    private final Election election;
+
+    /** The voters of a unanimous election that have not yet stored the first entry under the incarnation that voted. */
+    private final List<Progress> awaitedElectors = new ArrayList<>();
+
+    /**
+     * The activations through this index are in force: they are committed, or every elector has stored them. Earlier,
+     * a voter without the entry could still elect a leader together with another process of an activated node.
+     */
+    private long confirmedIndex;
+
     /** The commit index one to two sampling periods ago, and at the last sample. */
     private long earlierCommitIndex;
 
@@ -52,20 +66,27 @@ public final class Leader {
         this.firstIndex = log.getLastIndex() + 1;
         this.earlierCommitIndex = replica.getCommitIndex();
         this.sampledCommitIndex = earlierCommitIndex;
+        this.election = election;
+    }
+
+    /** Appends the first entry. It carries the configuration in an empty log, and after data loss. */
+    void start() {
+        Activation activation = null;
+        if (election.getKind() != Election.Kind.MAJORITY) {
+            Map<String, Long> incarnations = new TreeMap<>(election.getRequiredIncarnations());
+            incarnations.put(replica.getName(), replica.getIncarnation());
+            activation = new Activation(incarnations, !election.hasActiveMajority());
+        }
+        boolean hasConfiguration = firstIndex == 1 || election.getKind() == Election.Kind.DATA_LOSS;
+        appendEntry(LogEntry.createInternal(term, hasConfiguration ? election.getConfiguration() : null, activation));
         updateFollowers(firstIndex);
         for (Progress follower : followers) {
             follower.incarnation = election.getRequiredIncarnation(follower.name);
-            follower.isElector = follower.incarnation != Message.ANY_INCARNATION;
-            follower.activationIndex = follower.isElector ? firstIndex : 0;
-        }
-    }
-
-    /** Appends the first entry. In an empty log it carries the initial configuration. */
-    void start(@Nullable GroupConfiguration repairedConfiguration) {
-        if (repairedConfiguration != null) {
-            appendConfiguration(repairedConfiguration);
-        } else {
-            appendEntry(LogEntry.createInternal(term, firstIndex == 1 ? replica.getConfiguration() : null));
+            if (follower.incarnation != Message.ANY_INCARNATION) {
+                follower.isElector = true;
+                follower.activationIndex = firstIndex;
+                awaitedElectors.add(follower);
+            }
         }
         sendEntries();
     }
@@ -79,7 +100,7 @@ public final class Leader {
     }
 
     public long appendCommand(byte[] command) {
-        return appendEntry(new LogEntry(term, null, command));
+        return appendEntry(LogEntry.createCommand(term, command));
     }
 
     /** Single-server changes are safe only one at a time, and only after an entry of this term is committed. */
@@ -88,14 +109,17 @@ public final class Leader {
     }
 
     public long appendConfiguration(GroupConfiguration configuration) {
-        long index = appendEntry(LogEntry.createInternal(term, configuration));
+        long index = appendEntry(LogEntry.createInternal(term, configuration, null));
         updateFollowers(index);
         return index;
     }
 
     /** Returns true if responsive replicas that are active, or need only catch up to be, are a majority. */
     public boolean hasActiveMajority(GroupConfiguration configuration) {
-        return hasMajority(configuration, true, follower -> mayBeActive(follower) && isResponsive(follower));
+        return hasMajority(
+                configuration,
+                replica.isActive() || canActivateElectors(),
+                follower -> mayBeActive(follower) && isResponsive(follower));
     }
 
     public boolean isResponsive(String nodeName) {
@@ -233,32 +257,42 @@ public final class Leader {
         if (follower.incarnation != message.fromIncarnation()) {
             follower.replaceIncarnation(message.fromIncarnation());
         }
+        long activationIndex = 0;
         if (message.body() instanceof AppendAccepted accepted) {
-            follower.isActive |= accepted.isActive();
+            activationIndex = accepted.activationIndex();
             follower.isStateMissing = accepted.isStateMissing();
             follower.appliedIndex = accepted.appliedIndex();
             follower.onAccepted(accepted.verifiedIndex(), accepted.matchIndex());
         } else if (message.body() instanceof AppendRejected rejected) {
-            follower.isActive |= rejected.isActive();
+            activationIndex = rejected.activationIndex();
             onRejected(follower, rejected);
         }
-        if (!follower.isActive && follower.activationIndex == 0) {
-            follower.activationIndex = appendEntry(LogEntry.createInternal(term, null));
+        follower.isActive = follower.isActive || replica.countsAsActive(sender, follower.incarnation, activationIndex);
+        if (!follower.isActive && activationIndex == 0 && follower.activationIndex == 0) {
+            Activation rejoin = new Activation(Map.of(sender, follower.incarnation), false);
+            follower.activationIndex = appendEntry(LogEntry.createInternal(term, null, rejoin));
+        }
+        if (follower.isElector && follower.matchIndex >= firstIndex) {
+            awaitedElectors.remove(follower);
         }
         effects.requestFlush();
     }
 
     void advanceCommitIndex() {
-        if (log.getDurableIndex() >= firstIndex) {
-            replica.activate();
+        long previousIndex = confirmedIndex;
+        if (awaitedElectors.isEmpty() && log.getDurableIndex() >= firstIndex) {
+            confirmedIndex = Math.max(confirmedIndex, firstIndex);
         }
-        long previousIndex = replica.getCommitIndex();
+        if (!replica.isActive() && Math.min(confirmedIndex, log.getDurableIndex()) >= firstIndex) {
+            replica.tryActivate(firstIndex);
+        }
         tryCommit(log.getDurableIndex());
         for (Progress follower : followers) {
             tryCommit(follower.matchIndex);
         }
+        confirmedIndex = Math.max(confirmedIndex, replica.getCommitIndex());
         for (Progress follower : followers) {
-            if (follower.activationIndex > previousIndex && follower.activationIndex <= replica.getCommitIndex()) {
+            if (follower.activationIndex > previousIndex && follower.activationIndex <= confirmedIndex) {
                 sendHeartbeat(follower, false);
             }
         }
@@ -282,7 +316,7 @@ public final class Leader {
         }
         if (hasMajority(
                 replica.getConfiguration(),
-                log.getDurableIndex() >= index,
+                replica.isActive() && log.getDurableIndex() >= index,
                 follower -> follower.isActive && follower.matchIndex >= index)) {
             replica.raiseCommitIndex(index);
         }
@@ -330,7 +364,6 @@ public final class Leader {
     }
 
     private void sendAppend(Progress follower, long previousIndex, List<LogEntry> entries, boolean isResponseRequired) {
-        long commitIndex = replica.getCommitIndex();
         replica.sendMessage(
                 follower.name,
                 follower.incarnation,
@@ -338,8 +371,8 @@ public final class Leader {
                         previousIndex,
                         log.getTerm(previousIndex),
                         entries,
-                        commitIndex,
-                        follower.getEffectiveActivationIndex(commitIndex),
+                        replica.getCommitIndex(),
+                        follower.getEffectiveActivationIndex(confirmedIndex),
                         isResponseRequired,
                         isMajoritySilent));
     }
@@ -365,7 +398,13 @@ public final class Leader {
     private boolean mayBeActive(Progress follower) {
         return follower.isActive
                 || follower.incarnation == Message.ANY_INCARNATION
-                || follower.getEffectiveActivationIndex(replica.getCommitIndex()) > 0;
+                || follower.getEffectiveActivationIndex(confirmedIndex) > 0
+                || (follower.isElector && canActivateElectors());
+    }
+
+    private boolean canActivateElectors() {
+        return confirmedIndex >= firstIndex
+                || awaitedElectors.stream().allMatch(elector -> elector.isElector && isResponsive(elector));
     }
 
     private boolean isResponsive(Progress follower) {

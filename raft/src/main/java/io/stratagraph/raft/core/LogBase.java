@@ -7,9 +7,15 @@ import io.stratagraph.raft.GroupConfiguration;
  *
  * @param position the last entry of the prefix
  * @param configuration the configuration as of that entry, set by the entry at {@code configurationIndex}
+ * @param incarnations the incarnations that the prefix lists
  */
-public record LogBase(LogPosition position, GroupConfiguration configuration, long configurationIndex) {
-    public static final LogBase EMPTY = new LogBase(LogPosition.ZERO, GroupConfiguration.EMPTY, 0);
+public record LogBase(
+        LogPosition position,
+        GroupConfiguration configuration,
+        long configurationIndex,
+        IncarnationTable incarnations) {
+    public static final LogBase EMPTY =
+            new LogBase(LogPosition.ZERO, GroupConfiguration.EMPTY, 0, IncarnationTable.EMPTY);
 
     public long getIndex() {
         return position.index();

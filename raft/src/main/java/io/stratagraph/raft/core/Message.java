@@ -39,10 +39,11 @@ public record Message(int groupId, long term, long fromIncarnation, long toIncar
      *
      * @param verifiedIndex the log equals the leader's through this index
      * @param matchIndex the durable part of that prefix
+     * @param activationIndex the entry that activated the sender, or 0 while it is recovering; likewise in other responses
      * @param isStateMissing the state machine needs a snapshot, whatever the log holds
      */
     public record AppendAccepted(
-            long verifiedIndex, long matchIndex, long appliedIndex, boolean isActive, boolean isStateMissing)
+            long verifiedIndex, long matchIndex, long appliedIndex, long activationIndex, boolean isStateMissing)
             implements Body {}
 
     /**
@@ -50,13 +51,19 @@ public record Message(int groupId, long term, long fromIncarnation, long toIncar
      *
      * @param hint the follower's last entry that can match the leader's log
      */
-    public record AppendRejected(long rejectedIndex, LogPosition hint, boolean isActive) implements Body {}
+    public record AppendRejected(long rejectedIndex, LogPosition hint, long activationIndex) implements Body {}
 
-    /** Asks for a vote, or with {@code isPreVote} whether a vote would be granted. */
-    public record VoteRequest(boolean isPreVote, LogPosition lastPosition) implements Body {}
+    /**
+     * Asks for a vote, or with {@code isPreVote} whether a vote would be granted.
+     *
+     * @param isDataLossAccepted the operator chose this candidate, so the voter does not compare their logs
+     */
+    public record VoteRequest(boolean isPreVote, LogPosition lastPosition, boolean isDataLossAccepted)
+            implements Body {}
 
-    /** Answers a {@link VoteRequest}. */
-    public record VoteResponse(boolean isPreVote, boolean isGranted, boolean isActive) implements Body {}
+    /** Answers a {@link VoteRequest}; see {@link HardState#isIntact}. */
+    public record VoteResponse(boolean isPreVote, boolean isGranted, long activationIndex, boolean isIntact)
+            implements Body {}
 
     /** Tells the target of a leadership transfer to start an election without a pre-vote. */
     public record TimeoutNow() implements Body {}

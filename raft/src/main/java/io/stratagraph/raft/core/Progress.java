@@ -29,7 +29,7 @@ final class Progress {
     /** The entry that activates this incarnation, or 0. */
     long activationIndex;
 
-    /** Whether this incarnation voted in the leader's unanimous election, so that the entry needs no commit. */
+    /** Whether this incarnation voted in the leader's unanimous election, which makes the first entry its activation. */
     boolean isElector;
 
     int ticksSinceResponse;
@@ -59,8 +59,8 @@ final class Progress {
     }
 
     /** Returns the activation index once the follower may be told of it, and 0 before. */
-    long getEffectiveActivationIndex(long commitIndex) {
-        return isElector || activationIndex <= commitIndex ? activationIndex : 0;
+    long getEffectiveActivationIndex(long confirmedIndex) {
+        return activationIndex <= confirmedIndex ? activationIndex : 0;
     }
 
     boolean isWindowOpen() {

@@ -2,6 +2,8 @@ package io.stratagraph.raft.core;
 
 import io.stratagraph.raft.GroupConfiguration;
 import io.stratagraph.raft.GroupStatus;
+import io.stratagraph.raft.ReplicaCondition;
+import io.stratagraph.raft.Survivors;
 import io.stratagraph.raft.core.Message.Append;
 import io.stratagraph.raft.core.Message.AppendAccepted;
 import io.stratagraph.raft.core.Message.AppendRejected;
@@ -17,9 +19,13 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Raft assumes that a disk never forgets, and a node cannot tell from its own disk that it has. So every replica
  * starts <em>recovering</em>, with a new random incarnation id. It stores entries but counts toward no majority, and a
- * response to another incarnation is dropped. It becomes <em>active</em> when it has stored an entry that was appended
- * after its incarnation began and that is either committed by active replicas (rejoin) or the first entry of a leader
- * that every voter elected under its current incarnation (unanimous election).
+ * response to another incarnation is dropped. It becomes <em>active</em> when it has stored an entry that lists its
+ * incarnation and that is either committed by active replicas (rejoin) or stored by all voters of the unanimous election
+ * that it follows. It is recovering again once a later entry lists another incarnation of its node, and its messages do
+ * not count as active for any replica whose log has such an entry. A replaced process that still runs is thus harmless.
+ *
+ * <p>When the operator accepts data loss, the group continues in a higher epoch (see {@link Terms}) with the log of one
+ * survivor. A replica whose committed entries are not a prefix of that log discards its log and its state.
  */
 public final class Replica {
     private final int groupId;
@@ -28,6 +34,7 @@ public final class Replica {
     private final GroupConfiguration initialConfiguration;
     private final ReplicaLog log;
     private final ReplicaEffects effects;
+    private final Waivers waivers = new Waivers();
     private final Elector elector;
 
     /** At most one of {@code leader} and {@code follower} is set; with neither, the term has no known leader. */
@@ -37,7 +44,15 @@ public final class Replica {
 
     private GroupConfiguration configuration = GroupConfiguration.EMPTY;
     private long configurationIndex;
-    private boolean isActive;
+    private IncarnationTable incarnations = IncarnationTable.EMPTY;
+
+    /** The entry that activated this incarnation, or 0 while it is recovering. */
+    private long activationIndex;
+
+    private boolean isActivationSyncing;
+
+    /** The committed entries and the state machine are known to belong to the history of this epoch. */
+    private long verifiedEpoch;
 
     /** Invariant: {@code baseIndex <= commitIndex <= lastIndex}. */
     private long commitIndex;
@@ -46,6 +61,7 @@ public final class Replica {
     private long appliedIndex;
 
     private boolean isInstallingSnapshot;
+    private boolean isDiscardingHistory;
 
     public Replica(
             int groupId,
@@ -67,13 +83,14 @@ public final class Replica {
                 && log.getHardState().voteFloor().equals(LogPosition.ZERO);
         this.initialConfiguration =
                 mayBootstrap ? new GroupConfiguration(initialVoters, List.of()) : GroupConfiguration.EMPTY;
-        reloadConfiguration();
-        this.elector = new Elector(this, log, effects);
+        reloadMembers();
+        this.verifiedEpoch = Terms.getEpoch(log.getLastPosition().term());
+        this.elector = new Elector(this, log, effects, waivers);
     }
 
     public void receive(String sender, Message message) {
         boolean isAddressed = message.toIncarnation() == incarnation;
-        elector.cancelWaiver(sender);
+
         switch (message.body()) {
             case Append append -> {
                 Follower current = followLeader(sender, message.term(), message.fromIncarnation());
@@ -83,17 +100,21 @@ public final class Replica {
                     } else {
                         elector.onLeaderContact(sender);
                     }
+                }
+                if (current != null && verifyHistory(append.previousIndex(), append.previousTerm(), true)) {
                     current.onAppend(append, isAddressed);
                 } else {
-                    sendResponse(sender, message, new AppendRejected(append.previousIndex(), LogPosition.ZERO, false));
+                    sendResponse(sender, message, new AppendRejected(append.previousIndex(), LogPosition.ZERO, 0));
                 }
             }
             case VoteRequest request -> {
+                waivers.recordMessage(sender);
                 if (isAddressed || message.toIncarnation() == Message.ANY_INCARNATION) {
                     elector.onVoteRequest(sender, message, request);
                 }
             }
             case VoteResponse response -> {
+                waivers.recordMessage(sender);
                 if (isAddressed) {
                     elector.onVoteResponse(sender, message, response);
                 }
@@ -112,6 +133,7 @@ public final class Replica {
     }
 
     public void tick(boolean isHeartbeatTick) {
+        waivers.tick();
         if (leader != null) {
             leader.tick(isHeartbeatTick);
         } else {
@@ -145,8 +167,16 @@ public final class Replica {
         elector.stopCampaigning();
     }
 
-    public void waiveVoter(String nodeName) {
-        elector.waiveVoter(nodeName);
+    public void declareVoterLost(String nodeName) {
+        waivers.declareLost(nodeName);
+    }
+
+    public void waiveVoter(String nodeName, Survivors survivors) {
+        waivers.addWaiver(nodeName, survivors);
+    }
+
+    public void acceptDataLoss(Survivors survivors, long epoch) {
+        elector.campaignAfterDataLoss(survivors, epoch);
     }
 
     /** Returns true if the install may begin; the state machine then counts as missing until it has finished. */
@@ -156,7 +186,8 @@ public final class Replica {
             return false;
         }
         elector.onLeaderContact(sender);
-        if (position.index() < log.getBaseIndex()
+        if (!verifyHistory(position.index(), position.term(), false)
+                || position.index() < log.getBaseIndex()
                 || (!isStateMissing() && log.contains(position.index(), position.term()))) {
             return false;
         }
@@ -167,9 +198,12 @@ public final class Replica {
 
     /** Adopts a durably installed snapshot. Entries after it are kept, because they may have been acknowledged. */
     public void finishSnapshot(LogBase snapshot) {
+        if (isDiscardingHistory) {
+            return;
+        }
         if (!log.contains(snapshot.getIndex(), snapshot.position().term())) {
             log.reset(snapshot);
-            reloadConfiguration();
+            reloadMembers();
         }
         isInstallingSnapshot = false;
         appliedIndex = snapshot.getIndex();
@@ -178,7 +212,12 @@ public final class Replica {
 
     /** Returns true if the log cannot bring the state machine up to date. */
     public boolean isStateMissing() {
-        return isInstallingSnapshot || appliedIndex < log.getBaseIndex();
+        return isInstallingSnapshot || isDiscardingHistory || appliedIndex < log.getBaseIndex();
+    }
+
+    /** A leader must be able to apply its log, and to describe its state as a snapshot. */
+    boolean hasState() {
+        return !isStateMissing() && appliedIndex <= log.getLastIndex();
     }
 
     public int getGroupId() {
@@ -198,7 +237,15 @@ public final class Replica {
     }
 
     public boolean isActive() {
-        return isActive;
+        return activationIndex > 0;
+    }
+
+    public long getActivationIndex() {
+        return activationIndex;
+    }
+
+    public IncarnationTable getIncarnations() {
+        return incarnations;
     }
 
     public long getCommitIndex() {
@@ -235,22 +282,48 @@ public final class Replica {
                 getTerm(),
                 getLeaderName(),
                 leader != null,
-                isActive,
+                isActive(),
                 log.getLastIndex(),
                 commitIndex,
                 appliedIndex,
                 configuration,
                 configurationIndex,
-                leader == null ? List.of() : leader.describeFollowers(),
-                elector.getAwaitedVoters());
+                leader == null ? List.of() : leader.describeFollowers());
+    }
+
+    public ReplicaCondition getCondition() {
+        long epoch = Terms.getEpoch(getTerm());
+        long lastTerm = log.getLastPosition().term();
+        boolean isIntact = log.getHardState().isIntact();
+        boolean hasHistory = lastTerm > 0 && (isIntact || Terms.getEpoch(lastTerm) < epoch);
+        return new ReplicaCondition(epoch, lastTerm, isIntact, hasState(), hasState() && hasHistory);
     }
 
     long getConfigurationIndex() {
         return configurationIndex;
     }
 
-    void activate() {
-        isActive = true;
+    /** Returns whether an incarnation that the entry at {@code index} activated is still active according to this log. */
+    boolean countsAsActive(String nodeName, long nodeIncarnation, long index) {
+        return index > incarnations.findOtherIndex(nodeName, nodeIncarnation);
+    }
+
+    /** Activates this replica by the stored entry at {@code index}, once its disk durably says that it is intact. */
+    boolean tryActivate(long index) {
+        if (!countsAsActive(name, incarnation, index) || isActivationSyncing) {
+            return false;
+        }
+        if (!log.getHardState().isIntact()) {
+            log.saveHardState(log.getHardState().withIntact(true));
+            isActivationSyncing = true;
+            log.runAfterSync(() -> {
+                isActivationSyncing = false;
+                effects.requestFlush();
+            });
+            return false;
+        }
+        activationIndex = index;
+        return true;
     }
 
     void raiseCommitIndex(long index) {
@@ -266,9 +339,10 @@ public final class Replica {
                     "Group %d would overwrite the committed entry at index=%d (commitIndex=%d): a majority of its replicas lost data"
                             .formatted(groupId, index, commitIndex));
         }
+        boolean isOverwrite = index <= log.getLastIndex();
         log.append(index, entry);
-        if (entry.configuration() != null || index <= configurationIndex) {
-            reloadConfiguration();
+        if (entry.configuration() != null || entry.activation() != null || isOverwrite) {
+            reloadMembers();
         }
     }
 
@@ -276,6 +350,7 @@ public final class Replica {
     boolean observeTerm(long term) {
         if (term > getTerm()) {
             log.saveHardState(log.getHardState().withTerm(term));
+            activationIndex = log.getHardState().isIntact() ? activationIndex : 0;
             follower = null;
             stepDown();
         }
@@ -292,8 +367,10 @@ public final class Replica {
     }
 
     void becomeLeader(Election election) {
+        verifiedEpoch = Terms.getEpoch(getTerm());
+        log.saveHardState(log.getHardState().withIntact(true));
         leader = new Leader(this, log, effects, election);
-        leader.start(election.getRepairedConfiguration());
+        leader.start();
     }
 
     void sendMessage(String nodeName, long toIncarnation, Message.Body body) {
@@ -323,9 +400,45 @@ public final class Replica {
         return follower;
     }
 
-    private void reloadConfiguration() {
+    /**
+     * Compares this replica with the entry at {@code index} of a leader whose epoch it has not yet verified. Returns
+     * false while it discards a history that the leader may not share.
+     *
+     * @param isProbe whether the leader tries a lower index after a mismatch
+     */
+    private boolean verifyHistory(long index, long term, boolean isProbe) {
+        long epoch = Terms.getEpoch(getTerm());
+        if (verifiedEpoch == epoch || isDiscardingHistory) {
+            return !isDiscardingHistory;
+        }
+        long finalIndex = Math.max(commitIndex, appliedIndex);
+        boolean isComparable = !isInstallingSnapshot && index >= finalIndex;
+        if (isComparable && (finalIndex == 0 || log.contains(index, term))) {
+            verifiedEpoch = epoch;
+        } else if (!isComparable || !isProbe) {
+            discardHistory();
+        }
+        return !isDiscardingHistory;
+    }
+
+    /** A crash may keep the state without the log, which the next comparison discards again. */
+    private void discardHistory() {
+        isDiscardingHistory = true;
+        isInstallingSnapshot = false;
+        commitIndex = 0;
+        appliedIndex = 0;
+        log.reset(LogBase.EMPTY);
+        reloadMembers();
+        log.runAfterSync(() -> effects.discardState(() -> isDiscardingHistory = false));
+    }
+
+    private void reloadMembers() {
         LogBase prefix = log.describePrefix(log.getLastIndex());
         configurationIndex = prefix.configurationIndex();
         configuration = configurationIndex == 0 ? initialConfiguration : prefix.configuration();
+        incarnations = prefix.incarnations();
+        if (!countsAsActive(name, incarnation, activationIndex)) {
+            activationIndex = 0;
+        }
     }
 }

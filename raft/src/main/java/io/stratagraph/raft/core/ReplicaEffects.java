@@ -10,6 +10,9 @@ public interface ReplicaEffects {
     /** Streams the applied state to {@code nodeName}, and then calls {@link Leader#onSnapshotEnded} on {@code leader}. */
     void sendSnapshot(Leader leader, String nodeName);
 
+    /** Durably empties the state machine, abandons the install of a snapshot, and then runs {@code onDiscarded}. */
+    void discardState(Runnable onDiscarded);
+
     /** Returns the ticks to add to a timeout because this node or {@code nodeName} is overloaded. */
     int getOverloadTicks(String nodeName);
 

@@ -28,6 +28,12 @@ public final class Timing {
 
     static final int MAX_PRE_VOTE_RETRY_TICKS = 10;
 
+    /** A voter that has sent nothing for this long can be waived. */
+    static final int SILENT_VOTER_TICKS = 3 * MAX_PRE_VOTE_RETRY_TICKS;
+
+    /** A waiver expires after this long, unless the operator's command renews it. */
+    static final int WAIVER_TICKS = 60;
+
     /** Base of the time for which a candidate waits for votes after its own vote is durable. */
     static final int VOTE_TICKS = 3;
 

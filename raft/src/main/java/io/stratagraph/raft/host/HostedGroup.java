@@ -3,13 +3,18 @@ package io.stratagraph.raft.host;
 import io.stratagraph.model.StratagraphException;
 import io.stratagraph.raft.GroupConfiguration;
 import io.stratagraph.raft.GroupStatus;
+import io.stratagraph.raft.ListedIncarnation;
 import io.stratagraph.raft.RaftGroup;
+import io.stratagraph.raft.ReplicaCondition;
 import io.stratagraph.raft.StateMachine;
+import io.stratagraph.raft.Survivors;
+import io.stratagraph.raft.UnanimousElection;
 import io.stratagraph.raft.core.Leader;
 import io.stratagraph.raft.core.LogEntry;
 import io.stratagraph.raft.core.Message;
 import io.stratagraph.raft.core.Replica;
 import io.stratagraph.raft.core.ReplicaEffects;
+import io.stratagraph.raft.core.Terms;
 import io.stratagraph.raft.host.RaftMethods.SnapshotChunk;
 import io.stratagraph.raft.host.RaftMethods.SnapshotOffer;
 import io.stratagraph.raft.wal.GroupLog;
@@ -110,7 +115,27 @@ final class HostedGroup implements RaftGroup, ReplicaEffects {
 
     @Override
     public boolean isActive() {
-        return !isClosed && replica.isActive();
+        return getActivationIndex() > 0;
+    }
+
+    @Override
+    public long getIncarnation() {
+        return replica.getIncarnation();
+    }
+
+    @Override
+    public long getActivationIndex() {
+        return isClosed ? 0 : replica.getActivationIndex();
+    }
+
+    @Override
+    public ListedIncarnation getListedIncarnation(String nodeName) {
+        return replica.getIncarnations().getListing(nodeName);
+    }
+
+    @Override
+    public ReplicaCondition getCondition() {
+        return replica.getCondition();
     }
 
     @Override
@@ -150,8 +175,24 @@ final class HostedGroup implements RaftGroup, ReplicaEffects {
     }
 
     @Override
-    public void waiveVoter(String nodeName) {
-        replica.waiveVoter(nodeName);
+    public void declareVoterLost(String nodeName) {
+        replica.declareVoterLost(nodeName);
+    }
+
+    @Override
+    public void acceptDataLoss(Survivors survivors, long epoch) {
+        LOGGER.warn(
+                "The operator accepts data loss in group {}: epoch={}, lastIndex={}, voters={}",
+                getGroupId(),
+                epoch,
+                log.getLastIndex(),
+                survivors.incarnations().keySet());
+        replica.acceptDataLoss(survivors, epoch);
+    }
+
+    @Override
+    public void waiveVoter(String nodeName, Survivors survivors) {
+        replica.waiveVoter(nodeName, survivors);
     }
 
     @Override
@@ -195,6 +236,15 @@ final class HostedGroup implements RaftGroup, ReplicaEffects {
                 leader.onSnapshotEnded(nodeName, isInstalled);
             }
         }));
+    }
+
+    @Override
+    public void discardState(Runnable onDiscarded) {
+        LOGGER.warn(
+                "Discarding the replica of group {}: after accepted data loss, epoch={} has another history",
+                getGroupId(),
+                Terms.getEpoch(getTerm()));
+        host.failNodeOnError(snapshotReceiver.installEmptyState().thenRun(onDiscarded));
     }
 
     @Override
@@ -298,6 +348,12 @@ final class HostedGroup implements RaftGroup, ReplicaEffects {
         long index = replica.getAppliedIndex();
         for (LogEntry entry : log.getEntries(index + 1, getApplicableIndex(), MAX_APPLY_BYTES)) {
             stateMachine.apply(++index, entry.term(), entry.command());
+            LogEntry.Activation activation = entry.activation();
+            if (activation != null && activation.lacksActiveMajority()) {
+                long electionId = activation.incarnations().values().stream().reduce(entry.term(), Long::sum);
+                stateMachine.onUnanimousElection(
+                        index, new UnanimousElection(Terms.getEpoch(entry.term()), electionId));
+            }
             replica.setAppliedIndex(index);
             if (leadership != null) {
                 leadership.onApplied(index, entry.command().length);

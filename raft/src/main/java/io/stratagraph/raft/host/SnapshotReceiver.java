@@ -67,6 +67,14 @@ final class SnapshotReceiver {
         return lastWrite;
     }
 
+    /** Abandons the current transfer, and completes when the state machine is durably empty. */
+    CompletableFuture<Boolean> installEmptyState() {
+        transfer = null;
+        lastWrite = lastWrite.thenCompose(_ ->
+                isClosed ? REFUSED : stateMachine.installSnapshot(0).finish().thenApply(_ -> true));
+        return lastWrite;
+    }
+
     void close() {
         isClosed = true;
     }

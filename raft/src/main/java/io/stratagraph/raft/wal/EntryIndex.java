@@ -1,6 +1,7 @@
 package io.stratagraph.raft.wal;
 
 import io.stratagraph.raft.GroupConfiguration;
+import io.stratagraph.raft.core.IncarnationTable;
 import io.stratagraph.raft.core.LogBase;
 import io.stratagraph.raft.core.LogEntry;
 import io.stratagraph.raft.core.LogPosition;
@@ -10,7 +11,7 @@ import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.TreeMap;
 
-/** Everything about one group's entries but their commands: 12 bytes per entry, plus terms and configurations. */
+/** Everything about one group's entries but their commands: 12 bytes per entry, plus terms and members. */
 final class EntryIndex {
     private static final int MIN_CAPACITY = 16;
 
@@ -19,6 +20,9 @@ final class EntryIndex {
 
     /** Holds a key {@code <= baseIndex}. */
     private final TreeMap<Long, GroupConfiguration> configurations = new TreeMap<>();
+
+    /** The table after each entry that lists incarnations. Holds a key {@code <= baseIndex}. */
+    private final TreeMap<Long, IncarnationTable> incarnations = new TreeMap<>();
 
     /** Element {@code i} describes the record of index {@code baseIndex + 1 + i}. Positions ascend. */
     private long[] positions = new long[MIN_CAPACITY];
@@ -73,7 +77,11 @@ final class EntryIndex {
 
     LogBase describePrefix(long index) {
         Map.Entry<Long, GroupConfiguration> configuration = getFloor(configurations, index);
-        return new LogBase(new LogPosition(getTerm(index), index), configuration.getValue(), configuration.getKey());
+        return new LogBase(
+                new LogPosition(getTerm(index), index),
+                configuration.getValue(),
+                configuration.getKey(),
+                getFloor(incarnations, index).getValue());
     }
 
     void append(LogEntry entry, long position, int length) {
@@ -90,6 +98,10 @@ final class EntryIndex {
         if (entry.configuration() != null) {
             configurations.put(getLastIndex(), entry.configuration());
         }
+        if (entry.activation() != null) {
+            IncarnationTable previous = getFloor(incarnations, getLastIndex()).getValue();
+            incarnations.put(getLastIndex(), previous.withActivation(getLastIndex(), entry.activation()));
+        }
     }
 
     void truncateAfter(long index) {
@@ -97,6 +109,7 @@ final class EntryIndex {
             count = getSlot(index + 1);
             terms.tailMap(index, false).clear();
             configurations.tailMap(index, false).clear();
+            incarnations.tailMap(index, false).clear();
             reloadLastTerm();
         }
     }
@@ -117,6 +130,8 @@ final class EntryIndex {
         }
         configurations.headMap(baseIndex, true).clear();
         configurations.put(base.configurationIndex(), base.configuration());
+        incarnations.headMap(baseIndex, true).clear();
+        incarnations.put(baseIndex, base.incarnations());
         reloadLastTerm();
     }
 
@@ -125,6 +140,7 @@ final class EntryIndex {
         baseIndex = base.getIndex();
         terms.clear();
         configurations.clear();
+        incarnations.clear();
         advanceBase(base);
     }
 

@@ -18,7 +18,8 @@ import java.util.zip.CRC32C;
 final class Frames {
     static final int HEADER_BYTES = 16;
     static final int ALIGNMENT = 8;
-    static final int VERSION = 1;
+    static final int FIRST_VERSION = 1;
+    static final int VERSION = 2;
     private static final int MAGIC = 0x534757;
     private static final int CHECKED_HEADER_BYTES = 12;
 

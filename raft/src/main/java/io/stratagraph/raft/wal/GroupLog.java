@@ -142,7 +142,9 @@ public final class GroupLog implements ReplicaLog {
 
     /** Discards the log but keeps the term and vote, and remembers the committed position as a floor for votes. */
     public void discard(long commitIndex) {
-        hardState = hardState.withVoteFloor(new LogPosition(getTerm(commitIndex), commitIndex));
+        hardState = hardState
+                .withVoteFloor(new LogPosition(getTerm(commitIndex), commitIndex))
+                .withIntact(false);
         reset(LogBase.EMPTY);
     }
 
@@ -190,6 +192,11 @@ public final class GroupLog implements ReplicaLog {
             return false;
         }
         return true;
+    }
+
+    /** Ends a replay of format version 1, in which every log that is not empty counts as intact. */
+    void finishFormat1Replay() {
+        hardState = hardState.withIntact(getLastIndex() > 0);
     }
 
     private void truncateAfter(long index) {

@@ -7,9 +7,11 @@ import io.stratagraph.raft.wal.Records.Manifest;
 import io.stratagraph.raft.wal.Records.SealedSegment;
 import io.stratagraph.runtime.Disk;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.NavigableSet;
 import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.IntFunction;
 
 /**
@@ -21,6 +23,9 @@ final class LogRecovery {
     private final IntFunction<GroupLog> groupLogs;
     private final NavigableSet<Long> sequences = new TreeSet<>();
     private final List<Segment> segments = new ArrayList<>();
+
+    /** The last frame of the newest segment with its padding; empty if the disk has no log. */
+    private byte[] lastFrame = {};
 
     LogRecovery(Disk disk, IntFunction<GroupLog> groupLogs) {
         this.disk = disk;
@@ -55,6 +60,23 @@ final class LogRecovery {
             newest.file.close();
         }
         return segments;
+    }
+
+    boolean isFormat1() {
+        return lastFrame.length > 0 && Frames.getVersion(lastFrame, 0) == Frames.FIRST_VERSION;
+    }
+
+    /**
+     * Makes the last frame durable, which may have been read from the page cache only. A sync alone is not enough: if
+     * the previous process's sync failed, the kernel has marked those pages as clean without writing them.
+     */
+    CompletableFuture<Void> rewriteLastFrame() {
+        if (segments.isEmpty()) {
+            return CompletableFuture.completedFuture(null);
+        }
+        Segment newest = segments.getLast();
+        newest.file.write((long) newest.length - lastFrame.length, lastFrame, 0, lastFrame.length);
+        return newest.file.sync();
     }
 
     private void replaySealedSegment(SealedSegment sealed) {
@@ -101,9 +123,11 @@ final class LogRecovery {
                 }
             }
         };
-        for (int offset = 0; offset < segment.length; ) {
-            offset = readFrame(content, offset, visitor);
+        int lastOffset = 0;
+        for (int offset = 0; offset < segment.length; offset = readFrame(content, offset, visitor)) {
+            lastOffset = offset;
         }
+        lastFrame = Arrays.copyOfRange(content, lastOffset, segment.length);
     }
 
     /** Sets the base of each group and returns the segments of the manifest. */
@@ -126,7 +150,10 @@ final class LogRecovery {
     /** Decodes the verified frame at {@code offset} and returns the offset of the next one. */
     private static int readFrame(byte[] content, int offset, Records.Visitor visitor) {
         int length = Frames.getPayloadLength(content, offset);
-        Records.readAll(new ByteReader(content, offset + Frames.HEADER_BYTES, length), visitor);
+        Records.readAll(
+                new ByteReader(content, offset + Frames.HEADER_BYTES, length),
+                Frames.getVersion(content, offset),
+                visitor);
         return offset + Frames.align(Frames.HEADER_BYTES + length);
     }
 
@@ -134,11 +161,12 @@ final class LogRecovery {
     private static int measureFrames(Segment segment, byte[] content) {
         int offset = 0;
         while (Frames.hasHeader(content, offset, segment.sequence)) {
-            if (Frames.getVersion(content, offset) != Frames.VERSION) {
+            int version = Frames.getVersion(content, offset);
+            if (version < Frames.FIRST_VERSION || version > Frames.VERSION) {
                 throw new LogDamagedException(
                         segment.getFileName(),
-                        "has format version=%d, but this release reads version=%d"
-                                .formatted(Frames.getVersion(content, offset), Frames.VERSION));
+                        "has format version=%d, but this release reads versions %d to %d"
+                                .formatted(version, Frames.FIRST_VERSION, Frames.VERSION));
             }
             if (!Frames.isPayloadValid(content, offset)) {
                 break;

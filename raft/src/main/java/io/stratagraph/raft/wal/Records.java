@@ -28,6 +28,7 @@ final class Records {
     private static final int MANIFEST = 3;
     private static final int ENTRY_HEADER_BYTES = 9;
     private static final Codec<GroupState> STATE_CODEC = Codecs.forType(GroupState.class);
+    private static final Codec<GroupStateFormat1> FORMAT_1_STATE_CODEC = Codecs.forType(GroupStateFormat1.class);
     private static final Codec<Manifest> MANIFEST_CODEC = Codecs.forType(Manifest.class);
 
     /** Replaces a group's hard state, and limits its entries to {@code base.index < index <= lastIndex}. */
@@ -72,8 +73,8 @@ final class Records {
         MANIFEST_CODEC.encode(writer, manifest);
     }
 
-    /** Decodes the payload of a verified frame. */
-    static void readAll(ByteReader reader, Visitor visitor) {
+    /** Decodes the payload of a verified frame of format {@code version}. */
+    static void readAll(ByteReader reader, int version, Visitor visitor) {
         while (reader.hasRemaining()) {
             int offset = reader.getPosition();
             int type = reader.readByte();
@@ -85,7 +86,11 @@ final class Records {
                     LogEntry entry = LogEntry.CODEC.decode(reader);
                     visitor.visitEntry(groupId, index, entry, offset, reader.getPosition() - offset);
                 }
-                case STATE -> visitor.visitState(STATE_CODEC.decode(reader));
+                case STATE ->
+                    visitor.visitState(
+                            version == Frames.FIRST_VERSION
+                                    ? FORMAT_1_STATE_CODEC.decode(reader).toGroupState()
+                                    : STATE_CODEC.decode(reader));
                 case MANIFEST -> visitor.visitManifest(MANIFEST_CODEC.decode(reader));
                 default ->
                     throw new MalformedDataException("Unknown record type=%d at offset=%d".formatted(type, offset));

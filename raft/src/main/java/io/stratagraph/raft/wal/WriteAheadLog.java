@@ -74,14 +74,13 @@ public final class WriteAheadLog implements AutoCloseable {
         allocator = new SegmentAllocator(disk, maxSegmentBytes, recovery.getNextSequence());
         clearBuffer();
         for (GroupLog log : groupLogs.values()) {
+            if (recovery.isFormat1()) {
+                log.finishFormat1Replay();
+            }
             log.isDirty = true;
             dirtyLogs.add(log);
         }
-        // The last frame may have been read from the page cache of a process that was killed before its sync.
-        CompletableFuture<Void> synced = recovered.isEmpty()
-                ? CompletableFuture.completedFuture(null)
-                : recovered.getLast().file.sync();
-        acceptSpare(synced.thenCompose(ignored -> {
+        acceptSpare(recovery.rewriteLastFrame().thenCompose(ignored -> {
             if (isClosed) {
                 return new CompletableFuture<>();
             }

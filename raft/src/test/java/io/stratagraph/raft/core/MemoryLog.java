@@ -10,6 +10,7 @@ final class MemoryLog implements ReplicaLog {
     private final List<LogEntry> entries = new ArrayList<>();
     private final ArrayDeque<Runnable> syncTasks = new ArrayDeque<>();
     private HardState hardState = HardState.INITIAL;
+    private boolean isSyncStalled;
 
     MemoryLog copy() {
         MemoryLog copy = new MemoryLog();
@@ -18,8 +19,13 @@ final class MemoryLog implements ReplicaLog {
         return copy;
     }
 
+    /** While {@code isStalled}, the tasks of {@link #runAfterSync} wait. */
+    void setSyncStalled(boolean isStalled) {
+        isSyncStalled = isStalled;
+    }
+
     void runSyncTasks() {
-        while (!syncTasks.isEmpty()) {
+        while (!isSyncStalled && !syncTasks.isEmpty()) {
             syncTasks.removeFirst().run();
         }
     }
@@ -66,12 +72,20 @@ final class MemoryLog implements ReplicaLog {
     @Override
     public LogBase describePrefix(long index) {
         LogPosition position = new LogPosition(getTerm(index), index);
-        for (int candidate = (int) index; candidate > 0; candidate--) {
-            if (entries.get(candidate - 1).configuration() != null) {
-                return new LogBase(position, entries.get(candidate - 1).configuration(), candidate);
+        GroupConfiguration configuration = GroupConfiguration.EMPTY;
+        long configurationIndex = 0;
+        IncarnationTable incarnations = IncarnationTable.EMPTY;
+        for (int current = 1; current <= index; current++) {
+            LogEntry entry = entries.get(current - 1);
+            if (entry.configuration() != null) {
+                configuration = entry.configuration();
+                configurationIndex = current;
+            }
+            if (entry.activation() != null) {
+                incarnations = incarnations.withActivation(current, entry.activation());
             }
         }
-        return new LogBase(position, GroupConfiguration.EMPTY, 0);
+        return new LogBase(position, configuration, configurationIndex, incarnations);
     }
 
     @Override
@@ -87,7 +101,10 @@ final class MemoryLog implements ReplicaLog {
 
     @Override
     public void reset(LogBase base) {
-        throw new UnsupportedOperationException("MemoryLog has no snapshots");
+        if (base.getIndex() > 0) {
+            throw new UnsupportedOperationException("MemoryLog has no snapshots");
+        }
+        entries.clear();
     }
 
     @Override

@@ -2,35 +2,67 @@ package io.stratagraph.raft.core;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.stratagraph.raft.Survivors;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
+import java.util.TreeMap;
 import java.util.function.Predicate;
 
 /**
  * Replicas with one-letter names whose messages stay in flight until the test delivers them. A string such as {@code
- * "LAB"} names a set of replicas. Every step checks that a term has one leader and that committed entries agree.
+ * "LAB"} names a set of replicas. Every step checks that a term has one leader and that the committed entries of an epoch agree.
  */
 final class ScriptedGroup {
     record Envelope(String sender, String receiver, Message message) {}
+
+    record ReplicaProcess(Replica replica, MemoryLog log) {}
+
+    private record EpochIndex(long epoch, long index) {}
 
     private final List<String> voters;
     private final Map<String, Replica> replicas = new HashMap<>();
     private final Map<String, MemoryLog> logs = new HashMap<>();
     private final List<Envelope> inFlight = new ArrayList<>();
     private final Map<Long, Long> leaderIncarnationsByTerm = new HashMap<>();
-    private final Map<Long, LogEntry> committedEntries = new HashMap<>();
+    private final Map<EpochIndex, LogEntry> committedEntries = new HashMap<>();
     private final SplittableRandom random = new SplittableRandom(1);
     private long lastIncarnation;
 
     /** Starts the voters and lets the first one win the first election. */
     ScriptedGroup(String names) {
-        voters = splitNames(names);
-        voters.forEach(name -> restart(name, new MemoryLog()));
+        this(splitNames(names));
         run(names);
         assertThat(findLeaders(names)).containsExactly(voters.getFirst());
+    }
+
+    private ScriptedGroup(List<String> voters) {
+        this.voters = voters;
+        voters.forEach(name -> restart(name, new MemoryLog()));
+    }
+
+    static ScriptedGroup createWithoutLeader(String names) {
+        return new ScriptedGroup(splitNames(names));
+    }
+
+    ReplicaProcess getProcess(String name) {
+        return new ReplicaProcess(replicas.get(name), logs.get(name));
+    }
+
+    /** Pauses the node's current process, and lets {@code process} continue in its place. */
+    void resumeProcess(ReplicaProcess process) {
+        replicas.put(process.replica().getName(), process.replica());
+        logs.put(process.replica().getName(), process.log());
+    }
+
+    /** Describes {@code names} for a command to the first of them. */
+    Survivors describeSurvivors(String names) {
+        Map<String, Long> incarnations = new TreeMap<>();
+        splitNames(names)
+                .forEach(name -> incarnations.put(name, getReplica(name).getIncarnation()));
+        return new Survivors(getReplica(names.substring(0, 1)).getTerm(), incarnations);
     }
 
     Replica getReplica(String name) {
@@ -118,7 +150,10 @@ final class ScriptedGroup {
             }
             for (long index = 1; index <= replica.getCommitIndex(); index++) {
                 LogEntry entry = log.getEntries(index, index, 1).getFirst();
-                assertThat(committedEntries.computeIfAbsent(index, ignored -> entry))
+                assertThat(committedEntries.computeIfAbsent(
+                                new EpochIndex(
+                                        Terms.getEpoch(log.getLastPosition().term()), index),
+                                ignored -> entry))
                         .isSameAs(entry);
             }
         }
@@ -146,6 +181,11 @@ final class ScriptedGroup {
         @Override
         public void sendSnapshot(Leader leader, String nodeName) {
             throw new UnsupportedOperationException("ScriptedGroup has no snapshots");
+        }
+
+        @Override
+        public void discardState(Runnable onDiscarded) {
+            logs.get(name).runAfterSync(onDiscarded);
         }
 
         @Override

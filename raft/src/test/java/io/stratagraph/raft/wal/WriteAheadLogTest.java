@@ -42,7 +42,7 @@ class WriteAheadLogTest {
 
     private void appendEntry(int groupId, long term, int commandBytes) {
         GroupLog group = log.getGroupLog(groupId);
-        group.append(group.getLastIndex() + 1, new LogEntry(term, null, new byte[commandBytes]));
+        group.append(group.getLastIndex() + 1, LogEntry.createCommand(term, new byte[commandBytes]));
     }
 
     private void syncLog() {
@@ -69,7 +69,7 @@ class WriteAheadLogTest {
             GroupLog group = log.getGroupLog(groupId);
             List<Long> terms = expectedTerms.get(groupId);
             long index = Math.max(group.getBaseIndex(), group.getLastIndex() - (random.nextInt(8) == 0 ? 3 : 0)) + 1;
-            group.append(index, new LogEntry(term, null, new byte[random.nextInt(1500)]));
+            group.append(index, LogEntry.createCommand(term, new byte[random.nextInt(1500)]));
             terms.subList((int) index - 1, terms.size()).clear();
             terms.add(term);
             syncLog();
@@ -98,6 +98,21 @@ class WriteAheadLogTest {
         log.startSync();
         reopenLog();
         assertThat(readTerms(log.getGroupLog(0)).size()).isIn(frameCount, frameCount + 2);
+    }
+
+    @Test
+    void keepsFrameThatWasReadFromPageCacheAfterFailedSync() {
+        createLog(1);
+        writeFrames(2);
+        node.expectFailure("Input/output error");
+        node.setSyncFailing(true);
+        writeFrames(1);
+        node.setSyncFailing(false);
+        openLog();
+        syncLog();
+        assertThat(log.getGroupLog(0).getDurableIndex()).isEqualTo(3);
+        reopenLog();
+        assertThat(readTerms(log.getGroupLog(0))).hasSize(3);
     }
 
     @Test

@@ -12,8 +12,10 @@ import io.stratagraph.protocol.cluster.MetadataProtocol.DecommissionProgress;
 import io.stratagraph.protocol.cluster.MetadataProtocol.Grant;
 import io.stratagraph.protocol.cluster.MetadataProtocol.Heartbeat;
 import io.stratagraph.protocol.cluster.MetadataProtocol.TimestampRequest;
+import io.stratagraph.protocol.cluster.MetadataProtocol.Voter;
 import io.stratagraph.protocol.cluster.NodeConfig;
 import io.stratagraph.protocol.cluster.NodeInfo;
+import io.stratagraph.raft.ListedIncarnation;
 import io.stratagraph.raft.RaftGroup;
 import io.stratagraph.runtime.Cancellable;
 import io.stratagraph.runtime.ClusterMembership;
@@ -94,8 +96,18 @@ final class MetadataLeader {
             return reservation.thenCompose(ignored -> grantTimestamp(request));
         }
         ClusterMap map = state.map();
-        return CompletableFuture.completedFuture(new Grant(
-                timestamp, group.getConfiguration().voters(), map.version() > request.mapVersion() ? map : null));
+        return CompletableFuture.completedFuture(
+                new Grant(timestamp, listVoters(), map.version() > request.mapVersion() ? map : null));
+    }
+
+    private List<Voter> listVoters() {
+        List<String> names = group.getConfiguration().voters();
+        List<Voter> voters = new ArrayList<>(names.size());
+        for (String name : names) {
+            ListedIncarnation listed = group.getListedIncarnation(name);
+            voters.add(new Voter(name, listed.incarnation(), listed.otherIndex()));
+        }
+        return voters;
     }
 
     CompletableFuture<Long> handleHeartbeat(Heartbeat heartbeat) {
@@ -171,7 +183,8 @@ final class MetadataLeader {
         if (report != null && !report.isUp() && !isDown) {
             throw StratagraphException.retryable("It is not yet known whether node=%s runs".formatted(nodeName));
         }
-        ClusterMap next = Decommissions.decommissionNode(map, nodeName, isDown, placement::findStatus);
+        ClusterMap next = Decommissions.decommissionNode(
+                map, nodeName, isDown, name -> isUp(map, name) ? placement.findStatus(name) : null);
         return next.equals(map)
                 ? CompletableFuture.completedFuture(Decommissions.describeProgress(map, nodeName))
                 : replaceMap(map, next).thenCompose(ignored -> advanceDecommission(nodeName));

@@ -104,7 +104,6 @@ public final class MetadataService {
         rpc.register(
                 MetadataProtocol.DECOMMISSION,
                 (peer, nodeName) -> requireLeader().decommissionNode(nodeName));
-        rpc.registerOneWay(MetadataProtocol.WAIVE_VOTER, (peer, nodeName) -> waiveVoter(nodeName));
     }
 
     private CompletableFuture<TimestampResponse> answerTimestamp(TimestampRequest request) {
@@ -118,21 +117,17 @@ public final class MetadataService {
         Directory known = directory.mapVersion() == 0 && replica != null ? Directory.of(replica.getMap()) : directory;
         List<NodeInfo> hints = request.mapVersion() < known.mapVersion() ? known.replicas() : List.of();
         if (replica == null) {
-            return CompletableFuture.completedFuture(new TimestampResponse(0, false, null, hints));
+            return CompletableFuture.completedFuture(new TimestampResponse(0, 0, 0, null, hints));
         }
         RaftGroup group = replica.getGroup();
         long term = group.getTerm();
         MetadataLeader leader = replica.getLeader();
         return leader == null
-                ? CompletableFuture.completedFuture(new TimestampResponse(term, group.isActive(), null, hints))
+                ? CompletableFuture.completedFuture(
+                        new TimestampResponse(term, group.getIncarnation(), group.getActivationIndex(), null, hints))
                 : leader.grantTimestamp(request)
-                        .thenApply(grant -> new TimestampResponse(term, group.isActive(), grant, hints));
-    }
-
-    private void waiveVoter(String nodeName) {
-        if (replica != null && replica.getGroup().getStatus().awaitedVoters().contains(nodeName)) {
-            replica.getGroup().waiveVoter(nodeName);
-        }
+                        .thenApply(grant -> new TimestampResponse(
+                                term, group.getIncarnation(), group.getActivationIndex(), grant, hints));
     }
 
     private MetadataLeader requireLeader() {

@@ -8,10 +8,7 @@ import io.stratagraph.protocol.cluster.NodeInfo;
 import io.stratagraph.protocol.cluster.NodeRole;
 import io.stratagraph.protocol.cluster.NodeStatus;
 import io.stratagraph.protocol.cluster.PartitionPlacement;
-import java.util.ArrayList;
-import java.util.List;
 import java.util.Objects;
-import java.util.Optional;
 import java.util.function.Function;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -22,10 +19,10 @@ public final class Decommissions {
 
     /**
      * Returns {@code map} with the node draining if it is up, and lost if it is down; repeating it changes nothing.
-     * Throws {@code INVALID_REQUEST} for an unknown node, for a running one whose replicas have nowhere to go, and for
-     * the last voter of a partition.
+     * Throws {@code INVALID_REQUEST} for an unknown node and for a running one whose replicas have nowhere to go, and
+     * {@code RETRYABLE} for a node that is down while one of its partitions has no leader.
      *
-     * @param findStatus returns the last status that a node reported, or null
+     * @param findStatus returns the last status of a node that is up, or null
      */
     public static ClusterMap decommissionNode(
             ClusterMap map, String nodeName, boolean isDown, Function<String, @Nullable NodeStatus> findStatus) {
@@ -48,42 +45,28 @@ public final class Decommissions {
                     "Cannot decommission node=%s. %s".formatted(nodeName, blockingReason));
         }
         for (PartitionPlacement partition : next.partitions()) {
-            if (isDown && partition.replicas().contains(nodeName)) {
-                checkVoterRemains(next, partition, nodeName, findStatus);
+            if (isDown
+                    && partition.replicas().contains(nodeName)
+                    && partition.initialVoters().isEmpty()) {
+                checkServedElsewhere(partition, nodeName, findStatus);
             }
         }
         return next;
     }
 
-    /** A learner cannot be elected without a voter, and neither can a replica with an empty disk. */
-    private static void checkVoterRemains(
-            ClusterMap map,
-            PartitionPlacement partition,
-            String lostName,
-            Function<String, @Nullable NodeStatus> findStatus) {
-        List<String> unreportedNames = new ArrayList<>();
-        for (String name : partition.replicas()) {
-            if (map.findDecommissionState(name) == State.LOST) {
-                continue;
-            }
-            Optional<NodeStatus.Replica> replica = Stream.ofNullable(findStatus.apply(name))
-                    .flatMap(status -> status.replicas().stream())
-                    .filter(reported -> reported.partition() == partition.id())
-                    .findFirst();
-            if (replica.isEmpty()) {
-                unreportedNames.add(name);
-            } else if (replica.get().voter()) {
-                return;
-            }
-        }
-        if (!unreportedNames.isEmpty()) {
+    /** Declaring a node lost is final. Only a leader proves that a partition keeps a majority and a whole state. */
+    private static void checkServedElsewhere(
+            PartitionPlacement partition, String lostName, Function<String, @Nullable NodeStatus> findStatus) {
+        boolean hasLeader = partition.replicas().stream()
+                .filter(name -> !name.equals(lostName))
+                .flatMap(name -> Stream.ofNullable(findStatus.apply(name)))
+                .flatMap(status -> status.replicas().stream())
+                .anyMatch(replica -> replica.partition() == partition.id() && replica.leader());
+        if (!hasLeader) {
             throw StratagraphException.retryable(
-                    "node=%s may hold the last replica of partition=%d, because nodes=%s have not reported theirs. Start them."
-                            .formatted(lostName, partition.id(), unreportedNames));
+                    "node=%s may hold the last replica of partition=%d, which has no leader on another node"
+                            .formatted(lostName, partition.id()));
         }
-        throw StratagraphException.invalidRequest(
-                "node=%s holds the last replica of partition=%d. Restart it, or restore a backup into a new cluster."
-                        .formatted(lostName, partition.id()));
     }
 
     public static DecommissionProgress describeProgress(ClusterMap map, String nodeName) {

@@ -101,8 +101,6 @@ public final class PlacementAgent implements AutoCloseable {
                 group.getGroupId(),
                 isLeader,
                 status.isActive(),
-                status.configuration().isVoter(view.getConfig().name()),
-                status.awaitedVoters(),
                 isLeader && view.isReady() && createReconciler(group).isSettled(),
                 getState(group).requestRate);
     }
@@ -115,7 +113,7 @@ public final class PlacementAgent implements AutoCloseable {
         for (RaftGroup group : host.getGroups()) {
             for (Decommission decommission : map.decommissions()) {
                 if (decommission.state() == Decommission.State.LOST) {
-                    group.waiveVoter(decommission.nodeName());
+                    group.declareVoterLost(decommission.nodeName());
                 }
             }
             GroupState state = getState(group);

@@ -12,6 +12,8 @@ import io.stratagraph.protocol.cluster.ClusterMap;
 import io.stratagraph.protocol.cluster.ClusterShape;
 import io.stratagraph.protocol.cluster.ClusterView;
 import io.stratagraph.protocol.cluster.Decommission;
+import io.stratagraph.protocol.cluster.MajorityRecovery;
+import io.stratagraph.protocol.cluster.MajorityRecovery.Progress;
 import io.stratagraph.protocol.cluster.NodeConfig;
 import io.stratagraph.protocol.cluster.NodeInfo;
 import io.stratagraph.protocol.cluster.NodeRole;
@@ -114,6 +116,7 @@ final class ElasticCluster {
     /** Does what one poll of {@code node decommission} does, and returns whether the node is removed. */
     boolean requestDecommission(String name) {
         machines.get(name).expectFailure();
+        simulation.await(view.createMajorityRecovery().poll(new MajorityRecovery.Request(List.of(name), List.of(), 0)));
         try {
             return simulation.await(view.decommissionNode(name)).state() == Decommission.State.REMOVED;
         } catch (StratagraphException e) {
@@ -121,6 +124,22 @@ final class ElasticCluster {
                 throw e;
             }
             return false;
+        }
+    }
+
+    /** Polls once, and lets a second pass. */
+    Progress pollRecovery(List<String> lostNodes, List<Integer> acceptedPartitions) {
+        Progress progress = simulation.await(
+                view.createMajorityRecovery().poll(new MajorityRecovery.Request(lostNodes, acceptedPartitions, 0)));
+        simulation.runFor(Duration.ofSeconds(1));
+        return progress;
+    }
+
+    void acceptDataLoss(String... lostNodes) {
+        Progress progress = pollRecovery(List.of(lostNodes), List.of());
+        for (int attempt = 0; !progress.outages().isEmpty(); attempt++) {
+            assertThat(attempt).as("%s", progress).isLessThan(20);
+            progress = pollRecovery(List.of(lostNodes), progress.listLostPartitions());
         }
     }
 

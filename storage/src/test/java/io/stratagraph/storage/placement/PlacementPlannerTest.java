@@ -147,22 +147,28 @@ class PlacementPlannerTest {
 
     @Test
     void refusesToDeclareLastReplicaLost() {
-        ClusterMap map = decommissionNode(createMap(3, 2, 1), "storage1", true);
-        ClusterMap lastMap = decommissionNode(map, "storage2", true);
-        assertThatThrownBy(() -> decommissionNode(lastMap, "storage3", true)).hasMessageContaining("last replica");
+        ClusterMap map = planUntilStable(createMap(3, 2, 1));
+        assertThatThrownBy(() -> Decommissions.decommissionNode(
+                        map, "storage3", true, name -> createStatus(map, name.equals("storage3"))))
+                .hasMessageContaining("last replica");
     }
 
     @Test
     void postponesDeclaringNodeLostUntilAnotherReplicaReports() {
-        assertThatThrownBy(() -> Decommissions.decommissionNode(createMap(3, 2, 1), "storage1", true, _ -> null))
+        assertThatThrownBy(() -> Decommissions.decommissionNode(
+                        planUntilStable(createMap(3, 2, 1)), "storage1", true, _ -> null))
                 .hasMessageStartingWith("RETRYABLE: node=storage1 may hold the last replica");
     }
 
-    /** Every node reports a voter of every partition. */
     private static ClusterMap decommissionNode(ClusterMap map, String nodeName, boolean isDown) {
+        return Decommissions.decommissionNode(map, nodeName, isDown, _ -> createStatus(map, true));
+    }
+
+    /** Reports a replica of every partition. */
+    private static NodeStatus createStatus(ClusterMap map, boolean isLeader) {
         List<NodeStatus.Replica> replicas = map.partitions().stream()
-                .map(partition -> new NodeStatus.Replica(partition.id(), false, true, true, List.of(), false, 0))
+                .map(partition -> new NodeStatus.Replica(partition.id(), isLeader, true, false, 0))
                 .toList();
-        return Decommissions.decommissionNode(map, nodeName, isDown, _ -> new NodeStatus(true, replicas, 0, List.of()));
+        return new NodeStatus(true, replicas, 0, List.of());
     }
 }

@@ -137,7 +137,11 @@ class PlacementSimulationTest {
                 .isNotEmpty()
                 .allMatch(partition -> partition.replicas().size() == 2);
 
-        assertThatThrownBy(() -> cluster.decommission("storage4")).hasMessageContaining("holds the last replica");
+        assertThat(cluster.pollRecovery(List.of("storage4"), List.of()).outages())
+                .isNotEmpty()
+                .allMatch(outage -> outage.describeWithAdvice().contains("holds the last replica"));
+        assertThatThrownBy(() -> cluster.simulation.await(cluster.view.decommissionNode("storage4")))
+                .hasMessageContaining("may hold the last replica");
 
         cluster.startNode("storage4");
         cluster.simulation.runFor(Duration.ofSeconds(2));
@@ -179,6 +183,8 @@ class PlacementSimulationTest {
         cluster.simulation.runFor(Duration.ofSeconds(2));
         cluster.machines.get("storage1").crash();
         cluster.machines.get("storage2").crash();
+        cluster.simulation.runFor(Duration.ofSeconds(2));
+        cluster.acceptDataLoss("storage1", "storage2");
         cluster.decommission("storage1", "storage2");
         cluster.waitUntilSettled();
     }

@@ -57,6 +57,8 @@ class IndexTraceTest {
         for (int round = 0; round <= IndexCluster.MAX_INTENT_COUNT / 2000; round++) {
             front.setAll(1000, "B" + round);
         }
+        // The writes can outrun the other replica's polls too, and its rebuild must not overlap the verification.
+        cluster.runForSeconds(2);
         HeldMessages scans = holdScanPages();
         replica.resume();
         cluster.simulation.runUntil(() -> cluster.getCount(replica, "rebuilds") == 1);

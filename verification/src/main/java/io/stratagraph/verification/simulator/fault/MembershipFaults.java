@@ -2,6 +2,7 @@ package io.stratagraph.verification.simulator.fault;
 
 import io.stratagraph.model.StratagraphException;
 import io.stratagraph.protocol.cluster.Decommission;
+import io.stratagraph.protocol.cluster.MajorityRecovery;
 import io.stratagraph.simulation.SimulatedNode;
 import io.stratagraph.verification.simulator.cluster.ClusterNode;
 import io.stratagraph.verification.simulator.cluster.OperatorClient;
@@ -60,7 +61,10 @@ final class MembershipFaults {
         leavingNodes.add(victim);
         failure.run();
         operator.callWithRetries(front -> front.view()
-                        .decommissionNode(victim.toString())
+                        .createMajorityRecovery()
+                        .poll(new MajorityRecovery.Request(
+                                leavingNodes.stream().map(ClusterNode::toString).toList(), List.of(), 0))
+                        .thenCompose(_ -> front.view().decommissionNode(victim.toString()))
                         .thenAccept(progress -> {
                             if (progress.state() != Decommission.State.REMOVED) {
                                 throw StratagraphException.retryable("Not removed yet: " + progress);

@@ -1,0 +1,198 @@
+package io.stratagraph.protocol.cluster;
+
+import io.stratagraph.protocol.cluster.WaiverProtocol.Inventory;
+import io.stratagraph.protocol.cluster.WaiverProtocol.Replica;
+import io.stratagraph.protocol.cluster.WaiverProtocol.Waiver;
+import io.stratagraph.runtime.Futures;
+import io.stratagraph.runtime.NodeAddress;
+import io.stratagraph.runtime.Rpc;
+import io.stratagraph.runtime.RpcMethod;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+
+/**
+ * Finds the partitions that do not serve, and resumes them as far as the operator allows. It asks the storage nodes
+ * directly, so it also works while the metadata partition has no leader. It keeps no state: a command polls until no
+ * outage is left, and nothing that it has allowed outlasts its last poll by more than a few seconds.
+ */
+public final class MajorityRecovery {
+    private static final long CALL_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(1);
+
+    /**
+     * What the operator allows.
+     *
+     * @param lostNodes nodes that no election waits for if they are unreachable. Unless it is empty, the request
+     *     concerns only their partitions and the metadata partition.
+     * @param acceptedPartitions the partitions that may resume although their majority is lost
+     * @param minimumEpoch the time in seconds since 1970. It keeps epochs distinct when no replica remembers the last.
+     */
+    public record Request(List<String> lostNodes, List<Integer> acceptedPartitions, long minimumEpoch) {}
+
+    /** The outages that a poll found before it acted, that of the metadata partition first. */
+    public record Progress(List<Outage> outages) {
+        /** Returns the partitions that resume only if a request accepts them. */
+        public List<Integer> listLostPartitions() {
+            return outages.stream()
+                    .filter(outage -> outage.cause() == Outage.Cause.MAJORITY_LOST)
+                    .flatMap(outage -> outage.partitions().stream())
+                    .toList();
+        }
+    }
+
+    private final Rpc rpc;
+    private final ClusterView view;
+
+    public MajorityRecovery(Rpc rpc, ClusterView view) {
+        this.rpc = rpc;
+        this.view = view;
+    }
+
+    /** Changes nothing, and never fails. */
+    public CompletableFuture<Progress> findOutages() {
+        Round round = new Round(new Request(List.of(), List.of(), 0));
+        return round.collectInventories().thenApply(_ -> round.assessPartitions(false));
+    }
+
+    /** Sends the waivers that {@code request} allows. Never fails. */
+    public CompletableFuture<Progress> poll(Request request) {
+        Round round = new Round(request);
+        return round.collectInventories().thenApply(_ -> round.assessPartitions(true));
+    }
+
+    private final class Round {
+        private final Request request;
+        private final Map<String, NodeAddress> askedNodes = new HashMap<>();
+        private final Map<String, Inventory> inventories = new TreeMap<>();
+        private ClusterMap map = view.getMap();
+
+        /** Whether {@code map} is that of a serving metadata leader. Until then, data partitions are only reported. */
+        private boolean isMapCurrent;
+
+        Round(Request request) {
+            this.request = request;
+        }
+
+        CompletableFuture<?> collectInventories() {
+            return askStorageNodes().thenCompose(_ -> fetchMap()).thenCompose(_ -> askStorageNodes());
+        }
+
+        Progress assessPartitions(boolean sendsWaivers) {
+            List<String> expelledNodes = map.decommissions().stream()
+                    .filter(decommission -> decommission.state() != Decommission.State.DRAINING)
+                    .map(Decommission::nodeName)
+                    .toList();
+            Map<Outage, List<Integer>> partitionsByOutage = new LinkedHashMap<>();
+            for (int partition = ClusterMap.METADATA_PARTITION; partition < map.getPartitionCount(); partition++) {
+                List<String> placedNodes = map.getPlacement(partition).replicas();
+                if (partition != ClusterMap.METADATA_PARTITION
+                        && !request.lostNodes().isEmpty()
+                        && Collections.disjoint(request.lostNodes(), placedNodes)) {
+                    continue;
+                }
+                PartitionSurvey survey = new PartitionSurvey(
+                        partition, map.isPlaced() ? placedNodes : listMetadataVoters(), inventories);
+                Outage outage = survey.findOutage(request.lostNodes(), expelledNodes);
+                if (outage != null) {
+                    partitionsByOutage
+                            .computeIfAbsent(outage.withPartitions(List.of()), _ -> new ArrayList<>())
+                            .add(partition);
+                    if (sendsWaivers && (isMapCurrent || partition == ClusterMap.METADATA_PARTITION)) {
+                        sendWaivers(survey, outage, expelledNodes);
+                    }
+                }
+            }
+            return new Progress(partitionsByOutage.entrySet().stream()
+                    .map(entry -> entry.getKey().withPartitions(entry.getValue()))
+                    .toList());
+        }
+
+        /** Without a map, the configured voters stand in until a replica names the current ones. */
+        private List<String> listMetadataVoters() {
+            return listReplicas()
+                    .filter(replica -> replica.partition() == ClusterMap.METADATA_PARTITION
+                            && !replica.voters().isEmpty())
+                    .max(Replica.LOG_ORDER)
+                    .map(Replica::voters)
+                    .orElse(List.copyOf(view.getConfig().metadataVoters().keySet()));
+        }
+
+        private void sendWaivers(PartitionSurvey survey, Outage outage, List<String> expelledNodes) {
+            Map<String, Waiver> waivers = switch (outage.cause()) {
+                case RESUMING, MINORITY_UNREACHABLE ->
+                    survey.createWaivers(Stream.concat(request.lostNodes().stream(), expelledNodes.stream())
+                            .toList());
+                case MAJORITY_LOST ->
+                    request.acceptedPartitions().containsAll(outage.partitions())
+                            ? survey.createDataLossWaiver(chooseEpoch())
+                            : Map.of();
+                case MAJORITY_UNREACHABLE, LAST_REPLICA_UNREACHABLE, UNRECOVERABLE -> Map.of();
+            };
+            waivers.forEach((name, waiver) -> rpc.send(getAddress(name), WaiverProtocol.WAIVE_VOTERS, waiver));
+        }
+
+        private long chooseEpoch() {
+            return Math.max(
+                    request.minimumEpoch(),
+                    listReplicas().mapToLong(Replica::epoch).max().orElse(0) + 1);
+        }
+
+        private CompletableFuture<List<Void>> askStorageNodes() {
+            Map<String, NodeAddress> addresses = new TreeMap<>();
+            map.getNodes(NodeRole.STORAGE).forEach(node -> addresses.put(node.name(), node.address()));
+            for (String name : view.getMetadataCandidates()) {
+                NodeAddress address = view.findAddress(name);
+                if (address != null && !isMapCurrent) {
+                    addresses.put(name, address);
+                }
+            }
+            List<CompletableFuture<Void>> calls = new ArrayList<>();
+            addresses.forEach((name, address) -> {
+                if (!inventories.containsKey(name) && !address.equals(askedNodes.put(name, address))) {
+                    calls.add(callNode(name, WaiverProtocol.GET_INVENTORY, inventory -> {
+                        if (inventory.nodeName().equals(name)) {
+                            inventories.put(name, inventory);
+                        }
+                    }));
+                }
+            });
+            return Futures.collectAll(calls);
+        }
+
+        private CompletableFuture<Void> fetchMap() {
+            return listReplicas()
+                    .filter(replica -> replica.partition() == ClusterMap.METADATA_PARTITION && replica.isServing())
+                    .max(Replica.LOG_ORDER)
+                    .map(leader -> callNode(leader.nodeName(), MetadataProtocol.GET_STATUS, status -> {
+                        map = status.map();
+                        isMapCurrent = true;
+                    }))
+                    .orElse(CompletableFuture.completedFuture(null));
+        }
+
+        /** A node that fails to answer is unreachable, which is a finding and no error. */
+        @SuppressWarnings("NullAway") // null is the only value of Void.
+        private <R> CompletableFuture<Void> callNode(String name, RpcMethod<Void, R> method, Consumer<R> handler) {
+            return rpc.call(getAddress(name), method, null, CALL_TIMEOUT_NANOS)
+                    .thenAccept(handler)
+                    .exceptionally(_ -> null);
+        }
+
+        private NodeAddress getAddress(String name) {
+            return Objects.requireNonNull(askedNodes.get(name));
+        }
+
+        private Stream<Replica> listReplicas() {
+            return inventories.values().stream().flatMap(inventory -> inventory.replicas().stream());
+        }
+    }
+}

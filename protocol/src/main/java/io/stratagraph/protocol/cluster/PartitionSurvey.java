@@ -1,0 +1,184 @@
+package io.stratagraph.protocol.cluster;
+
+import io.stratagraph.protocol.cluster.Outage.Cause;
+import io.stratagraph.protocol.cluster.WaiverProtocol.Inventory;
+import io.stratagraph.protocol.cluster.WaiverProtocol.Replica;
+import io.stratagraph.protocol.cluster.WaiverProtocol.Waiver;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Concludes from the inventories of the reachable nodes why one partition does not serve, and how it can resume.
+ * Performs no I/O. The inventories are not taken at one instant, so Raft checks every {@link Waiver} again.
+ */
+final class PartitionSurvey {
+    private final int partition;
+    private final Map<String, Inventory> inventories;
+
+    /** The open replicas by node name. */
+    private final Map<String, Replica> replicas = new TreeMap<>();
+
+    /** Those of the longest log or, if all logs are empty, the placed nodes. */
+    private final List<String> voters;
+
+    private final List<String> unreachableNodes;
+
+    /** The placed nodes that answer and have not yet opened their replica. */
+    private final List<String> startingNodes;
+
+    /** The replica with the longest log among those that can lead. */
+    private final @Nullable Replica candidate;
+
+    /** {@code inventories} are those of the reachable nodes, by name. */
+    PartitionSurvey(int partition, List<String> placedNodes, Map<String, Inventory> inventories) {
+        this.partition = partition;
+        this.inventories = inventories;
+        inventories.forEach((name, inventory) -> inventory.replicas().stream()
+                .filter(replica -> replica.partition() == partition)
+                .forEach(replica -> replicas.put(name, replica)));
+        this.voters = replicas.values().stream()
+                .filter(replica -> !replica.voters().isEmpty())
+                .max(Replica.LOG_ORDER)
+                .map(Replica::voters)
+                .orElse(placedNodes);
+        this.unreachableNodes = Stream.concat(voters.stream(), placedNodes.stream())
+                .filter(name -> !inventories.containsKey(name))
+                .distinct()
+                .sorted()
+                .toList();
+        this.startingNodes = placedNodes.stream()
+                .filter(name -> inventories.containsKey(name) && !replicas.containsKey(name))
+                .toList();
+        this.candidate = replicas.values().stream()
+                .filter(Replica::hasState)
+                .max(Replica.LOG_ORDER)
+                .orElse(null);
+    }
+
+    /**
+     * Returns null if the partition serves, or if it is new and will be created without the unreachable nodes.
+     *
+     * @param declaredNodes the nodes that the operator's command declares lost if they are unreachable
+     * @param expelledNodes the nodes that the cluster map lists as lost or removed
+     */
+    @Nullable
+    Outage findOutage(Collection<String> declaredNodes, Collection<String> expelledNodes) {
+        List<String> awaitedNodes = unreachableNodes.stream()
+                .filter(name -> !declaredNodes.contains(name) && !expelledNodes.contains(name))
+                .toList();
+        if (replicas.values().stream().anyMatch(Replica::isServing) || (canBeCreated() && awaitedNodes.isEmpty())) {
+            return null;
+        }
+        Cause cause;
+        if (replicas.values().stream().anyMatch(Replica::isLeader)) {
+            cause = Cause.RESUMING;
+        } else if (canBeCreated() || canResumeWithoutLoss()) {
+            cause = Collections.disjoint(awaitedNodes, voters) ? Cause.RESUMING : Cause.MINORITY_UNREACHABLE;
+        } else if (!hasCompleteReplica() && !expelledNodes.containsAll(unreachableNodes)) {
+            cause = Cause.LAST_REPLICA_UNREACHABLE;
+        } else if (!awaitedNodes.isEmpty() && Collections.disjoint(declaredNodes, unreachableNodes)) {
+            cause = Cause.MAJORITY_UNREACHABLE;
+        } else {
+            cause = canResumeWithLoss() || !startingNodes.isEmpty() ? Cause.MAJORITY_LOST : Cause.UNRECOVERABLE;
+        }
+        List<String> emptyNodes = voters.stream()
+                .filter(name -> inventories.containsKey(name) && !isComplete(name) && !canBeCreated())
+                .sorted()
+                .toList();
+        return new Outage(List.of(partition), cause, unreachableNodes, emptyNodes);
+    }
+
+    /** Returns, by receiver, the waivers of those {@code lostNodes} that are unreachable voters. */
+    Map<String, Waiver> createWaivers(Collection<String> lostNodes) {
+        List<String> waivedVoters = unreachableNodes.stream()
+                .filter(lostNodes::contains)
+                .filter(voters::contains)
+                .toList();
+        Map<String, Waiver> waivers = new TreeMap<>();
+        if (!waivedVoters.isEmpty()) {
+            replicas.forEach((name, replica) ->
+                    waivers.put(name, new Waiver(partition, replica.term(), getVoterIncarnations(), waivedVoters, 0)));
+        }
+        return waivers;
+    }
+
+    /** Returns, by receiver, the waiver that starts {@code epoch}; none while a node may still open a longer log. */
+    Map<String, Waiver> createDataLossWaiver(long epoch) {
+        if (candidate == null || !startingNodes.isEmpty()) {
+            return Map.of();
+        }
+        Map<String, Long> incarnations = getVoterIncarnations();
+        incarnations.put(candidate.nodeName(), candidate.incarnation());
+        return Map.of(candidate.nodeName(), new Waiver(partition, candidate.term(), incarnations, List.of(), epoch));
+    }
+
+    private Map<String, Long> getVoterIncarnations() {
+        Map<String, Long> incarnations = new TreeMap<>();
+        listOpenVoters().forEach(voter -> incarnations.put(voter.nodeName(), voter.incarnation()));
+        return incarnations;
+    }
+
+    /** Only a replica of a new group has voters and an empty log. The metadata partition is created by all of them. */
+    private boolean canBeCreated() {
+        int requiredCount = partition == ClusterMap.METADATA_PARTITION ? voters.size() : getMajoritySize();
+        return replicas.values().stream().allMatch(replica -> replica.lastIndex() == 0)
+                && replicas.values().stream()
+                        .anyMatch(replica -> !replica.voters().isEmpty())
+                && countRemainingVoters() >= requiredCount;
+    }
+
+    private boolean canResumeWithoutLoss() {
+        Replica best = candidate;
+        boolean hasWinner = !startingNodes.isEmpty()
+                || (best != null && listOpenVoters().allMatch(voter -> Replica.LOG_ORDER.compare(best, voter) >= 0));
+        return hasWinner
+                && countRemainingVoters() >= getMajoritySize()
+                && voters.stream().filter(name -> !isIntact(name)).count() < getMajoritySize();
+    }
+
+    /** A data partition may resume empty, but without a cluster map no node could be told what it holds. */
+    private boolean canResumeWithLoss() {
+        return candidate != null && (partition != ClusterMap.METADATA_PARTITION || candidate.lastIndex() > 0);
+    }
+
+    private boolean hasCompleteReplica() {
+        return inventories.keySet().stream().anyMatch(this::isComplete);
+    }
+
+    private boolean isIntact(String nodeName) {
+        Replica replica = replicas.get(nodeName);
+        return replica == null ? isStartingWithLog(nodeName) : replica.isIntact();
+    }
+
+    private boolean isComplete(String nodeName) {
+        Replica replica = replicas.get(nodeName);
+        return replica == null ? isStartingWithLog(nodeName) : replica.isComplete();
+    }
+
+    private boolean isStartingWithLog(String nodeName) {
+        return startingNodes.contains(nodeName)
+                && Objects.requireNonNull(inventories.get(nodeName))
+                        .storedPartitions()
+                        .contains(partition);
+    }
+
+    private Stream<Replica> listOpenVoters() {
+        return replicas.values().stream().filter(replica -> voters.contains(replica.nodeName()));
+    }
+
+    private long countRemainingVoters() {
+        return voters.stream()
+                .filter(name -> replicas.containsKey(name) || startingNodes.contains(name))
+                .count();
+    }
+
+    private int getMajoritySize() {
+        return voters.size() / 2 + 1;
+    }
+}

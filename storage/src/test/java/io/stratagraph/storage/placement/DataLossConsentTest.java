@@ -1,0 +1,137 @@
+package io.stratagraph.storage.placement;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.stratagraph.protocol.cluster.ClusterMap;
+import io.stratagraph.protocol.cluster.Outage;
+import io.stratagraph.protocol.cluster.Outage.Cause;
+import io.stratagraph.raft.RaftGroup;
+import io.stratagraph.runtime.Cancellable;
+import io.stratagraph.simulation.SimulatedNode;
+import java.time.Duration;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+/** A partition whose majority is lost or empty is named to the operator, and resumes only with their consent. */
+class DataLossConsentTest {
+    private static final int WRITE_SNAPSHOT_METHOD_ID = 3;
+
+    private ElasticCluster cluster;
+
+    @Test
+    void emptyMajorityWaitsForConsentInEachPartition() {
+        startCluster(3);
+        restartEmpty("storage1", "storage2");
+        assertThat(listGroups()).noneMatch(RaftGroup::isLeader);
+        assertThat(cluster.pollRecovery(List.of(), List.of()).outages())
+                .containsExactly(new Outage(
+                        List.of(-1, 0, 1, 2, 3, 4, 5),
+                        Cause.MAJORITY_LOST,
+                        List.of(),
+                        List.of("storage1", "storage2")));
+
+        for (int poll = 0; poll < 5; poll++) {
+            cluster.pollRecovery(List.of(), List.of(ClusterMap.METADATA_PARTITION, 2));
+        }
+        assertThat(cluster.pollRecovery(List.of(), List.of()).listLostPartitions())
+                .containsExactly(0, 1, 3, 4, 5);
+
+        cluster.acceptDataLoss();
+        cluster.waitUntilSettled();
+    }
+
+    @Test
+    void partitionWithOnlyEmptyReplicasWaitsForConsent() {
+        startCluster(6);
+        restartEmpty("storage4", "storage5", "storage6");
+        assertThat(cluster.getMap().getPlacement(3).replicas()).containsOnly("storage4", "storage5", "storage6");
+        assertThat(cluster.pollRecovery(List.of(), List.of()).listLostPartitions())
+                .contains(3)
+                .doesNotContain(-1, 0);
+        cluster.acceptDataLoss();
+        cluster.waitUntilSettled();
+    }
+
+    @Test
+    void deadMajorityIsAbandonedOnlyByNameAndWithConsent() {
+        startCluster(5);
+        crashNodes("storage1", "storage2");
+        cluster.pollRecovery(List.of(), List.of(-1, 0));
+        assertThat(listCauses()).containsOnly(Cause.MAJORITY_UNREACHABLE);
+        assertThat(cluster.requestDecommission("storage1")).isFalse();
+        assertThat(listCauses("storage1")).containsOnly(Cause.MAJORITY_LOST);
+
+        cluster.acceptDataLoss("storage1");
+        cluster.startNode("storage2");
+        cluster.decommission("storage1");
+        cluster.waitUntilSettled();
+    }
+
+    @Test
+    void voterWithoutStateIsNotTheLastReplica() {
+        startCluster(3);
+        cluster.simulation.runFor(Duration.ofSeconds(20));
+        Cancellable lostChunks = cluster.simulation
+                .getNetwork()
+                .addInterceptor(message -> message.getMethod().id() == WRITE_SNAPSHOT_METHOD_ID);
+        crashNodes("storage3");
+        cluster.simulation.runFor(Duration.ofSeconds(20));
+        cluster.startNode("storage3");
+        cluster.simulation.runFor(Duration.ofSeconds(3));
+        RaftGroup installing =
+                cluster.storageNodes.get("storage3").getRaftHost().getGroup(0);
+        assertThat(installing.getConfiguration().isVoter("storage3")).isTrue();
+        assertThat(installing.getCondition().hasState()).isFalse();
+        crashNodes("storage1", "storage2");
+        lostChunks.cancel();
+
+        assertThat(cluster.pollRecovery(List.of("storage1", "storage2"), List.of())
+                        .outages())
+                .anyMatch(
+                        outage -> outage.partitions().contains(0) && outage.cause() == Cause.LAST_REPLICA_UNREACHABLE);
+    }
+
+    @Test
+    void waiverEndsWithItsCommand() {
+        startCluster(3);
+        cluster.machines.values().forEach(SimulatedNode::crash);
+        cluster.startNode("storage3");
+        cluster.simulation.runFor(Duration.ofSeconds(5));
+        assertThat(cluster.requestDecommission("storage1")).isFalse();
+        cluster.startNode("storage2");
+        cluster.simulation.runFor(Duration.ofSeconds(10));
+        assertThat(listGroups()).noneMatch(RaftGroup::isLeader);
+        assertThat(listCauses()).containsOnly(Cause.MINORITY_UNREACHABLE);
+    }
+
+    private void startCluster(int storageCount) {
+        cluster = new ElasticCluster(1, storageCount, 3);
+        cluster.simulation.runFor(Duration.ofSeconds(2));
+    }
+
+    private void crashNodes(String... names) {
+        Stream.of(names).map(cluster.machines::get).forEach(SimulatedNode::crash);
+        cluster.simulation.runFor(Duration.ofSeconds(5));
+    }
+
+    private void restartEmpty(String... names) {
+        crashNodes(names);
+        Stream.of(names).map(cluster.machines::get).forEach(SimulatedNode::wipeDisk);
+        Stream.of(names).forEach(cluster::startNode);
+        cluster.simulation.runFor(Duration.ofSeconds(10));
+    }
+
+    private List<Cause> listCauses(String... lostNodes) {
+        return cluster.pollRecovery(List.of(lostNodes), List.of()).outages().stream()
+                .map(Outage::cause)
+                .toList();
+    }
+
+    private List<RaftGroup> listGroups() {
+        return cluster.storageNodes.entrySet().stream()
+                .filter(node -> cluster.machines.get(node.getKey()).isRunning())
+                .flatMap(node -> node.getValue().getRaftHost().getGroups().stream())
+                .toList();
+    }
+}
