@@ -55,6 +55,7 @@ public final class ClusterView implements AutoCloseable {
         this.runtime = runtime;
         this.config = config;
         this.addresses = new HashMap<>(config.metadataVoters());
+        addresses.put(config.name(), config.address());
         this.timestamps = new TimestampClient(runtime, this);
         this.router = new PartitionRouter(runtime, this);
         this.selector = new ClusterSelector(runtime, config);
@@ -186,7 +187,18 @@ public final class ClusterView implements AutoCloseable {
     public void addReplicaHints(List<NodeInfo> nodes) {
         for (NodeInfo node : nodes) {
             hintedReplicas.add(node.name());
+            NodeInfo registered = map.findNode(node.name());
+            if (registered != null && !registered.address().equals(node.address())) {
+                setAddress(node);
+            }
             addresses.putIfAbsent(node.name(), node.address());
+        }
+    }
+
+    /** This node's own address is the configured one, also while the map still has its predecessor's. */
+    private void setAddress(NodeInfo node) {
+        if (!node.name().equals(config.name())) {
+            addresses.put(node.name(), node.address());
         }
     }
 
@@ -219,7 +231,7 @@ public final class ClusterView implements AutoCloseable {
             if (previous == null
                     ? !reachedNodes.contains(node.name())
                     : !previous.address().equals(node.address())) {
-                addresses.put(node.name(), node.address());
+                setAddress(node);
             }
         }
         map = newMap;

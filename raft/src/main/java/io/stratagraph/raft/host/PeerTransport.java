@@ -21,6 +21,10 @@ final class PeerTransport {
         @Nullable
         NodeAddress reportedAddress;
 
+        /** The last result of the address resolver. */
+        @Nullable
+        NodeAddress resolvedAddress;
+
         long inboundConnectionId = -1;
         int stallTicks;
 
@@ -79,11 +83,19 @@ final class PeerTransport {
         return true;
     }
 
-    /** Prefers the address that the node itself reported: the directory may be waiting for this very group. */
+    /**
+     * Prefers the address that the node itself reported, since the resolver may be waiting for this very group. A change in the
+     * resolver overrides it: a replacement with an empty disk knows no peer to report to.
+     */
     @Nullable
     NodeAddress getAddress(String name) {
-        NodeAddress reported = getPeer(name).reportedAddress;
-        return reported != null ? reported : addressResolver.apply(name);
+        Peer peer = getPeer(name);
+        NodeAddress resolved = addressResolver.apply(name);
+        if (peer.resolvedAddress != null && !peer.resolvedAddress.equals(resolved)) {
+            peer.reportedAddress = null;
+        }
+        peer.resolvedAddress = resolved;
+        return peer.reportedAddress != null ? peer.reportedAddress : resolved;
     }
 
     int getStallTicks(String name) {

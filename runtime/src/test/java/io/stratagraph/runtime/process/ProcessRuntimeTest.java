@@ -16,6 +16,7 @@ import java.net.Socket;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -55,6 +56,18 @@ class ProcessRuntimeTest {
             assertThat(disk.open("log").read(99_997, tail, 0, 4)).isEqualTo(3);
             assertThat(tail).containsExactly(0, 2, 3, 0);
             assertThatThrownBy(() -> disk.open("../lock")).isInstanceOf(IllegalArgumentException.class);
+        }
+    }
+
+    @Test
+    void makesTheDataDirectoryReadableOnlyByItsOwner() throws IOException {
+        Path root = directory.resolve("new");
+        try (ProcessRuntime process = new ProcessRuntime(OPTIONS)) {
+            process.createRuntime("node", root);
+        }
+        for (Path path : List.of(root, root.resolve("files"), root.resolve("stores"))) {
+            assertThat(PosixFilePermissions.toString(Files.getPosixFilePermissions(path)))
+                    .isEqualTo("rwx------");
         }
     }
 

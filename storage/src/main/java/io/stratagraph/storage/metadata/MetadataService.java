@@ -113,8 +113,12 @@ public final class MetadataService {
             // replica.
             openReplica(List.of());
         }
-        // A replica that started with an empty disk learns from its log where its own node must ask for a map.
-        Directory known = directory.mapVersion() == 0 && replica != null ? Directory.of(replica.getMap()) : directory;
+        // The log names the replicas before a confirmed map does: after an empty disk, or when the leader has a new
+        // address.
+        long knownVersion = Math.max(directory.mapVersion(), request.mapVersion());
+        Directory known = replica != null && replica.getMap().version() > knownVersion
+                ? Directory.of(replica.getMap())
+                : directory;
         List<NodeInfo> hints = request.mapVersion() < known.mapVersion() ? known.replicas() : List.of();
         if (replica == null) {
             return CompletableFuture.completedFuture(new TimestampResponse(0, 0, 0, null, hints));
