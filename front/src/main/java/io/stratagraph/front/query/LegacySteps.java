@@ -15,7 +15,10 @@ final class LegacySteps {
             case "none" -> arguments.length == 0;
             case "store" -> arguments.length == 1;
             case "aggregate" -> arguments.length == 2 && arguments[0] instanceof Scope;
-            case "has" -> arguments.length == 2 && arguments[1] instanceof Bytecode;
+            case "has" ->
+                arguments.length == 2
+                        && arguments[1] instanceof Bytecode child
+                        && child.getSourceInstructions().isEmpty();
             default -> false;
         };
     }

@@ -4,6 +4,7 @@ import io.stratagraph.model.StratagraphException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.apache.tinkerpop.gremlin.process.traversal.Bytecode;
 import org.apache.tinkerpop.gremlin.process.traversal.GraphOp;
 import org.jspecify.annotations.Nullable;
@@ -43,7 +44,8 @@ public final class Query {
 
     public static Query fromScript(String script, Map<String, ?> bindings) {
         Query query = new Query(script, bindings);
-        new ScriptParser(script, bindings, query.new StatementCollector()).parseScript(query::addTransactionControl);
+        new ScriptParser(script, bindings, query::addArgumentStatement)
+                .parseScript(query::addStatement, query::addTransactionControl);
         return query;
     }
 
@@ -51,7 +53,12 @@ public final class Query {
     public void evaluate(StatementEvaluator evaluator) {
         if (script != null && hasArgumentStatements) {
             // The arguments depend on the graph, so the script is parsed again while it runs.
-            new ScriptParser(script, bindings, new NormalizingEvaluator(evaluator)).parseScript(_ -> {});
+            AtomicInteger remainingCount = new AtomicInteger(statements.size());
+            new ScriptParser(script, bindings, argument -> evaluator.evaluateArgument(normalizeAgain(argument)))
+                    .parseScript(
+                            statement -> evaluator.evaluateStatement(
+                                    normalizeAgain(statement), remainingCount.decrementAndGet() == 0),
+                            _ -> {});
             return;
         }
         for (int index = 0; index < statements.size(); index++) {
@@ -116,36 +123,34 @@ public final class Query {
                 "g.tx().begin() must be the first statement of a script, and commit() or rollback() the last");
     }
 
-    private final class StatementCollector implements StatementEvaluator {
-        @Override
-        public @Nullable Object evaluateArgument(Statement statement) {
-            hasArgumentStatements = true;
-            normalizer.normalizeRoot(statement.bytecode());
-            return "";
-        }
+    /** Returns a placeholder, because the value is known only when the script runs. */
+    private Object addArgumentStatement(Statement statement) {
+        hasArgumentStatements = true;
+        normalizer.normalizeRoot(statement.bytecode());
+        return "";
+    }
 
-        @Override
-        public void evaluateStatement(Statement statement, boolean last) {
-            if (transactionEnd != null) {
-                throw newControlOrderError();
-            }
-            statements.add(statement.withBytecode(normalizer.normalizeRoot(statement.bytecode())));
+    private void addStatement(Statement statement) {
+        if (transactionEnd != null) {
+            throw newControlOrderError();
+        }
+        if (hasStatements()) {
+            checkNoEffectIsSkipped();
+        }
+        statements.add(statement.withBytecode(normalizer.normalizeRoot(statement.bytecode())));
+    }
+
+    /** A statement that another one follows runs only through its terminal method. */
+    private void checkNoEffectIsSkipped() {
+        Statement previous = statements.getLast();
+        if (previous.terminal() == Statement.Terminal.NONE && previous.hasEffect()) {
+            throw StratagraphException.invalidRequest(
+                    "statement %d of the script writes or calls fail(), but would never run, because only the last statement runs without a terminal method; end it with iterate()"
+                            .formatted(statements.size()));
         }
     }
 
-    private record NormalizingEvaluator(StatementEvaluator delegate) implements StatementEvaluator {
-        @Override
-        public @Nullable Object evaluateArgument(Statement statement) {
-            return delegate.evaluateArgument(normalizeStatement(statement));
-        }
-
-        @Override
-        public void evaluateStatement(Statement statement, boolean last) {
-            delegate.evaluateStatement(normalizeStatement(statement), last);
-        }
-
-        private static Statement normalizeStatement(Statement statement) {
-            return statement.withBytecode(new BytecodeNormalizer().normalizeRoot(statement.bytecode()));
-        }
+    private static Statement normalizeAgain(Statement statement) {
+        return statement.withBytecode(new BytecodeNormalizer().normalizeRoot(statement.bytecode()));
     }
 }

@@ -1,18 +1,22 @@
 package io.stratagraph.front.query;
 
 import io.stratagraph.front.query.Statement.Terminal;
-import java.time.format.DateTimeParseException;
+import io.stratagraph.model.StratagraphException;
+import io.stratagraph.model.value.Dates;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.UUID;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import org.apache.tinkerpop.gremlin.process.traversal.Bytecode;
 import org.apache.tinkerpop.gremlin.process.traversal.P;
 import org.apache.tinkerpop.gremlin.process.traversal.lambda.CardinalityValueTraversal;
+import org.apache.tinkerpop.gremlin.structure.VertexProperty;
 import org.apache.tinkerpop.gremlin.util.DatetimeHelper;
 import org.jspecify.annotations.Nullable;
 
@@ -34,28 +38,44 @@ final class ScriptParser {
             "toBulkSet", Terminal.TO_BULK_SET,
             "explain", Terminal.EXPLAIN);
 
+    private static final Set<String> COMPARISONS = Set.of("eq", "neq", "lt", "lte", "gt", "gte");
+    private static final String MAP_KEY_CONTEXT = "[";
+
+    /** The constants that a binding must not hide in the first argument of a step, or in a map key. */
+    private static final Map<String, Set<String>> AMBIGUOUS_NAMES = Map.ofEntries(
+            Map.entry("by", Set.of("id", "label", "key", "value", "keys", "values", "asc", "desc", "shuffle")),
+            Map.entry("select", Set.of("keys", "values", "first", "last", "all", "mixed")),
+            Map.entry("dedup", Set.of("local", "global")),
+            Map.entry("has", Set.of("id", "label")),
+            Map.entry("property", Set.of("id", "label", "single", "list", "set")),
+            Map.entry(MAP_KEY_CONTEXT, Set.of("id", "label", "from", "to", "IN", "OUT")));
+
     private final ScriptScanner scanner;
+    private final ScalarParser scalarParser;
     private final Map<String, ?> bindings;
-    private final StatementEvaluator evaluator;
+    private final Function<Statement, @Nullable Object> argumentEvaluator;
     private int depth;
-    private long rangeItemCount;
     private int valueCount;
 
-    ScriptParser(String script, Map<String, ?> bindings, StatementEvaluator evaluator) {
+    ScriptParser(String script, Map<String, ?> bindings, Function<Statement, @Nullable Object> argumentEvaluator) {
         this.scanner = new ScriptScanner(script);
+        this.scalarParser = new ScalarParser(scanner);
         this.bindings = bindings;
-        this.evaluator = evaluator;
+        this.argumentEvaluator = argumentEvaluator;
     }
 
     /** Parses the statements one at a time, so that each is evaluated before the arguments of the next. */
-    void parseScript(Consumer<TransactionControl> controlConsumer) {
+    void parseScript(Consumer<Statement> statementConsumer, Consumer<TransactionControl> controlConsumer) {
         do {
-            if (scanner.isAtString() && scanner.readString().isEmpty()) {
+            boolean isString = scanner.isAtString();
+            if (isString && scanner.readString().isEmpty()) {
                 // Drivers probe a server with the script ''.
                 scanner.accept(';');
                 continue;
             }
-            if (!scanner.isAtIdentifier() || !scanner.readIdentifier().equals("g")) {
+            if (isString
+                    || !scanner.isAtIdentifier()
+                    || !scanner.readIdentifier().equals("g")) {
                 throw scanner.newSyntaxError("a statement starts with g; only gremlin-lang is supported, not Groovy");
             }
             TransactionControl control = tryParseTransactionControl();
@@ -65,7 +85,7 @@ final class ScriptParser {
             } else {
                 Statement statement = parseStatement();
                 scanner.accept(';');
-                evaluator.evaluateStatement(statement, scanner.peek() == ScriptScanner.END);
+                statementConsumer.accept(statement);
             }
         } while (scanner.peek() != ScriptScanner.END);
     }
@@ -103,9 +123,9 @@ final class ScriptParser {
                 asString = true;
             } else if (terminal != Terminal.NONE || asString) {
                 throw scanner.newSyntaxError(name + "() cannot follow a terminal method");
-            } else if (name.equals("next") && arguments.size() == 1 && arguments.getFirst() instanceof Integer amount) {
+            } else if (name.equals("next") && arguments.size() == 1 && arguments.getFirst() instanceof Number amount) {
                 terminal = Terminal.NEXT_COUNT;
-                count = amount;
+                count = StepOverloads.convertNumber(name, amount, int.class).intValue();
             } else if (arguments.isEmpty() && TERMINALS.containsKey(name)) {
                 terminal = TERMINALS.get(name);
                 if (name.equals("iterate") && !bytecode.getStepInstructions().isEmpty()) {
@@ -131,7 +151,13 @@ final class ScriptParser {
     private List<@Nullable Object> parseArguments(String methodName) {
         scanner.expect('(');
         if (!methodName.equals("withStrategies") && !methodName.equals("withoutStrategies")) {
-            return parseValues(')');
+            String hiddenConstant = findHiddenConstant(methodName);
+            List<@Nullable Object> arguments = parseValues(')');
+            // The first of three arguments of has() is a label, and never a constant.
+            if (hiddenConstant != null && !(methodName.equals("has") && arguments.size() != 2)) {
+                throw newAmbiguityError(hiddenConstant);
+            }
+            return arguments;
         }
         List<@Nullable Object> strategies = new ArrayList<>();
         do {
@@ -140,6 +166,24 @@ final class ScriptParser {
         } while (scanner.accept(','));
         scanner.expect(')');
         return strategies;
+    }
+
+    /** Returns the next token if it is both a binding and a constant that {@code context} commonly takes. */
+    private @Nullable String findHiddenConstant(String context) {
+        Set<String> constantNames = bindings.isEmpty() ? null : AMBIGUOUS_NAMES.get(context);
+        if (constantNames == null || !scanner.isAtIdentifier()) {
+            return null;
+        }
+        int start = scanner.getPosition();
+        String name = scanner.readIdentifier();
+        boolean isCall = scanner.peek() == '(';
+        scanner.resetPosition(start);
+        return !isCall && constantNames.contains(name) && bindings.containsKey(name) ? name : null;
+    }
+
+    private StratagraphException newAmbiguityError(String name) {
+        return scanner.newSyntaxError(name
+                + " can be the binding or the constant here; rename the binding, or qualify the constant, as in T.id");
     }
 
     private Object parseStrategy(String firstWord) {
@@ -161,7 +205,7 @@ final class ScriptParser {
         if (!scanner.accept(closingSymbol)) {
             do {
                 values.add(parseValue());
-            } while (scanner.accept(','));
+            } while (scanner.accept(',') && scanner.peek() != ')');
             scanner.expect(closingSymbol);
         }
         return values;
@@ -172,8 +216,7 @@ final class ScriptParser {
         QueryLimits.checkValueCount(++valueCount);
         Object value;
         if (scanner.isAtString() || scanner.isAtNumber()) {
-            value = parseScalar();
-            value = scanner.acceptRangeOperator() ? createRange(value, parseScalar()) : value;
+            value = scalarParser.parseScalarOrRange();
         } else if (scanner.accept('[')) {
             value = parseListOrMap();
         } else if (scanner.accept('{')) {
@@ -185,43 +228,6 @@ final class ScriptParser {
         }
         depth--;
         return value;
-    }
-
-    private Object parseScalar() {
-        return scanner.isAtNumber() ? scanner.readNumber() : scanner.readString();
-    }
-
-    private List<Object> createRange(Object first, Object last) {
-        List<Object> items = new ArrayList<>();
-        if (first instanceof Integer start && last instanceof Integer end) {
-            forEachInRange(start, end, items::add);
-        } else if (first instanceof String start
-                && last instanceof String end
-                && !start.isEmpty()
-                && start.length() == end.length()
-                && start.regionMatches(0, end, 0, start.length() - 1)) {
-            String prefix = start.substring(0, start.length() - 1);
-            rangeItemCount += (long) prefix.length() * Math.abs(start.compareTo(end));
-            forEachInRange(
-                    start.charAt(prefix.length()),
-                    end.charAt(prefix.length()),
-                    character -> items.add(prefix + Character.toString(character)));
-        } else {
-            throw scanner.newSyntaxError(
-                    "a range takes two integers, or two strings that differ in the last character");
-        }
-        return items;
-    }
-
-    private void forEachInRange(int start, int end, Consumer<Integer> action) {
-        long itemCount = Math.abs((long) end - start) + 1;
-        rangeItemCount += itemCount;
-        if (rangeItemCount > QueryLimits.MAX_RANGE_ITEMS) {
-            throw QueryLimits.newLimitError("items in range literals", QueryLimits.MAX_RANGE_ITEMS);
-        }
-        for (int offset = 0; offset < itemCount; offset++) {
-            action.accept(start <= end ? start + offset : start - offset);
-        }
     }
 
     private Object parseListOrMap() {
@@ -256,6 +262,10 @@ final class ScriptParser {
     /** A bare word before a colon is a string; in parentheses it is a constant or a binding. */
     private @Nullable Object parseMapKey() {
         if (scanner.accept('(')) {
+            String hiddenConstant = findHiddenConstant(MAP_KEY_CONTEXT);
+            if (hiddenConstant != null) {
+                throw newAmbiguityError(hiddenConstant);
+            }
             Object key = parseValue();
             scanner.expect(')');
             return key;
@@ -263,7 +273,7 @@ final class ScriptParser {
         if (scanner.isAtIdentifier()) {
             int start = scanner.getPosition();
             String word = scanner.readIdentifier();
-            if (scanner.peek() == ':') {
+            if (scanner.peek() == ':' && !(ScriptConstants.find(word) instanceof Number)) {
                 return word;
             }
             scanner.resetPosition(start);
@@ -282,11 +292,11 @@ final class ScriptParser {
             return null;
         }
         // A binding hides an unqualified constant, so that "id", "label" and "value" can be binding names.
-        if (bindings.containsKey(name)) {
+        Object constant = ScriptConstants.find(name);
+        if (bindings.containsKey(name) && (constant == null || constant instanceof Enum)) {
             chargeBinding(bindings.get(name));
             return bindings.get(name);
         }
-        Object constant = ScriptConstants.find(name);
         if (constant == null) {
             throw scanner.newSyntaxError("no binding or constant is named " + name);
         }
@@ -312,7 +322,7 @@ final class ScriptParser {
         if (statement.terminal() == Terminal.NONE) {
             throw scanner.newSyntaxError("a child traversal must be anonymous: start it with __ instead of g");
         }
-        return evaluator.evaluateArgument(statement);
+        return argumentEvaluator.apply(statement);
     }
 
     private Object parseQualifiedValue(String qualifier) {
@@ -322,7 +332,7 @@ final class ScriptParser {
             return parseChildTraversal(name, parseArguments(name));
         }
         if (qualifier.equals("P") || qualifier.equals("TextP")) {
-            return parsePredicateChain(Predicates.create(name, parseArguments(name)));
+            return parsePredicateChain(createPredicate(name, parseArguments(name)));
         }
         if (qualifier.equals("VertexProperty") && name.equals("Cardinality")) {
             return parseQualifiedValue(name);
@@ -341,7 +351,7 @@ final class ScriptParser {
         List<@Nullable Object> arguments = parseArguments(name);
         boolean unary = arguments.size() == 1;
         if (Predicates.isPredicateName(name) || (name.equals("not") && unary && arguments.getFirst() instanceof P)) {
-            return parsePredicateChain(Predicates.create(name, arguments));
+            return parsePredicateChain(createPredicate(name, arguments));
         }
         return switch (name) {
             case "datetime", "DateTime", "UUID" -> createTypedLiteral(name, arguments);
@@ -355,6 +365,32 @@ final class ScriptParser {
         };
     }
 
+    private P<?> createPredicate(String name, List<@Nullable Object> arguments) {
+        if (COMPARISONS.contains(name) && arguments.size() != 1) {
+            throw scanner.newSyntaxError(name + "() takes one value; within() and without() take several");
+        }
+        if (containsTraversal(arguments)) {
+            throw scanner.newSyntaxError(name + "() takes values and runs no traversal; compare results with where()");
+        }
+        if (name.equals("typeOf") && arguments.size() == 1) {
+            // These three type names have another meaning everywhere else.
+            Object type = arguments.getFirst();
+            if (type == null || type == VertexProperty.Cardinality.list || type == VertexProperty.Cardinality.set) {
+                arguments.set(0, ScriptConstants.find("GType." + type));
+            }
+        }
+        return Predicates.create(name, arguments);
+    }
+
+    private static boolean containsTraversal(@Nullable Object value) {
+        return switch (value) {
+            case Bytecode _ -> true;
+            case Map<?, ?> map -> containsTraversal(map.keySet()) || containsTraversal(map.values());
+            case Collection<?> items -> items.stream().anyMatch(ScriptParser::containsTraversal);
+            case null, default -> false;
+        };
+    }
+
     private Object createTypedLiteral(String typeName, List<@Nullable Object> arguments) {
         boolean uuid = typeName.equals("UUID");
         if (arguments.isEmpty()) {
@@ -364,8 +400,8 @@ final class ScriptParser {
             throw scanner.newSyntaxError(typeName + "() takes one string");
         }
         try {
-            return uuid ? UUID.fromString(text) : DatetimeHelper.parse(text);
-        } catch (IllegalArgumentException | DateTimeParseException e) {
+            return uuid ? UUID.fromString(text) : Dates.parse(text);
+        } catch (IllegalArgumentException e) {
             throw scanner.newSyntaxError("invalid argument of " + typeName + "(): " + e.getMessage());
         }
     }

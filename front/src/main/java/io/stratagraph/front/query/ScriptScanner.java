@@ -1,15 +1,15 @@
 package io.stratagraph.front.query;
 
 import io.stratagraph.model.StratagraphException;
-import java.math.BigDecimal;
-import java.math.BigInteger;
-import java.util.Locale;
+import java.util.regex.Pattern;
 import org.apache.commons.text.StringEscapeUtils;
 
 /** Reads the tokens of a gremlin-lang script on demand. Whitespace and {@code //} comments precede any token. */
 final class ScriptScanner {
     /** What {@link #peek} returns after the last token. */
     static final int END = -1;
+
+    private static final Pattern ESCAPE_SEQUENCE = Pattern.compile("\\\\(?:[btnfr\"'\\\\0-7]|u++\\p{XDigit}{4}|\r?\n)");
 
     private final String text;
     private int position;
@@ -26,14 +26,19 @@ final class ScriptScanner {
         position = earlierPosition;
     }
 
+    String getText(int start, int end) {
+        return text.substring(start, end);
+    }
+
     /** Returns the first character of the next token. */
     int peek() {
         while (position < text.length()) {
             char next = text.charAt(position);
             if (next == '/' && text.startsWith("//", position)) {
-                int lineEnd = text.indexOf('\n', position);
-                position = lineEnd < 0 ? text.length() : lineEnd;
-            } else if (next <= ' ' && Character.isWhitespace(next)) {
+                while (position < text.length() && !isLineEnd(text.charAt(position))) {
+                    position++;
+                }
+            } else if (next == ' ' || next == '\t' || next == '\f' || isLineEnd(next)) {
                 position++;
             } else {
                 return next;
@@ -99,11 +104,12 @@ final class ScriptScanner {
         for (int end = position + 1; end < text.length(); end++) {
             char next = text.charAt(end);
             if (next == '\\') {
+                checkEscapeSequence(end);
                 escaped = true;
                 end++;
             } else if (next == quote) {
                 String content = text.substring(position + 1, end);
-                String value = escaped ? unescapeString(content) : content;
+                String value = escaped ? StringEscapeUtils.unescapeJava(content) : content;
                 position = end + 1;
                 return value;
             }
@@ -111,11 +117,10 @@ final class ScriptScanner {
         throw newSyntaxError("the string has no closing quote");
     }
 
-    private String unescapeString(String content) {
-        try {
-            return StringEscapeUtils.unescapeJava(content);
-        } catch (IllegalArgumentException e) {
-            throw newSyntaxError("the string has an invalid escape sequence");
+    private void checkEscapeSequence(int start) {
+        if (!ESCAPE_SEQUENCE.matcher(text).region(start, text.length()).lookingAt()) {
+            position = start;
+            throw newSyntaxError("the string has an invalid escape sequence; write a backslash as \\\\");
         }
     }
 
@@ -128,7 +133,7 @@ final class ScriptScanner {
             throw QueryLimits.newLimitError("digits in a number", QueryLimits.MAX_NUMBER_DIGITS);
         }
         try {
-            return parseNumber(text.substring(start, position).replace("_", "").toLowerCase(Locale.ROOT));
+            return NumberLiterals.parseLiteral(text.substring(start, position));
         } catch (NumberFormatException | ArithmeticException e) {
             position = start;
             throw newSyntaxError("the number is malformed or out of range for its type");
@@ -146,41 +151,8 @@ final class ScriptScanner {
         return next == '_' || Character.isLetterOrDigit(next);
     }
 
-    private static Number parseNumber(String literal) {
-        if (literal.equals("-infinity") || literal.equals("+infinity")) {
-            return literal.charAt(0) == '-' ? Double.NEGATIVE_INFINITY : Double.POSITIVE_INFINITY;
-        }
-        char suffix = literal.charAt(literal.length() - 1);
-        String digits = literal.substring(0, literal.length() - 1);
-        boolean hexadecimal = literal.contains("0x");
-        if (!hexadecimal && (literal.contains(".") || literal.contains("e") || "fdm".indexOf(suffix) >= 0)) {
-            return switch (suffix) {
-                case 'm' -> new BigDecimal(digits);
-                case 'f' -> Float.valueOf(digits);
-                default -> Double.valueOf(literal);
-            };
-        }
-        return switch (suffix) {
-            case 'b' -> Byte.decode(digits);
-            case 's' -> Short.decode(digits);
-            case 'i' -> Integer.decode(digits);
-            case 'l' -> Long.decode(digits);
-            case 'n' -> new BigInteger(digits);
-            default -> parseNarrowestInteger(literal, hexadecimal);
-        };
-    }
-
-    private static Number parseNarrowestInteger(String literal, boolean hexadecimal) {
-        long value;
-        try {
-            value = Long.decode(literal);
-        } catch (NumberFormatException e) {
-            return hexadecimal ? new BigInteger(literal.replace("0x", ""), 16) : new BigInteger(literal);
-        }
-        if (value == (int) value) {
-            return (int) value;
-        }
-        return value;
+    private static boolean isLineEnd(char character) {
+        return character == '\n' || character == '\r';
     }
 
     private static boolean isDigit(int character) {
@@ -188,8 +160,8 @@ final class ScriptScanner {
     }
 
     StratagraphException newSyntaxError(String problem) {
-        int lineStart = text.lastIndexOf('\n', position - 1) + 1;
-        long line = text.chars().limit(lineStart).filter(next -> next == '\n').count() + 1;
+        int lineStart = Math.max(text.lastIndexOf('\n', position - 1), text.lastIndexOf('\r', position - 1)) + 1;
+        long line = text.substring(0, lineStart).lines().count() + 1;
         return StratagraphException.invalidRequest(
                 "cannot parse the script at line %d, column %d: %s".formatted(line, position - lineStart + 1, problem));
     }

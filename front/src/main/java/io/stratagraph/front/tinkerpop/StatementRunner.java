@@ -2,6 +2,7 @@ package io.stratagraph.front.tinkerpop;
 
 import io.stratagraph.front.query.Statement;
 import io.stratagraph.front.query.StatementEvaluator;
+import io.stratagraph.front.query.TraversalBuilder;
 import io.stratagraph.front.tinkerpop.process.StorageStrategy;
 import io.stratagraph.front.tinkerpop.structure.TransactionGraph;
 import io.stratagraph.model.StratagraphException;
@@ -11,7 +12,6 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
-import org.apache.tinkerpop.gremlin.jsr223.JavaTranslator;
 import org.apache.tinkerpop.gremlin.process.remote.traversal.DefaultRemoteTraverser;
 import org.apache.tinkerpop.gremlin.process.traversal.Traversal;
 import org.apache.tinkerpop.gremlin.process.traversal.Traverser;
@@ -77,7 +77,7 @@ final class StatementRunner implements StatementEvaluator {
     }
 
     private Traversal.Admin<?, ?> buildTraversal(Statement statement) {
-        return JavaTranslator.of(source).translate(statement.bytecode());
+        return TraversalBuilder.buildTraversal(source, statement);
     }
 
     private @Nullable Object evaluateTerminal(Statement statement, Traversal.Admin<?, ?> traversal) {

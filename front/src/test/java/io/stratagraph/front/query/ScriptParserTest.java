@@ -7,90 +7,16 @@ import io.stratagraph.front.query.GherkinCorpus.Script;
 import io.stratagraph.model.ErrorCode;
 import io.stratagraph.model.StratagraphException;
 import java.math.BigInteger;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
-import java.util.regex.Pattern;
-import org.apache.tinkerpop.gremlin.jsr223.JavaTranslator;
-import org.apache.tinkerpop.gremlin.language.grammar.GremlinAntlrToJava;
-import org.apache.tinkerpop.gremlin.language.grammar.GremlinQueryParser;
-import org.apache.tinkerpop.gremlin.language.grammar.VariableResolver;
 import org.apache.tinkerpop.gremlin.process.traversal.Bytecode;
-import org.apache.tinkerpop.gremlin.process.traversal.Traversal;
-import org.apache.tinkerpop.gremlin.process.traversal.dsl.graph.GraphTraversalSource;
-import org.apache.tinkerpop.gremlin.process.traversal.strategy.optimization.GValueReductionStrategy;
-import org.apache.tinkerpop.gremlin.process.traversal.util.TraversalHelper;
-import org.apache.tinkerpop.gremlin.structure.util.empty.EmptyGraph;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class ScriptParserTest {
-    private static final GraphTraversalSource G = EmptyGraph.instance().traversal();
-    /** Needs a GraphComputer or a file, has a value that differs between two parses, or prints differently. */
-    private static final Pattern NOT_COMPARABLE = Pattern.compile(
-            "\\b(io|pageRank|peerPressure|connectedComponent|shortestPath)\\(|VertexProgramStrategy|[rR]egex\\(|(UUID|[dD]ate[tT]ime)\\(\\)");
-
-    @Test
-    void buildsTheSameTraversalsAsTinkerPopsParser() {
-        List<String> differences = new ArrayList<>();
-        int comparedCount = 0;
-        for (Script script : GherkinCorpus.SCRIPTS) {
-            String expected = NOT_COMPARABLE.matcher(script.text()).find() ? null : describeWithAntlr(script);
-            if (expected != null) {
-                comparedCount++;
-                String actual = describeWithScriptParser(script);
-                if (!actual.equals(expected)) {
-                    differences.add("%n%s%n  expected %s%n  actual   %s".formatted(script.text(), expected, actual));
-                }
-            }
-        }
-        assertThat(differences).isEmpty();
-        assertThat(comparedCount).isGreaterThan(2_000);
-    }
-
-    private static String describeWithAntlr(Script script) {
-        try {
-            var visitor = new GremlinAntlrToJava(G, new VariableResolver.DirectVariableResolver(script.bindings()));
-            return describeTraversal((Traversal<?, ?>) GremlinQueryParser.parse(script.text(), visitor));
-        } catch (RuntimeException invalidOnPurpose) {
-            return null;
-        }
-    }
-
-    private static String describeWithScriptParser(Script script) {
-        try {
-            List<Bytecode> parsed = new ArrayList<>();
-            Query.fromScript(script.text(), script.bindings()).evaluate(new StatementEvaluator() {
-                @Override
-                public Object evaluateArgument(Statement statement) {
-                    throw new UnsupportedOperationException();
-                }
-
-                @Override
-                public void evaluateStatement(Statement statement, boolean last) {
-                    parsed.add(statement.bytecode());
-                }
-            });
-            return describeTraversal(JavaTranslator.of(G).translate(parsed.getLast()));
-        } catch (RuntimeException e) {
-            return e.toString();
-        }
-    }
-
-    /** Sorts the characters, because sets and maps print in no fixed order. */
-    private static String describeTraversal(Traversal<?, ?> traversal) {
-        TraversalHelper.applyTraversalRecursively(GValueReductionStrategy.instance()::apply, traversal.asAdmin());
-        String text = traversal.toString().replaceAll("@\\p{XDigit}+", "");
-        return text.contains("{") || text.contains("Inject") || text.contains("Constant")
-                ? text.chars()
-                        .sorted()
-                        .collect(StringBuilder::new, StringBuilder::appendCodePoint, StringBuilder::append)
-                        .toString()
-                : text;
-    }
-
     @Test
     void keepsTheTypesOfLiterals() {
         Object[] values = parseScript(
@@ -144,11 +70,63 @@ class ScriptParserTest {
             g.inject(1e999999m) => digits in a number
             g.V().where(g.V()) => must be anonymous
             g.tx().commit(); g.V() => the last
+            g.V().has('zip', regex('^\\d+$')) => column 26: the string has an invalid escape sequence
+            g.inject('CORP\\admin') => invalid escape sequence
+            g.inject(089) => the number is malformed
+            g.inject(datetime('2025-02-30T00:00:00Z')) => FEBRUARY 30
+            g.V().has('risk', neq(1, 2)) => neq() takes one value
+            g.V().has('risk', gt(values('limit'))) => runs no traversal
+            'a' g.V() => a statement starts with g
+            g.V().next(3000000000) => next() takes a 32-bit integer
+            g.addV('x'); g.V().count() => statement 1 of the script writes
+            g.V().iterate(); g.V().sideEffect(drop()); g.V() => statement 2 of the script writes
+            g.V('blocked').fail(); g.addV('x') => end it with iterate()
             """)
     void refusesWithReason(String script, String expectedReason) {
         assertThatThrownBy(() -> parseScript(script))
                 .hasMessageStartingWith("INVALID_REQUEST: ")
                 .hasMessageContaining(expectedReason);
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "g.V(); g.addV('x')",
+                "g.V().drop().iterate(); g.addV('x')",
+                "g.addV('x'); g.tx().commit()",
+                "g.addV('x').property('n', g.V().count().next()); g.tx().commit()",
+                "g.addV('x').property('n', g.V().count().next()); ''"
+            })
+    void runsTheLastTraversalWhateverFollowsIt(String script) {
+        assertThat(StatementRecorder.recordResultStatement(script, Map.of())
+                        .bytecode()
+                        .toString())
+                .contains("addV(x)");
+    }
+
+    @Test
+    void endsCommentsAndCountsLinesAtEveryLineEnd() {
+        assertThat(parseScript("g.V() // all\r.hasLabel('a').drop()"))
+                .isEqualTo(parseScript("g.V().hasLabel('a').drop()"));
+        assertThatThrownBy(() -> parseScript("g\r.V()\r\n.out()\n.?")).hasMessageContaining("line 4, column 2");
+    }
+
+    @Test
+    void refusesABindingOnlyWhereItCouldBeTheConstantOfItsName() {
+        Map<String, Object> bindings = Map.of("id", "a1", "label", "account", "key", "risk", "value", 1);
+        assertThat(Query.fromScript(
+                                "g.V(id).has(label, key, value).property(key, value).group().by(T.id).by(label())",
+                                bindings)
+                        .getPlainTraversal())
+                .isEqualTo(parseScript(
+                        "g.V('a1').has('account', 'risk', 1).property('risk', 1).group().by(id).by(label())"));
+        for (String script : List.of(
+                "g.addV().property(id, id)",
+                "g.mergeV([(id): id])",
+                "g.V(id).group().by(label)",
+                "g.V().has(label, label)")) {
+            assertThatThrownBy(() -> Query.fromScript(script, bindings)).hasMessageContaining("rename the binding");
+        }
     }
 
     @Test

@@ -1,0 +1,146 @@
+package io.stratagraph.front.query;
+
+import io.stratagraph.front.query.StepOverloads.Invocation;
+import io.stratagraph.model.StratagraphException;
+import java.lang.reflect.InvocationTargetException;
+import java.lang.reflect.Method;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collection;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.apache.commons.configuration2.BaseConfiguration;
+import org.apache.commons.configuration2.Configuration;
+import org.apache.tinkerpop.gremlin.process.traversal.Bytecode;
+import org.apache.tinkerpop.gremlin.process.traversal.Scope;
+import org.apache.tinkerpop.gremlin.process.traversal.Traversal;
+import org.apache.tinkerpop.gremlin.process.traversal.dsl.graph.GraphTraversal;
+import org.apache.tinkerpop.gremlin.process.traversal.dsl.graph.GraphTraversalSource;
+import org.apache.tinkerpop.gremlin.process.traversal.dsl.graph.__;
+import org.apache.tinkerpop.gremlin.process.traversal.lambda.CardinalityValueTraversal;
+import org.apache.tinkerpop.gremlin.process.traversal.strategy.TraversalStrategyProxy;
+import org.apache.tinkerpop.gremlin.util.GremlinDisabledListDelimiterHandler;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Builds TinkerPop's traversal from checked bytecode. TinkerPop's own translator takes the first applicable overload
+ * that reflection lists and converts no numbers; see {@link StepOverloads} and journal/script-parser.md.
+ */
+public final class TraversalBuilder {
+    private static final StepOverloads SOURCE_METHODS =
+            new StepOverloads(GraphTraversalSource.class, GraphTraversalSource.class);
+    private static final StepOverloads START_STEPS =
+            new StepOverloads(GraphTraversalSource.class, GraphTraversal.class);
+    private static final StepOverloads STEPS = new StepOverloads(GraphTraversal.class, GraphTraversal.class);
+
+    private double tailItemCount;
+
+    private TraversalBuilder() {}
+
+    /** Throws {@code INVALID_REQUEST} if a step of {@code statement} refuses its arguments or its position. */
+    public static Traversal.Admin<?, ?> buildTraversal(GraphTraversalSource source, Statement statement) {
+        TraversalBuilder builder = new TraversalBuilder();
+        List<Bytecode.Instruction> steps = statement.bytecode().getStepInstructions();
+        Object configuredSource = builder.applyInstructions(
+                SOURCE_METHODS, source, statement.bytecode().getSourceInstructions());
+        Object traversal = builder.applyInstructions(START_STEPS, configuredSource, steps.subList(0, 1));
+        return (Traversal.Admin<?, ?>) builder.applyInstructions(STEPS, traversal, steps.subList(1, steps.size()));
+    }
+
+    private Object applyInstructions(
+            StepOverloads overloads, Object receiver, List<Bytecode.Instruction> instructions) {
+        Object result = receiver;
+        for (Bytecode.Instruction instruction : instructions) {
+            @Nullable Object[] arguments = new Object[instruction.getArguments().length];
+            for (int index = 0; index < arguments.length; index++) {
+                arguments[index] = buildArgument(instruction.getArguments()[index]);
+            }
+            Invocation invocation = overloads.selectOverload(instruction.getOperator(), arguments);
+            if (instruction.getOperator().equals("tail")) {
+                countTailItems(arguments);
+            }
+            result = invokeMethod(instruction.getOperator(), invocation.method(), result, invocation.arguments());
+        }
+        return result;
+    }
+
+    /** A global {@code tail(n)} allocates a queue of n items when it is built. */
+    private void countTailItems(@Nullable Object[] arguments) {
+        if (arguments.length > 0
+                && arguments[0] != Scope.local
+                && arguments[arguments.length - 1] instanceof Number count) {
+            tailItemCount += Math.abs(count.doubleValue());
+            if (tailItemCount > QueryLimits.MAX_TAIL_ITEMS) {
+                throw QueryLimits.newLimitError("items in tail() steps", QueryLimits.MAX_TAIL_ITEMS);
+            }
+        }
+    }
+
+    private @Nullable Object buildArgument(@Nullable Object argument) {
+        return switch (argument) {
+            case Bytecode child
+            when child.getSourceInstructions().isEmpty() ->
+                applyInstructions(STEPS, __.start(), child.getStepInstructions());
+            case Bytecode child -> {
+                CardinalityValueTraversal value = CardinalityValueTraversal.from(
+                        child.getSourceInstructions().getFirst());
+                yield new CardinalityValueTraversal(value.getCardinality(), buildArgument(value.getValue()));
+            }
+            case TraversalStrategyProxy<?> strategy -> buildStrategy(strategy);
+            // Steps modify some collections, and the bytecode is used again by the next attempt of a transaction.
+            case List<?> items -> buildItems(items, new ArrayList<>(items.size()));
+            case Set<?> items -> buildItems(items, new LinkedHashSet<>());
+            case Map<?, ?> map -> {
+                Map<@Nullable Object, @Nullable Object> copy = LinkedHashMap.newLinkedHashMap(map.size());
+                map.forEach((key, value) -> copy.put(buildArgument(key), buildArgument(value)));
+                yield copy;
+            }
+            case null, default -> argument;
+        };
+    }
+
+    private Collection<?> buildItems(Collection<?> items, Collection<@Nullable Object> copy) {
+        items.forEach(item -> copy.add(buildArgument(item)));
+        return copy;
+    }
+
+    /** A strategy class has a static {@code instance()} if it needs no options, and {@code create()} if it takes any. */
+    private Object buildStrategy(TraversalStrategyProxy<?> strategy) {
+        BaseConfiguration options = new BaseConfiguration();
+        options.setListDelimiterHandler(GremlinDisabledListDelimiterHandler.instance());
+        Configuration arguments = strategy.getConfiguration();
+        arguments
+                .getKeys()
+                .forEachRemaining(key -> options.setProperty(key, buildArgument(arguments.getProperty(key))));
+        Class<?> type = strategy.getStrategyClass();
+        try {
+            return options.isEmpty()
+                            && Arrays.stream(type.getMethods())
+                                    .anyMatch(method -> method.getName().equals("instance"))
+                    ? invokeMethod(type.getSimpleName(), type.getMethod("instance"), null)
+                    : invokeMethod(type.getSimpleName(), type.getMethod("create", Configuration.class), null, options);
+        } catch (NoSuchMethodException e) {
+            throw StratagraphException.invalidRequest(type.getSimpleName() + " cannot be created with these options");
+        }
+    }
+
+    private static Object invokeMethod(
+            String name, Method method, @Nullable Object receiver, @Nullable Object... arguments) {
+        try {
+            return method.invoke(receiver, arguments);
+        } catch (InvocationTargetException e) {
+            if (e.getTargetException() instanceof Error error) {
+                throw error;
+            }
+            throw e.getTargetException() instanceof StratagraphException failure
+                    ? failure
+                    : StratagraphException.invalidRequest("invalid use of %s(): %s"
+                            .formatted(name, e.getTargetException().getMessage()));
+        } catch (IllegalAccessException e) {
+            throw new LinkageError("Cannot call the public method=" + method, e);
+        }
+    }
+}

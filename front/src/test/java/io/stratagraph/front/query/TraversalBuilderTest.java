@@ -1,0 +1,46 @@
+package io.stratagraph.front.query;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.util.Map;
+import org.apache.tinkerpop.gremlin.process.traversal.Traversal;
+import org.apache.tinkerpop.gremlin.structure.util.empty.EmptyGraph;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class TraversalBuilderTest {
+    @ParameterizedTest
+    @CsvSource(delimiterString = " => ", quoteCharacter = '"', textBlock = """
+            g.inject(1).repeat(math('_ * 2')).times(2L) => [4.0]
+            g.inject(1, 2, 3).sample(2L).count() => [2]
+            g.inject(1, 2, 3).limit(2n) => [1, 2]
+            g.inject(1, 2, 3).tail(1.0) => [3]
+            g.inject([1, 2]).tail(local, 2000000000) => [[1, 2]]
+            g.inject([1], {2}, 3).is(typeOf(list)) => [[1]]
+            """)
+    void runsWithAnyArgumentTypeThatHoldsTheValue(String script, String expectedResults) {
+        assertThat(buildTraversal(script).toList()).hasToString(expectedResults);
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiterString = " => ", quoteCharacter = '"', textBlock = """
+            g.V().repeat(out()).times(4294967298) => times() takes a 32-bit integer, not 4294967298
+            g.V().limit(1.5) => limit() takes a 64-bit integer, not 1.5
+            g.V().limit(NaN) => limit() takes a 64-bit integer, not NaN
+            g.V().out('a', 1) => out() has no overload for the argument types (String, Integer)
+            g.out() => a traversal cannot start with out()
+            g.V().by('a') => invalid use of by()
+            g.V().tail(2000000000) => items in tail() steps
+            """)
+    void refusesWithReason(String script, String expectedReason) {
+        assertThatThrownBy(() -> buildTraversal(script))
+                .hasMessageStartingWith("INVALID_REQUEST: ")
+                .hasMessageContaining(expectedReason);
+    }
+
+    private static Traversal<?, ?> buildTraversal(String script) {
+        return TraversalBuilder.buildTraversal(
+                EmptyGraph.instance().traversal(), StatementRecorder.recordResultStatement(script, Map.of()));
+    }
+}
