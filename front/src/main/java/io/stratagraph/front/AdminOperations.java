@@ -3,6 +3,7 @@ package io.stratagraph.front;
 import io.stratagraph.front.admin.BackupOperations;
 import io.stratagraph.front.admin.ClusterOperations;
 import io.stratagraph.front.admin.index.IndexOperations;
+import io.stratagraph.front.admin.schema.IndexNotices;
 import io.stratagraph.front.admin.schema.SchemaOperations;
 import io.stratagraph.front.load.LoadOperation;
 import io.stratagraph.front.server.AdminOperation;
@@ -19,7 +20,7 @@ final class AdminOperations {
     /** Creates the operations of one lane, on its loop. */
     static List<AdminOperation> create(NodeRuntime runtime, ClusterView view, TransactionManager transactions) {
         List<AdminOperation> operations = new ArrayList<>();
-        operations.addAll(ClusterOperations.create(view));
+        operations.addAll(ClusterOperations.create(view, new IndexNotices(view, transactions)::listNotices));
         operations.addAll(SchemaOperations.create(runtime, view, transactions));
         operations.addAll(IndexOperations.create(runtime, view));
         operations.add(LoadOperation.create(transactions));

@@ -1,5 +1,6 @@
 package io.stratagraph.front;
 
+import io.stratagraph.front.admin.schema.IndexUpgrader;
 import io.stratagraph.front.server.AdminOperation;
 import io.stratagraph.front.server.GremlinServer;
 import io.stratagraph.front.server.RequestDispatcher;
@@ -25,7 +26,7 @@ import java.util.stream.Collectors;
 public final class FrontServer implements AutoCloseable {
     private static final long DRAIN_SECONDS = 3;
 
-    private record Lane(NettyRuntime runtime, ClusterView view, ServerLane serverLane) {}
+    private record Lane(NettyRuntime runtime, ClusterView view, ServerLane serverLane, IndexUpgrader upgrader) {}
 
     private final List<Lane> lanes;
     private final GremlinServer server;
@@ -49,13 +50,18 @@ public final class FrontServer implements AutoCloseable {
         Map<String, AdminOperation> operations = AdminOperations.create(runtime, view, transactions).stream()
                 .collect(Collectors.toMap(AdminOperation::name, operation -> operation));
         RequestDispatcher dispatcher = new RequestDispatcher(runtime, transactions, options);
-        return new Lane(runtime, view, new ServerLane(runtime.getLoop(), dispatcher, operations));
+        return new Lane(
+                runtime,
+                view,
+                new ServerLane(runtime.getLoop(), dispatcher, operations),
+                new IndexUpgrader(runtime, view, transactions));
     }
 
     /** Joins the cluster and opens the Gremlin port. */
     public void start() throws IOException {
         Lane reportingLane = lanes.getFirst();
         reportingLane.runtime().getLoop().execute(() -> reportingLane.view().start(() -> NodeStatus.of(isReady())));
+        reportingLane.runtime().getLoop().execute(reportingLane.upgrader()::start);
         lanes.stream().skip(1).forEach(lane -> lane.runtime().getLoop().execute(lane.view()::start));
         server.start();
         listening = true;
@@ -75,6 +81,7 @@ public final class FrontServer implements AutoCloseable {
     @Override
     public void close() {
         listening = false;
+        lanes.getFirst().runtime().getLoop().execute(lanes.getFirst().upgrader()::close);
         CompletableFuture.allOf(lanes.stream()
                         .map(lane -> Futures.callOnLoop(
                                 lane.runtime().getLoop(), lane.serverLane().dispatcher()::drain))

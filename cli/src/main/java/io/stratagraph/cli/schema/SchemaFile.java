@@ -37,6 +37,9 @@ public final class SchemaFile {
     private static final Pattern PLAIN_NAME =
             Pattern.compile("(?!(?i:true|false|null|yes|no|on|off|y|n)$)[A-Za-z_][A-Za-z0-9_]*");
 
+    /** The characters that would end a YAML comment, or that YAML refuses. */
+    private static final Pattern UNPRINTABLE = Pattern.compile("[\\p{C}\\p{Zl}\\p{Zp}]");
+
     private SchemaFile() {}
 
     public static SchemaSpec read(Path file) {
@@ -90,6 +93,11 @@ public final class SchemaFile {
         for (EdgeOrder order : schema.edgeOrder()) {
             text.append(
                     "  - {label: %s, property: %s}\n".formatted(quoteName(order.label()), quoteName(order.property())));
+        }
+        for (String notice : schema.notices()) {
+            text.append("# ")
+                    .append(UNPRINTABLE.matcher(notice).replaceAll("?"))
+                    .append('\n');
         }
         return text.toString();
     }

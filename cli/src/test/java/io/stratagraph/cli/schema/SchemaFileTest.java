@@ -36,7 +36,8 @@ class SchemaFileTest {
         SchemaReport report = new SchemaReport(
                 1,
                 List.of(new SchemaReport.Index(name, name, "ip", false, "building")),
-                List.of(new EdgeOrder(name, name)));
+                List.of(new EdgeOrder(name, name)),
+                List.of(name, "a\nindexes: []\u2028b: c\u0085d: \uFFFF"));
 
         assertThat(SchemaFile.parse(SchemaFile.format(report), "schema.yaml"))
                 .isEqualTo(new SchemaSpec(

@@ -10,14 +10,24 @@ import io.stratagraph.protocol.cluster.Outage;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 
 /** Serves {@code cluster status}, and the polls of {@code cluster recover} and {@code node decommission}. */
 public final class ClusterOperations {
     private ClusterOperations() {}
 
-    public static List<AdminOperation> create(ClusterView view) {
+    /** {@code indexNotices} supplies further sentences for the attention list of the status. */
+    public static List<AdminOperation> create(
+            ClusterView view, Supplier<CompletableFuture<List<String>>> indexNotices) {
         return List.of(
-                JsonOperation.of("status", Role.READ, () -> getStatus(view)),
+                JsonOperation.of(
+                        "status",
+                        Role.READ,
+                        () -> getStatus(view)
+                                .thenCompose(report -> indexNotices.get().thenApply(notices -> {
+                                    report.attention().addAll(notices);
+                                    return report;
+                                }))),
                 JsonOperation.of(
                         "outages",
                         Role.READ,

@@ -1,6 +1,5 @@
 package io.stratagraph.front.search;
 
-import io.stratagraph.protocol.index.Postings;
 import io.stratagraph.protocol.index.SearchRequest;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -27,13 +26,16 @@ final class CandidateSource {
     CandidateSource(IndexScan scan, ShardRouter router, FanOutPredictor predictor, long timestamp, Order order) {
         this.scan = scan;
         this.predictor = predictor;
-        this.mergeOrder = order == Order.NONE ? null : Postings.getOrder(order == Order.DESCENDING);
+        this.mergeOrder = order == Order.NONE ? null : scan.createPostingOrder(order == Order.DESCENDING);
         int shardCount = router.getShardCount();
         // Equal searches start at the same shard, so that range() pages through one sequence.
         int firstShardId = Math.floorMod(scan.ranges().getContentHash(), shardCount);
+        List<IndexScan> parts = order == Order.NONE ? List.of(scan) : scan.splitIntoSortedParts();
         for (int i = 0; i < shardCount; i++) {
             int shardId = (firstShardId + i) % shardCount;
-            streams.add(new ShardStream(router, shardId, scan, timestamp, order == Order.DESCENDING));
+            for (IndexScan part : parts) {
+                streams.add(new ShardStream(router, shardId, part, timestamp, order == Order.DESCENDING));
+            }
         }
     }
 

@@ -1,6 +1,7 @@
 package io.stratagraph.front.search;
 
 import io.stratagraph.model.ElementId;
+import io.stratagraph.model.StratagraphException;
 import io.stratagraph.model.graph.PropertyValue;
 import io.stratagraph.model.graph.VertexRecord;
 import io.stratagraph.model.query.VertexQuery;
@@ -23,12 +24,17 @@ import java.util.function.Predicate;
  * position of its stored value, and no set of earlier results is needed.
  */
 final class CandidateVerifier {
+    /** Bounds the values that a word search tests one by one while its index is being rebuilt. */
+    private static final int MAX_TESTED_VALUE_COUNT = 100_000;
+
     private final VertexReader reader;
     private final VertexQuery query;
     private final IndexDefinition index;
     private final Predicate<byte[]> keyCondition;
     private final Predicate<VertexRecord> termCondition;
     private final boolean descending;
+    private final boolean testsEveryValue;
+    private int testedValueCount;
 
     CandidateVerifier(
             VertexReader reader,
@@ -42,10 +48,12 @@ final class CandidateVerifier {
         this.keyCondition = scan.createKeyCondition();
         this.termCondition = termCondition;
         this.descending = descending;
+        this.testsEveryValue = scan.textCondition() != null;
     }
 
-    /** Returns the vertices of the accepted {@code postings}, in their order. */
-    CompletableFuture<List<VertexRecord>> verify(List<byte[]> postings) {
+    /** Returns the vertices of the accepted {@code candidates}, in their order. */
+    CompletableFuture<List<VertexRecord>> verify(List<byte[]> candidates) {
+        List<byte[]> postings = testsEveryValue ? selectMatchingValues(candidates) : candidates;
         if (postings.isEmpty()) {
             return CompletableFuture.completedFuture(new ArrayList<>());
         }
@@ -62,6 +70,16 @@ final class CandidateVerifier {
             }
             return accepted;
         });
+    }
+
+    private List<byte[]> selectMatchingValues(List<byte[]> postings) {
+        testedValueCount += postings.size();
+        if (testedValueCount > MAX_TESTED_VALUE_COUNT) {
+            throw StratagraphException.retryable(
+                    "index=%s is being rebuilt after an upgrade; until then a search reads at most maxValueCount=%d"
+                            .formatted(index.getName(), MAX_TESTED_VALUE_COUNT));
+        }
+        return postings.stream().filter(keyCondition).toList();
     }
 
     private boolean isFirstPosting(byte[] posting, VertexRecord vertex) {

@@ -1,16 +1,21 @@
 package io.stratagraph.front.search;
 
 import io.stratagraph.front.search.IndexScan.Shape;
+import io.stratagraph.model.query.Operator;
 import io.stratagraph.model.query.PropertyFilter;
 import io.stratagraph.model.query.PropertyOrder;
 import io.stratagraph.model.query.ValuePredicate;
 import io.stratagraph.model.schema.IndexDefinition;
 import io.stratagraph.model.schema.IndexKeys;
+import io.stratagraph.model.schema.IndexType;
+import io.stratagraph.model.schema.IpAddresses;
 import io.stratagraph.model.schema.Schema;
+import io.stratagraph.protocol.index.KeyRange;
 import io.stratagraph.protocol.index.KeyRanges;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** Chooses the indexes and key ranges that can answer a search by property values. */
@@ -62,6 +67,22 @@ public final class SearchPlanner {
         return scans.isEmpty() ? null : new SearchPlan(label, filters, vertex -> true, scans, ordered ? order : null);
     }
 
+    /** Plans the search for the vertices that have, in any spelling, one of {@code values}, which fit {@code index}. */
+    public static SearchPlan planOwnerSearch(IndexDefinition index, List<Object> values) {
+        KeyRanges ranges = index.type() == IndexType.IP
+                ? KeyRanges.unionOf(values.stream()
+                        .map(value -> Objects.requireNonNull(IpAddresses.parse((String) value)))
+                        .map(address -> KeyRange.ofPrefix(IndexKeys.encodeAddress(address)))
+                        .toList())
+                : ValueRanges.forFilter(index, PropertyFilter.of(index.property(), Operator.WITHIN, values));
+        return new SearchPlan(
+                index.label(),
+                List.of(),
+                vertex -> true,
+                List.of(new IndexScan(index, ranges, Shape.UNIQUE_VALUES)),
+                null);
+    }
+
     private static @Nullable IndexScan planScan(
             IndexDefinition index, List<PropertyFilter> filters, boolean ordersResults) {
         KeyRanges ranges = KeyRanges.ALL_VALUES;
@@ -69,7 +90,7 @@ public final class SearchPlanner {
         int filterCount = 0;
         for (PropertyFilter filter : filters) {
             if (filter.key().equals(index.property())) {
-                ranges = ranges.intersect(ValueRanges.forFilter(index.type(), filter));
+                ranges = ranges.intersect(ValueRanges.forFilter(index, filter));
                 predicates.addAll(filter.predicates());
                 filterCount++;
             }

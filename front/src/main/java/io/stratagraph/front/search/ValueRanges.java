@@ -4,14 +4,13 @@ import io.stratagraph.model.codec.KeyPrefixes;
 import io.stratagraph.model.query.Operator;
 import io.stratagraph.model.query.PropertyFilter;
 import io.stratagraph.model.query.ValuePredicate;
+import io.stratagraph.model.schema.IndexDefinition;
 import io.stratagraph.model.schema.IndexKeys;
 import io.stratagraph.model.schema.IndexType;
 import io.stratagraph.model.value.Dates;
 import io.stratagraph.model.value.GremlinValues;
 import io.stratagraph.protocol.index.KeyRange;
 import io.stratagraph.protocol.index.KeyRanges;
-import java.time.Instant;
-import java.time.ZoneOffset;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
@@ -28,6 +27,12 @@ final class ValueRanges {
     /** At least twice the relative error of rounding to a float. */
     private static final double FLOAT_ROUNDING_MARGIN = 0x1p-22;
 
+    /** A literal index has a key for each sign. */
+    private static final Neighborhood BOTH_ZEROS = new Neighborhood(
+            Neighborhood.between(IndexKeys.encodeDouble(-0.0), IndexKeys.encodeDouble(0.0))
+                    .range(),
+            true);
+
     /**
      * Keys below {@code range} compare as less than an operand, and keys above it as greater.
      *
@@ -43,72 +48,75 @@ final class ValueRanges {
         }
     }
 
+    /** Locates operands among the keys of one tag. */
+    @FunctionalInterface
+    private interface Locator {
+        @Nullable
+        Neighborhood findNeighborhood(Object operand);
+    }
+
     private ValueRanges() {}
 
-    static KeyRanges forFilter(IndexType type, PropertyFilter filter) {
+    static KeyRanges forFilter(IndexDefinition index, PropertyFilter filter) {
+        KeyRanges ranges = forPredicates(filter.predicates(), operand -> findNeighborhood(index.type(), operand));
+        return IndexScan.separatesDateTypes(index)
+                ? ranges.union(forPredicates(filter.predicates(), ValueRanges::findDateNeighborhood))
+                : ranges;
+    }
+
+    private static KeyRanges forPredicates(List<ValuePredicate> predicates, Locator locator) {
         KeyRanges ranges = KeyRanges.ALL_VALUES;
-        for (ValuePredicate predicate : filter.predicates()) {
-            ranges = ranges.intersect(forPredicate(type, predicate.operator(), predicate.operand()));
+        for (ValuePredicate predicate : predicates) {
+            ranges = ranges.intersect(forPredicate(locator, predicate.operator(), predicate.operand()));
         }
         return ranges;
     }
 
-    private static KeyRanges forPredicate(IndexType type, Operator operator, Object operand) {
+    private static KeyRanges forPredicate(Locator locator, Operator operator, Object operand) {
         return switch (operator) {
             case EXISTS, NEQ, WITHOUT -> KeyRanges.ALL_VALUES;
-            case EQ -> forValues(type, List.of(operand));
-            case WITHIN -> forValues(type, (Collection<?>) operand);
-            case LT, LTE, GT, GTE -> forComparison(type, operator, operand);
+            case EQ -> forValues(locator, List.of(operand));
+            case WITHIN -> forValues(locator, (Collection<?>) operand);
+            case LT, LTE, GT, GTE -> forComparison(operator, locator.findNeighborhood(operand));
             case STARTING_WITH ->
                 KeyRanges.of(KeyRange.ofPrefix(IndexKeys.encodeStringPrefix(IndexKeys.STRING, (String) operand)));
         };
     }
 
-    private static KeyRanges forValues(IndexType type, Collection<?> operands) {
+    private static KeyRanges forValues(Locator locator, Collection<?> operands) {
         List<KeyRange> ranges = new ArrayList<>(operands.size());
         for (Object operand : operands) {
-            findNeighborhoods(type, operand).forEach(neighborhood -> ranges.add(neighborhood.range()));
+            Neighborhood neighborhood = operand == null ? null : locator.findNeighborhood(operand);
+            if (neighborhood != null) {
+                ranges.add(neighborhood.range());
+            }
         }
         return KeyRanges.unionOf(ranges);
     }
 
-    private static KeyRanges forComparison(IndexType type, Operator operator, Object operand) {
-        List<KeyRange> ranges = new ArrayList<>();
-        findNeighborhoods(type, operand).forEach(neighborhood -> ranges.add(getRange(operator, neighborhood)));
-        return KeyRanges.unionOf(ranges);
-    }
-
-    private static KeyRange getRange(Operator operator, Neighborhood neighborhood) {
+    private static KeyRanges forComparison(Operator operator, @Nullable Neighborhood neighborhood) {
+        if (neighborhood == null) {
+            return KeyRanges.EMPTY;
+        }
         KeyRange equal = neighborhood.range();
         KeyRange comparable = KeyRange.ofPrefix(IndexKeys.encodeTag(equal.from()[0]));
         boolean excludesEqual = neighborhood.exact() && (operator == Operator.LT || operator == Operator.GT);
-        return operator == Operator.LT || operator == Operator.LTE
-                ? new KeyRange(comparable.from(), excludesEqual ? equal.from() : equal.to())
-                : new KeyRange(excludesEqual ? equal.to() : equal.from(), comparable.to());
-    }
-
-    /** A date has one neighborhood per Java class. */
-    private static List<Neighborhood> findNeighborhoods(IndexType type, @Nullable Object operand) {
-        if (type != IndexType.DATETIME || operand == null || !Dates.isDate(operand)) {
-            Neighborhood neighborhood = findNeighborhood(type, operand);
-            return neighborhood == null ? List.of() : List.of(neighborhood);
-        }
-        Instant instant = Dates.toInstant(operand);
-        byte[] dateKey = IndexKeys.encodeDate(instant.toEpochMilli());
-        return List.of(
-                Neighborhood.between(dateKey, dateKey),
-                Neighborhood.between(
-                        IndexKeys.encodeDateTime(instant.atOffset(ZoneOffset.MIN)),
-                        IndexKeys.encodeDateTime(instant.atOffset(ZoneOffset.MAX))));
+        return KeyRanges.of(
+                operator == Operator.LT || operator == Operator.LTE
+                        ? new KeyRange(comparable.from(), excludesEqual ? equal.from() : equal.to())
+                        : new KeyRange(excludesEqual ? equal.to() : equal.from(), comparable.to()));
     }
 
     /** Returns null if no value of {@code type} is comparable with {@code operand}. */
-    private static @Nullable Neighborhood findNeighborhood(IndexType type, @Nullable Object operand) {
+    private static @Nullable Neighborhood findNeighborhood(IndexType type, Object operand) {
         return switch (type) {
             case STRING, TEXT, IP ->
                 operand instanceof String ? Neighborhood.ofKey(IndexType.STRING.encodeKey(operand)) : null;
-            case BOOLEAN, DATETIME ->
-                operand != null && type.fits(operand) ? Neighborhood.ofKey(type.encodeKey(operand)) : null;
+            case BOOLEAN -> type.fits(operand) ? Neighborhood.ofKey(type.encodeKey(operand)) : null;
+            case DATETIME ->
+                Dates.isDate(operand)
+                        ? Neighborhood.ofKey(IndexKeys.encodeInstantPrefix(Dates.toInstant(operand)))
+                        : null;
             case LONG, DOUBLE -> {
                 if (!(operand instanceof Number number) || Double.isNaN(number.doubleValue())) {
                     yield null;
@@ -116,6 +124,15 @@ final class ValueRanges {
                 yield type == IndexType.LONG ? getLongNeighborhood(number) : getDoubleNeighborhood(number);
             }
         };
+    }
+
+    /** Locates {@code operand} among the {@link IndexKeys#DATE} keys, which hold whole milliseconds. */
+    private static @Nullable Neighborhood findDateNeighborhood(Object operand) {
+        if (!Dates.isDate(operand)) {
+            return null;
+        }
+        byte[] key = IndexKeys.encodeDate(Dates.toSaturatedEpochMillis(operand));
+        return Neighborhood.between(key, key);
     }
 
     private static Neighborhood getLongNeighborhood(Number operand) {
@@ -131,16 +148,9 @@ final class ValueRanges {
 
     private static Neighborhood getDoubleNeighborhood(Number operand) {
         double value = operand.doubleValue();
-        boolean exact = operand instanceof Double
-                || (GremlinValues.isIntegral(operand) && Math.abs(value) < IndexType.FLOAT_INTEGER_LIMIT);
-        if (exact && value == 0) {
-            return new Neighborhood(
-                    Neighborhood.between(IndexKeys.encodeDouble(-0.0), IndexKeys.encodeDouble(0.0))
-                            .range(),
-                    true);
-        }
-        if (exact) {
-            return Neighborhood.ofKey(IndexKeys.encodeDouble(value));
+        if (operand instanceof Double
+                || (GremlinValues.isIntegral(operand) && Math.abs(value) < IndexType.FLOAT_INTEGER_LIMIT)) {
+            return value == 0 ? BOTH_ZEROS : Neighborhood.ofKey(IndexKeys.encodeDouble(value));
         }
         double finite = clampToFinite(operand);
         double margin = Math.max(Math.abs(finite) * FLOAT_ROUNDING_MARGIN, Float.MIN_NORMAL);

@@ -12,6 +12,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 
 /**
@@ -30,15 +31,12 @@ public final class ClaimBackfill {
     /** Claims the unclaimed values of {@code vertexIds} in {@code index}, and returns those that others hold. */
     public static CompletableFuture<List<Duplicate>> claimValues(
             GraphTransaction transaction, IndexDefinition index, List<ElementId> vertexIds) {
-        VertexQuery query = new VertexQuery(List.of(index.label()), List.of(), true, List.of(index.property()));
-        return transaction.snapshot.readVertices(vertexIds, query).thenCompose(vertices -> {
+        return readValues(transaction, index, vertexIds).thenCompose(vertices -> {
             List<StoredValue> values = new ArrayList<>();
             for (VertexRecord vertex : vertices) {
-                if (vertex == null) {
-                    continue;
-                }
+
                 for (PropertyValue property : vertex.getValues(index.property())) {
-                    for (ClaimKey claim : ClaimSet.getUniqueKeys(index, List.of(property))) {
+                    for (ClaimKey claim : index.deriveClaimKeys(List.of(property))) {
                         values.add(new StoredValue(vertex.id(), property.value(), claim));
                     }
                 }
@@ -48,6 +46,52 @@ public final class ClaimBackfill {
                     .readClaims(values.stream().map(StoredValue::claim).toList())
                     .thenApply(owners -> addClaims(transaction, index, values, owners));
         });
+    }
+
+    /** Makes {@code vertexIds} owners of all their values in {@code index}, beside any other owners. */
+    public static CompletableFuture<Void> shareValues(
+            GraphTransaction transaction, IndexDefinition index, List<ElementId> vertexIds) {
+        WriteState state = transaction.getWriteState();
+        return readValues(transaction, index, vertexIds)
+                .thenCompose(vertices -> {
+                    ClaimSet claims = new ClaimSet();
+                    for (VertexRecord vertex : vertices) {
+                        registerValueRead(transaction, index, vertex.id());
+                        claims.replaceValues(index, vertex.id(), List.of(), vertex.getValues(index.property()));
+                    }
+                    return state.planClaims(claims, true);
+                })
+                .thenAccept(mutations -> mutations.forEach(state.writes()::addExplicitClaim));
+    }
+
+    /** Returns the posting through which the rebuild {@code index} has its claims, or an empty array. */
+    public static CompletableFuture<byte[]> readCursor(GraphTransaction transaction, IndexDefinition index) {
+        return transaction
+                .getWriteState()
+                .readClaims(List.of(ClaimKey.forRebuildCursor(index.id())))
+                .thenApply(List::getFirst);
+    }
+
+    public static void writeCursor(GraphTransaction transaction, IndexDefinition index, byte[] posting) {
+        transaction
+                .getWriteState()
+                .writes()
+                .addExplicitClaim(new Mutation.PutClaim(ClaimKey.forRebuildCursor(index.id()), posting, 0));
+    }
+
+    private static CompletableFuture<List<VertexRecord>> readValues(
+            GraphTransaction transaction, IndexDefinition index, List<ElementId> vertexIds) {
+        VertexQuery query = new VertexQuery(List.of(index.label()), List.of(), true, List.of(index.property()));
+        return transaction
+                .snapshot
+                .readVertices(vertexIds, query)
+                .thenApply(
+                        vertices -> vertices.stream().filter(Objects::nonNull).toList());
+    }
+
+    private static void registerValueRead(GraphTransaction transaction, IndexDefinition index, ElementId vertex) {
+        transaction.registerRead(new ReadCondition.VertexExistence(vertex));
+        transaction.registerRead(new ReadCondition.Property(vertex, index.property()));
     }
 
     private static List<Duplicate> addClaims(
@@ -60,8 +104,7 @@ public final class ClaimBackfill {
                     ? ElementId.CODEC.fromBytes(storedOwners.get(i))
                     : newOwners.putIfAbsent(stored.claim(), stored.vertex());
             if (owner == null) {
-                transaction.registerRead(new ReadCondition.VertexExistence(stored.vertex()));
-                transaction.registerRead(new ReadCondition.Property(stored.vertex(), index.property()));
+                registerValueRead(transaction, index, stored.vertex());
                 transaction.registerRead(new ReadCondition.Claim(stored.claim()));
                 transaction
                         .getWriteState()

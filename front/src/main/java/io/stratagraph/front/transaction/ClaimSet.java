@@ -3,117 +3,141 @@ package io.stratagraph.front.transaction;
 import io.stratagraph.model.ElementId;
 import io.stratagraph.model.StratagraphException;
 import io.stratagraph.model.graph.ClaimKey;
+import io.stratagraph.model.graph.ClaimOwners;
 import io.stratagraph.model.graph.EdgeKey;
 import io.stratagraph.model.graph.Mutation;
 import io.stratagraph.model.graph.PropertyValue;
 import io.stratagraph.model.schema.IndexDefinition;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The claims that one transaction releases and acquires. Performs no I/O.
  *
- * <p>A claim can be acquired if the snapshot has none, or if its owner releases it in the same transaction, so two
- * vertices can exchange their values. A release has no effect unless the releasing element is the owner: while a unique
- * index is being built, a value may have no claim yet, or a duplicate may hold it.
+ * <p>A claim can be acquired if the snapshot has none, or if its owners release it in the same transaction, so two
+ * vertices can exchange their values. A vertex that keeps its value leaves the claim as it is, also a shared one. A release
+ * has no effect unless the releasing element is an owner: while a unique index is being built, a value may have no claim
+ * yet, or a duplicate may hold it.
  */
 final class ClaimSet {
-    private static final class Change {
-        final List<byte[]> releasingOwners = new ArrayList<>(0);
-        byte @Nullable [] newOwner;
+    /** The change of one claim, whose owners have keys of type {@code T}. */
+    private static final class Change<T> {
+        final ClaimOwners<T> format;
+        final List<T> releasingOwners = new ArrayList<>(0);
+        final List<T> newOwners = new ArrayList<>(1);
 
         @Nullable
         Supplier<StratagraphException> violation;
-    }
 
-    private final Map<ClaimKey, Change> changes = new LinkedHashMap<>();
-
-    /** Returns the claims of {@code values}. A value of another type predates the index and has none. */
-    static List<ClaimKey> getUniqueKeys(IndexDefinition index, List<PropertyValue> values) {
-        List<ClaimKey> keys = new ArrayList<>(values.size());
-        for (PropertyValue value : values) {
-            if (index.type().fits(value.value())) {
-                keys.add(ClaimKey.forUniqueValue(index.id(), index.type().encodeKey(value.value())));
-            }
+        Change(ClaimOwners<T> format) {
+            this.format = format;
         }
-        return keys;
+
+        /** Returns whether the claim gains its second owner. */
+        boolean appendMutation(ClaimKey key, byte[] storedValue, boolean keepsDuplicates, List<Mutation> mutations) {
+            List<T> owners = format.decode(storedValue);
+            boolean wasShared = owners.size() > 1;
+            owners.removeAll(releasingOwners);
+            if (keepsDuplicates) {
+                owners.removeAll(newOwners);
+            } else if (violation != null && (!owners.isEmpty() || newOwners.size() > 1)) {
+                throw violation.get();
+            }
+            owners.addAll(newOwners);
+            byte[] value = format.encode(owners);
+            if (!Arrays.equals(value, storedValue)) {
+                mutations.add(
+                        owners.isEmpty()
+                                ? new Mutation.RemoveClaim(key)
+                                : new Mutation.PutClaim(key, value, 0, storedValue.length == 0));
+            }
+            return owners.size() > 1 && !wasShared;
+        }
     }
+
+    private final Map<ClaimKey, Change<?>> changes = new LinkedHashMap<>();
 
     static StratagraphException createEdgeIdViolation(EdgeKey key) {
         return StratagraphException.constraintViolation("An edge with id=%s already exists".formatted(key.localId()));
     }
 
-    void releaseValues(IndexDefinition index, ElementId vertex, List<PropertyValue> values) {
-        for (ClaimKey key : getUniqueKeys(index, values)) {
-            getChange(key).releasingOwners.add(ElementId.CODEC.toBytes(vertex));
+    /** Moves the claims of {@code vertex} from {@code oldValues} to {@code newValues}. */
+    void replaceValues(
+            IndexDefinition index, ElementId vertex, List<PropertyValue> oldValues, List<PropertyValue> newValues) {
+        List<ClaimKey> oldKeys = index.deriveClaimKeys(oldValues);
+        List<ClaimKey> newKeys = index.deriveClaimKeys(newValues);
+        for (ClaimKey key : subtractKeys(oldKeys, newKeys)) {
+            getChange(key, ClaimOwners.VERTICES).releasingOwners.add(vertex);
         }
-    }
-
-    void acquireValues(IndexDefinition index, ElementId vertex, List<PropertyValue> values) {
-        for (ClaimKey key : getUniqueKeys(index, values)) {
-            acquireClaim(
-                    key,
-                    ElementId.CODEC.toBytes(vertex),
-                    () -> StratagraphException.constraintViolation(
-                            "Another vertex has the value that vertex=%s would have in unique index=%s"
-                                    .formatted(vertex, index.getName())));
+        for (ClaimKey key : subtractKeys(newKeys, oldKeys)) {
+            Change<ElementId> change = getChange(key, ClaimOwners.VERTICES);
+            change.newOwners.add(vertex);
+            change.violation = () -> StratagraphException.constraintViolation(
+                    "Another vertex has the value that vertex=%s would have in unique index=%s"
+                            .formatted(vertex, index.getName()));
         }
     }
 
     void releaseEdgeId(EdgeKey edge) {
-        getChange(ClaimKey.forEdgeId(edge.localId())).releasingOwners.add(EdgeKey.CODEC.toBytes(edge));
+        getEdgeIdChange(edge).releasingOwners.add(edge);
     }
 
     void acquireEdgeId(EdgeKey edge) {
-        acquireClaim(
-                ClaimKey.forEdgeId(edge.localId()), EdgeKey.CODEC.toBytes(edge), () -> createEdgeIdViolation(edge));
+        Change<EdgeKey> change = getEdgeIdChange(edge);
+        change.newOwners.add(edge);
+        change.violation = () -> createEdgeIdViolation(edge);
     }
 
     /** Checks the id of an edge that the transaction added and removed again. */
     void requireFreeEdgeId(EdgeKey edge) {
-        getChange(ClaimKey.forEdgeId(edge.localId())).violation = () -> createEdgeIdViolation(edge);
+        getEdgeIdChange(edge).violation = () -> createEdgeIdViolation(edge);
     }
 
     List<ClaimKey> getKeys() {
         return new ArrayList<>(changes.keySet());
     }
 
-    /** Appends the claim mutations, given the snapshot's owner, or an empty array, for each of {@link #getKeys}. */
-    void appendMutations(List<byte[]> storedOwners, List<Mutation> mutations) {
+    /**
+     * Appends the claim mutations, given the snapshot's value, or an empty array, for each of {@link #getKeys}.
+     *
+     * @param keepsDuplicates whether a unique value may gain further owners
+     * @return the claims that gain their second owner
+     */
+    List<ClaimKey> appendMutations(List<byte[]> storedValues, boolean keepsDuplicates, List<Mutation> mutations) {
+        List<ClaimKey> sharedKeys = new ArrayList<>(0);
         int index = 0;
-        for (Map.Entry<ClaimKey, Change> entry : changes.entrySet()) {
-            byte[] storedOwner = storedOwners.get(index++);
-            Change change = entry.getValue();
-            boolean isReleased = !change.releasingOwners.isEmpty()
-                    && change.releasingOwners.stream().anyMatch(owner -> Arrays.equals(owner, storedOwner));
-            if (change.violation != null && storedOwner.length > 0 && !isReleased) {
-                throw change.violation.get();
-            }
-            if (change.newOwner == null) {
-                if (isReleased) {
-                    mutations.add(new Mutation.RemoveClaim(entry.getKey()));
-                }
-            } else if (!Arrays.equals(change.newOwner, storedOwner)) {
-                mutations.add(new Mutation.PutClaim(entry.getKey(), change.newOwner, 0, storedOwner.length == 0));
+        for (Map.Entry<ClaimKey, Change<?>> entry : changes.entrySet()) {
+            ClaimKey key = entry.getKey();
+            if (entry.getValue()
+                    .appendMutation(
+                            key, storedValues.get(index++), keepsDuplicates && key.isUniqueValue(), mutations)) {
+                sharedKeys.add(key);
             }
         }
+        return sharedKeys;
     }
 
-    private void acquireClaim(ClaimKey key, byte[] owner, Supplier<StratagraphException> violation) {
-        Change change = getChange(key);
-        if (change.newOwner != null && !Arrays.equals(change.newOwner, owner)) {
-            throw violation.get();
-        }
-        change.newOwner = owner;
-        change.violation = violation;
+    private static List<ClaimKey> subtractKeys(List<ClaimKey> keys, List<ClaimKey> excluded) {
+        return keys.isEmpty() || excluded.isEmpty()
+                ? keys
+                : keys.stream()
+                        .filter(Predicate.not(new HashSet<>(excluded)::contains))
+                        .toList();
     }
 
-    private Change getChange(ClaimKey key) {
-        return changes.computeIfAbsent(key, absent -> new Change());
+    private Change<EdgeKey> getEdgeIdChange(EdgeKey edge) {
+        return getChange(ClaimKey.forEdgeId(edge.localId()), ClaimOwners.EDGES);
+    }
+
+    @SuppressWarnings("unchecked") // The kind of a key determines the format of its owners.
+    private <T> Change<T> getChange(ClaimKey key, ClaimOwners<T> format) {
+        return (Change<T>) changes.computeIfAbsent(key, _ -> new Change<>(format));
     }
 }

@@ -2,7 +2,6 @@ package io.stratagraph.front.transaction;
 
 import io.stratagraph.model.ElementId;
 import io.stratagraph.model.StratagraphException;
-import io.stratagraph.model.graph.ClaimKey;
 import io.stratagraph.model.graph.Direction;
 import io.stratagraph.model.graph.EdgeRecord;
 import io.stratagraph.model.graph.Mutation;
@@ -33,6 +32,9 @@ final class CommitPlanner {
     private static final List<Direction> HALVES = List.of(Direction.OUT, Direction.IN);
 
     private final Snapshot snapshot;
+    private final WriteState state;
+    private final VertexFinder finder;
+    private final boolean keepsDuplicates;
     private final SnapshotCache cache;
     private final WriteSet writes;
     private final ReadSet reads;
@@ -40,8 +42,14 @@ final class CommitPlanner {
     private final ClaimSet claims = new ClaimSet();
     private final List<Mutation> mutations = new ArrayList<>();
 
-    CommitPlanner(Snapshot snapshot, WriteState state) {
-        this.snapshot = snapshot;
+    /** Null unless the transaction writes to a unique index that awaits its rebuild. */
+    private @Nullable LiteralUniqueCheck literalCheck;
+
+    CommitPlanner(GraphTransaction transaction) {
+        this.snapshot = transaction.snapshot;
+        this.state = transaction.getWriteState();
+        this.finder = transaction.finder;
+        this.keepsDuplicates = transaction.keepsDuplicates;
         this.cache = state.cache();
         this.writes = state.writes();
         this.reads = state.reads();
@@ -67,7 +75,9 @@ final class CommitPlanner {
                     planEdgeRemovals();
                     writes.getVertexChanges().forEach(change -> planVertex(change, storedVertices.get(change.id)));
                     planEdgeAdditions();
-                    return planClaims();
+                    return literalCheck == null
+                            ? planClaims()
+                            : planGuards(literalCheck).thenCompose(_ -> planClaims());
                 });
     }
 
@@ -202,7 +212,7 @@ final class CommitPlanner {
             stored.properties().forEach((key, values) -> {
                 for (IndexDefinition index : snapshot.getSchema().findIndexes(stored.label(), key)) {
                     if (index.unique()) {
-                        claims.releaseValues(index, change.id, values);
+                        moveClaims(index, change.id, values, List.of());
                     }
                 }
             });
@@ -231,19 +241,33 @@ final class CommitPlanner {
         for (IndexDefinition index : snapshot.getSchema().findIndexes(label, key)) {
             newValues.forEach(value -> index.checkValue(value.value()));
             if (index.unique()) {
-                claims.releaseValues(index, vertex, oldValues);
-                claims.acquireValues(index, vertex, newValues);
+                moveClaims(index, vertex, oldValues, newValues);
                 isUnique = true;
             }
         }
         return isUnique;
     }
 
+    private void moveClaims(
+            IndexDefinition index, ElementId vertex, List<PropertyValue> oldValues, List<PropertyValue> newValues) {
+        claims.replaceValues(index, vertex, oldValues, newValues);
+        if (index.needsRebuild() && index.isReadyAt(snapshot.getTimestamp()) && !keepsDuplicates) {
+            literalCheck = Objects.requireNonNullElseGet(literalCheck, LiteralUniqueCheck::new);
+            literalCheck.replaceValues(index, vertex, oldValues, newValues);
+        }
+    }
+
+    private CompletableFuture<Void> planGuards(LiteralUniqueCheck check) {
+        return check.checkOwners(finder)
+                .thenAccept(guards -> guards.forEach(guard -> {
+                    reads.addCondition(new ReadCondition.Claim(guard));
+                    mutations.add(new Mutation.RemoveClaim(guard));
+                }));
+    }
+
     private CompletableFuture<List<Mutation>> planClaims() {
-        List<ClaimKey> keys = claims.getKeys();
-        keys.forEach(key -> reads.addCondition(new ReadCondition.Claim(key)));
-        return cache.readClaims(keys).thenApply(storedOwners -> {
-            claims.appendMutations(storedOwners, mutations);
+        return state.planClaims(claims, keepsDuplicates).thenApply(claimMutations -> {
+            mutations.addAll(claimMutations);
             mutations.addAll(writes.getExplicitClaims());
             return mutations;
         });

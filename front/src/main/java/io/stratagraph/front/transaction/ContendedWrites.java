@@ -228,9 +228,8 @@ final class ContendedWrites {
         /** Plans the commit after each request, so that none is excused from a constraint by a later one. */
         private void runNextRequest(GraphTransaction transaction) {
             Futures.callSafely(() -> entries.get(completions.size()).request.runBody(transaction))
-                    .thenCompose(completion -> new CommitPlanner(transaction.snapshot, transaction.getWriteState())
-                            .planMutations()
-                            .thenApply(_ -> completion))
+                    .thenCompose(completion ->
+                            new CommitPlanner(transaction).planMutations().thenApply(_ -> completion))
                     .whenComplete((completion, error) -> {
                         if (error != null) {
                             abandonBatch(transaction, Futures.unwrap(error));

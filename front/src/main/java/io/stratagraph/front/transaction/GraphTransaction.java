@@ -30,6 +30,8 @@ public final class GraphTransaction {
 
     final Snapshot snapshot;
     final Mode mode;
+    final VertexFinder finder;
+    boolean keepsDuplicates;
     private final @Nullable WriteState state;
     private final GraphReader reader;
     private final GraphReader prefetchReader;
@@ -38,7 +40,7 @@ public final class GraphTransaction {
         this.snapshot = snapshot;
         this.mode = mode;
         this.state = mode == Mode.READ_ONLY ? null : WriteState.create(snapshot);
-        VertexFinder finder = new VertexFinder(indexClient, snapshot, state, mode == Mode.INTERACTIVE);
+        this.finder = new VertexFinder(indexClient, snapshot, state, mode == Mode.INTERACTIVE);
         this.reader = new GraphReader(snapshot, finder, state, true);
         this.prefetchReader = state == null ? reader : new GraphReader(snapshot, finder, state, false);
     }
@@ -91,6 +93,14 @@ public final class GraphTransaction {
     /** Removes {@code edge}, which this transaction read or added. A second removal has no effect. */
     public void removeEdge(EdgeRecord edge) {
         getWriteState().writes().replaceEdge(edge, null);
+    }
+
+    /**
+     * Makes the commit give a unique value that is taken a further owner, and list it in the {@link DuplicateRegistry}, in
+     * place of failing. Only for restoring data that a cluster has already held.
+     */
+    public void keepDuplicates() {
+        keepsDuplicates = true;
     }
 
     public boolean isReadOnly() {

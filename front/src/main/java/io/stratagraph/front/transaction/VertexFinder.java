@@ -8,17 +8,16 @@ import io.stratagraph.front.search.TermSearchPlanner;
 import io.stratagraph.model.ElementId;
 import io.stratagraph.model.StratagraphException;
 import io.stratagraph.model.graph.ClaimKey;
+import io.stratagraph.model.graph.ClaimOwners;
 import io.stratagraph.model.graph.VertexRecord;
 import io.stratagraph.model.query.Operator;
 import io.stratagraph.model.query.PropertyFilter;
 import io.stratagraph.model.query.PropertyOrder;
-import io.stratagraph.model.query.ValuePredicate;
 import io.stratagraph.model.query.VertexQuery;
 import io.stratagraph.model.schema.IndexDefinition;
 import io.stratagraph.runtime.Futures;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Collection;
 import java.util.Comparator;
 import java.util.Deque;
 import java.util.LinkedHashSet;
@@ -68,7 +67,9 @@ final class VertexFinder {
         if (label != null) {
             for (PropertyFilter filter : query.filters()) {
                 IndexDefinition index = snapshot.getSchema().findIndex(label, filter.key());
-                List<ClaimKey> claims = index == null ? null : findClaimKeys(index, filter);
+                List<ClaimKey> claims = index == null || !index.isReadyAt(snapshot.getTimestamp())
+                        ? null
+                        : UniqueLookups.findClaimKeys(index, filter);
                 if (claims != null) {
                     return order == null ? new VertexSearch(query, null, claims, null) : null;
                 }
@@ -102,6 +103,7 @@ final class VertexFinder {
             return findClaimOwners(writeState, search, search.claims);
         }
         VertexQuery query = search.query;
+        UniqueLookups.registerLiteralReads(snapshot.getSchema(), query, writeState.reads());
         Set<ElementId> changedIds =
                 writeState.writes().getWrittenValues().findCandidates(query.filters(), search.order);
         return writeState
@@ -116,25 +118,12 @@ final class VertexFinder {
                                         createComparator(search.order)));
     }
 
-    private @Nullable List<ClaimKey> findClaimKeys(IndexDefinition index, PropertyFilter filter) {
-        if (!index.unique() || !index.isReadyAt(snapshot.getTimestamp())) {
-            return null;
-        }
-        for (ValuePredicate predicate : filter.predicates()) {
-            if (predicate.operator() == Operator.EQ || predicate.operator() == Operator.WITHIN) {
-                Collection<?> operands = predicate.operator() == Operator.EQ
-                        ? List.of(predicate.operand())
-                        : (Collection<?>) predicate.operand();
-                if (operands.stream()
-                        .allMatch(value -> value != null && index.type().fits(value))) {
-                    return operands.stream()
-                            .map(value -> ClaimKey.forUniqueValue(
-                                    index.id(), index.type().encodeKey(value)))
-                            .toList();
-                }
-            }
-        }
-        return null;
+    /** Returns the vertices of the snapshot that have one of {@code values} in any spelling, from the postings. */
+    CompletableFuture<List<VertexRecord>> findStoredOwners(IndexDefinition index, List<Object> values) {
+        VertexQuery query = new VertexQuery(List.of(index.label()), List.of(), true, List.of(index.property()));
+        VertexSearch search = new VertexSearch(query, null, null, SearchPlanner.planOwnerSearch(index, values));
+        return findStored(snapshot, search, query, MAX_PAGE_SIZE)
+                .thenCompose(page -> page.collectItems(Integer.MAX_VALUE));
     }
 
     private CompletableFuture<Page<VertexRecord>> findClaimOwners(
@@ -236,9 +225,7 @@ final class VertexFinder {
     private static Set<ElementId> decodeOwners(List<byte[]> owners) {
         Set<ElementId> ids = new LinkedHashSet<>();
         for (byte[] owner : owners) {
-            if (owner.length > 0) {
-                ids.add(ElementId.CODEC.fromBytes(owner));
-            }
+            ids.addAll(ClaimOwners.VERTICES.decode(owner));
         }
         return ids;
     }

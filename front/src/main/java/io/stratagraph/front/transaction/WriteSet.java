@@ -90,7 +90,7 @@ final class WriteSet {
         }
         for (IndexDefinition index : schema.indexes()) {
             if (index.unique() && index.property().equals(key)) {
-                for (ClaimKey claim : ClaimSet.getUniqueKeys(index, values)) {
+                for (ClaimKey claim : index.deriveClaimKeys(values)) {
                     claimCandidates
                             .computeIfAbsent(claim, absent -> new ArrayList<>(1))
                             .add(change.id);
@@ -170,7 +170,7 @@ final class WriteSet {
     }
 
     /** Adds a claim that no write implies: of an idempotency key, or of a value that predates its unique index. */
-    void addExplicitClaim(Mutation.PutClaim claim) {
+    void addExplicitClaim(Mutation claim) {
         explicitClaims.add(claim);
     }
 

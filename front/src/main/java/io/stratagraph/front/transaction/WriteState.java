@@ -2,12 +2,14 @@ package io.stratagraph.front.transaction;
 
 import io.stratagraph.model.ElementId;
 import io.stratagraph.model.graph.ClaimKey;
+import io.stratagraph.model.graph.Mutation;
 import io.stratagraph.model.graph.ReadCondition;
 import io.stratagraph.model.graph.VertexRecord;
 import io.stratagraph.model.query.VertexQuery;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** What a write transaction has beyond its snapshot. */
@@ -55,5 +57,18 @@ record WriteState(SnapshotCache cache, WriteSet writes, ReadSet reads) {
             reads.addCondition(new ReadCondition.Claim(key));
         }
         return cache.readClaims(keys);
+    }
+
+    /** Reads the stored values of {@code claims}, and returns the mutations that apply its changes. */
+    CompletableFuture<List<Mutation>> planClaims(ClaimSet claims, boolean keepsDuplicates) {
+        return readClaims(claims.getKeys()).thenCompose(storedValues -> {
+            List<Mutation> mutations = new ArrayList<>();
+            List<ClaimKey> sharedKeys = claims.appendMutations(storedValues, keepsDuplicates, mutations);
+            return sharedKeys.isEmpty()
+                    ? CompletableFuture.completedFuture(mutations)
+                    : DuplicateRegistry.planEntries(this, sharedKeys)
+                            .thenApply(entries -> Stream.concat(mutations.stream(), entries.stream())
+                                    .toList());
+        });
     }
 }

@@ -4,11 +4,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.stratagraph.model.query.Operator;
 import io.stratagraph.model.query.PropertyFilter;
+import io.stratagraph.model.schema.IndexDefinition;
 import io.stratagraph.model.schema.IndexType;
+import io.stratagraph.model.schema.KeyFormat;
 import io.stratagraph.protocol.index.KeyRanges;
 import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.time.Instant;
+import java.time.OffsetDateTime;
 import java.time.ZoneOffset;
 import java.util.ArrayList;
 import java.util.Date;
@@ -25,6 +28,11 @@ class ValueRangesTest {
     private static List<Object> createBoundaryValues() {
         List<Object> values = new ArrayList<>(List.of(true, false, "", "1", "a", "ab", "192.0.2.1", 'a', List.of(1)));
         values.add(Date.from(Instant.EPOCH));
+        values.add(Date.from(Instant.ofEpochMilli(-1)));
+        values.add(Date.from(Instant.ofEpochMilli(Long.MAX_VALUE)));
+        values.add(Instant.EPOCH.plusNanos(1).atOffset(ZoneOffset.UTC));
+        values.add(Instant.EPOCH.minusNanos(1).atOffset(ZoneOffset.UTC));
+        values.addAll(List.of(OffsetDateTime.MIN, OffsetDateTime.MAX));
         values.add(Instant.EPOCH.atOffset(ZoneOffset.UTC));
         values.add(Instant.EPOCH.atOffset(ZoneOffset.ofHours(1)));
         for (double special : new double[] {Double.NaN, Double.POSITIVE_INFINITY, Double.NEGATIVE_INFINITY, -0.0}) {
@@ -62,13 +70,23 @@ class ValueRangesTest {
     @ParameterizedTest
     @EnumSource(IndexType.class)
     void containsKeyOfEveryMatchingValue(IndexType type) {
+        for (KeyFormat format : KeyFormat.values()) {
+            assertContainsMatchingKeys(new IndexDefinition(0, "label", "key", type, false, format, 0));
+        }
+    }
+
+    private static void assertContainsMatchingKeys(IndexDefinition index) {
         List<Object> values = createBoundaryValues();
-        List<Object> storable = values.stream().filter(type::fits).toList();
-        List<byte[]> keys = storable.stream().map(type::encodeKey).toList();
+        List<Object> storable = values.stream()
+                .filter(value -> index.findClaimKey(value) != null)
+                .toList();
+        List<byte[]> keys = storable.stream()
+                .map(value -> index.encodeKeys(List.of(value)).getFirst())
+                .toList();
         List<String> missed = new ArrayList<>();
         for (Object operand : values) {
             for (Operator operator : COMPARISONS) {
-                KeyRanges ranges = ValueRanges.forFilter(type, PropertyFilter.of("key", operator, operand));
+                KeyRanges ranges = ValueRanges.forFilter(index, PropertyFilter.of("key", operator, operand));
                 for (int i = 0; i < storable.size(); i++) {
                     Object value = storable.get(i);
                     if (!ranges.contains(keys.get(i)) && operator.test(value, operand)) {
@@ -91,7 +109,9 @@ class ValueRangesTest {
     }
 
     private static boolean containsValue(IndexType type, Operator operator, Object operand, Object value) {
-        return ValueRanges.forFilter(type, PropertyFilter.of("key", operator, operand))
+        return ValueRanges.forFilter(
+                        new IndexDefinition(0, "label", "key", type, false, 0),
+                        PropertyFilter.of("key", operator, operand))
                 .contains(type.encodeKey(value));
     }
 

@@ -18,6 +18,10 @@ public final class ClaimKey {
     private static final int EDGE_ID = 1;
     private static final int IDEMPOTENCY_KEY = 2;
     private static final int MATCH = 3;
+    private static final int DUPLICATE_COUNT = 4;
+    private static final int DUPLICATE_ENTRY = 5;
+    private static final int REBUILD_CURSOR = 6;
+    private static final int SESSION = 7;
 
     private final byte[] bytes;
     private final long hash;
@@ -27,7 +31,7 @@ public final class ClaimKey {
         this.hash = Slots.hash(bytes, 0, bytes.length);
     }
 
-    /** The claim's value is the encoded id of the vertex. Equal values must have equal {@code encodedValue}. */
+    /** The claim's value is {@link ClaimOwners#VERTICES}. Equal values must have equal {@code encodedValue}. */
     public static ClaimKey forUniqueValue(int indexId, byte[] encodedValue) {
         return createKey(UNIQUE_VALUE, writer -> {
             writer.writeVarInt(indexId);
@@ -53,6 +57,32 @@ public final class ClaimKey {
         return createKey(MATCH, writer -> writer.writeLong(matchHash));
     }
 
+    /** The claim's value is the number of {@link #forDuplicateEntry entries} of a unique index. */
+    public static ClaimKey forDuplicateCount(int indexId) {
+        return createKey(DUPLICATE_COUNT, writer -> writer.writeVarInt(indexId));
+    }
+
+    /** The claim's value is the key of a unique value that has had several owners. */
+    public static ClaimKey forDuplicateEntry(int indexId, int position) {
+        return createKey(DUPLICATE_ENTRY, writer -> {
+            writer.writeVarInt(indexId);
+            writer.writeVarInt(position);
+        });
+    }
+
+    /** The claim's value is the posting through which the rebuild of a unique index has claimed its values. */
+    public static ClaimKey forRebuildCursor(int indexId) {
+        return createKey(REBUILD_CURSOR, writer -> writer.writeVarInt(indexId));
+    }
+
+    /** The claim's value identifies the unfinished transaction of a user's session. */
+    public static ClaimKey forSession(String userName, String sessionId) {
+        return createKey(SESSION, writer -> {
+            writer.writeString(userName);
+            writer.writeString(sessionId);
+        });
+    }
+
     private static ClaimKey createKey(int kind, Consumer<ByteWriter> suffixWriter) {
         ByteWriter writer = new ByteWriter();
         writer.writeByte(kind);
@@ -67,7 +97,14 @@ public final class ClaimKey {
     /** Returns the id of the unique index that this claim belongs to, or -1 for another kind of claim. */
     public int getIndexId() {
         ByteReader reader = new ByteReader(bytes);
-        return reader.readByte() == UNIQUE_VALUE ? reader.readVarInt() : -1;
+        return switch (reader.readByte()) {
+            case UNIQUE_VALUE, DUPLICATE_COUNT, DUPLICATE_ENTRY, REBUILD_CURSOR -> reader.readVarInt();
+            default -> -1;
+        };
+    }
+
+    public boolean isUniqueValue() {
+        return bytes[0] == UNIQUE_VALUE;
     }
 
     public int getSlot() {

@@ -2,12 +2,21 @@ package io.stratagraph.model.schema;
 
 import io.stratagraph.model.ElementId;
 import io.stratagraph.model.StratagraphException;
+import io.stratagraph.model.codec.ByteReader;
+import io.stratagraph.model.codec.ByteWriter;
+import io.stratagraph.model.codec.Codec;
+import io.stratagraph.model.codec.Codecs;
+import io.stratagraph.model.codec.MalformedDataException;
+import io.stratagraph.model.graph.ClaimKey;
 import io.stratagraph.model.graph.IntentRecord;
+import io.stratagraph.model.graph.PropertyValue;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.TreeSet;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * An index on one property of the vertices with one label. Writes maintain it and its claims also while it is building
@@ -18,9 +27,26 @@ import java.util.function.Consumer;
  *     existing data are being added; {@link #DROPPING} while transactions that read its claims may still commit
  */
 public record IndexDefinition(
-        int id, String label, String property, IndexType type, boolean unique, long readyTimestamp) {
+        int id,
+        String label,
+        String property,
+        IndexType type,
+        boolean unique,
+        KeyFormat keyFormat,
+        long readyTimestamp) {
     public static final long BUILDING = Long.MAX_VALUE;
     public static final long DROPPING = Long.MAX_VALUE - 1;
+
+    /** One byte holds {@code keyFormat} above {@code unique}, so the boolean of release 0.1.0 reads as literal. */
+    public static final Codec<IndexDefinition> CODEC =
+            Codec.of(IndexDefinition::writeDefinition, IndexDefinition::readDefinition);
+
+    private static final Codec<IndexType> TYPE_CODEC = Codecs.forType(IndexType.class);
+
+    /** Creates an index with the current key format. */
+    public IndexDefinition(int id, String label, String property, IndexType type, boolean unique, long readyTimestamp) {
+        this(id, label, property, type, unique, KeyFormat.CANONICAL, readyTimestamp);
+    }
 
     public boolean covers(String otherLabel, String otherProperty) {
         return property.equals(otherProperty) && label.equals(otherLabel);
@@ -40,7 +66,21 @@ public record IndexDefinition(
     }
 
     public IndexDefinition withReadyTimestamp(long timestamp) {
-        return new IndexDefinition(id, label, property, type, unique, timestamp);
+        return new IndexDefinition(id, label, property, type, unique, keyFormat, timestamp);
+    }
+
+    public IndexDefinition withCurrentKeyFormat() {
+        return new IndexDefinition(id, label, property, type, unique, readyTimestamp);
+    }
+
+    /** Returns whether a value that fits this index may have other keys or claims in the current format. */
+    public boolean needsRebuild() {
+        return keyFormat == KeyFormat.LITERAL
+                && switch (type) {
+                    case DOUBLE, DATETIME, TEXT -> true;
+                    case IP -> unique;
+                    case STRING, LONG, BOOLEAN -> false;
+                };
     }
 
     /** Returns {@code label.property}. */
@@ -50,10 +90,27 @@ public record IndexDefinition(
 
     /** Throws {@code INVALID_REQUEST} unless {@code value} fits the type. */
     public void checkValue(Object value) {
-        if (!type.fits(value)) {
+        if (!keyFormat.fits(type, value)) {
             throw StratagraphException.invalidRequest("The value of type=%s does not fit index=%s, which has type=%s"
                     .formatted(value.getClass().getSimpleName(), getName(), type.getName()));
         }
+    }
+
+    /** Returns the claim of {@code value} if this index is unique, or null if the value does not fit. */
+    public @Nullable ClaimKey findClaimKey(Object value) {
+        return keyFormat.fits(type, value) ? ClaimKey.forUniqueValue(id, keyFormat.encodeClaim(type, value)) : null;
+    }
+
+    /** Returns the distinct claims of a vertex with {@code values}. One that does not fit predates the index. */
+    public List<ClaimKey> deriveClaimKeys(List<PropertyValue> values) {
+        List<ClaimKey> keys = new ArrayList<>(values.size());
+        for (PropertyValue value : values) {
+            ClaimKey key = findClaimKey(value.value());
+            if (key != null) {
+                keys.add(key);
+            }
+        }
+        return keys.size() > 1 ? keys.stream().distinct().toList() : keys;
     }
 
     /** Returns the distinct keys, in ascending order, of a vertex whose property has exactly {@code values}. */
@@ -62,12 +119,12 @@ public record IndexDefinition(
             return List.of();
         }
         if (values.size() == 1 && !type.hasDerivedKeys()) {
-            return List.of(type.encodeKey(values.getFirst()));
+            return List.of(keyFormat.encodeKey(type, values.getFirst()));
         }
         TreeSet<byte[]> keys = new TreeSet<>(Arrays::compareUnsigned);
         for (Object value : values) {
-            keys.add(type.encodeKey(value));
-            type.encodeDerivedKeys(value, keys::add);
+            keys.add(keyFormat.encodeKey(type, value));
+            keyFormat.encodeDerivedKeys(type, value, keys::add);
         }
         if (values.size() > 1) {
             keys.add(IndexKeys.encodeTag(IndexKeys.MULTI_VALUED));
@@ -109,5 +166,28 @@ public record IndexDefinition(
                 sink.accept(key);
             }
         }
+    }
+
+    private static void writeDefinition(ByteWriter writer, IndexDefinition index) {
+        writer.writeVarInt(index.id);
+        writer.writeString(index.label);
+        writer.writeString(index.property);
+        TYPE_CODEC.encode(writer, index.type);
+        writer.writeByte(index.keyFormat.ordinal() << 1 | (index.unique ? 1 : 0));
+        writer.writeVarLong(index.readyTimestamp);
+    }
+
+    private static IndexDefinition readDefinition(ByteReader reader) {
+        int id = reader.readVarInt();
+        String label = reader.readName();
+        String property = reader.readName();
+        IndexType type = TYPE_CODEC.decode(reader);
+        int flags = reader.readByte();
+        int formatOrdinal = flags >> 1;
+        if (formatOrdinal >= KeyFormat.values().length) {
+            throw new MalformedDataException("Unknown keyFormat=%d of index id=%d".formatted(formatOrdinal, id));
+        }
+        return new IndexDefinition(
+                id, label, property, type, (flags & 1) != 0, KeyFormat.values()[formatOrdinal], reader.readVarLong());
     }
 }

@@ -1,8 +1,10 @@
 package io.stratagraph.model.schema;
 
+import io.stratagraph.model.codec.ByteReader;
 import io.stratagraph.model.codec.ByteWriter;
 import io.stratagraph.model.codec.MalformedDataException;
-import java.time.OffsetDateTime;
+import java.time.Instant;
+import java.time.ZoneOffset;
 
 /**
  * The byte format of index keys: a tag byte and a payload. It is stored in postings, intent records and unique claims.
@@ -21,7 +23,7 @@ public final class IndexKeys {
     public static final int DOUBLE = 0x12;
     public static final int DATE_TIME = 0x13;
     public static final int STRING = 0x14;
-    /** A {@code java.util.Date}, which Gremlin orders after every {@link OffsetDateTime} and never compares to one. */
+    /** A {@code java.util.Date} in {@link KeyFormat#LITERAL}. */
     public static final int DATE = 0x15;
 
     /** Tags from here on mark terms that are derived from a value. */
@@ -58,12 +60,24 @@ public final class IndexKeys {
                 .getBuffer();
     }
 
-    /** Orders by instant and then by offset, as {@link OffsetDateTime#compareTo} does. */
-    public static byte[] encodeDateTime(OffsetDateTime value) {
-        ByteWriter writer = startKey(DATE_TIME, value.toEpochSecond(), 2 * Long.BYTES);
-        writer.writeInt(value.getNano());
-        writer.writeInt(value.getOffset().getTotalSeconds() ^ Integer.MIN_VALUE);
+    /** Orders by instant and then by offset. */
+    public static byte[] encodeDateTime(Instant instant, ZoneOffset offset) {
+        ByteWriter writer = writeInstant(instant);
+        writer.writeInt(offset.getTotalSeconds() ^ Integer.MIN_VALUE);
         return writer.getBuffer();
+    }
+
+    /** Returns the bytes with which exactly the {@link #DATE_TIME} keys of {@code instant} begin. */
+    public static byte[] encodeInstantPrefix(Instant instant) {
+        return writeInstant(instant).toByteArray();
+    }
+
+    /** Decodes the {@link #DATE_TIME} or {@link #DATE} key with which {@code bytes} begin. */
+    public static Instant decodeInstant(byte[] bytes) {
+        ByteReader reader = new ByteReader(bytes);
+        return reader.readByte() == DATE
+                ? Instant.ofEpochMilli(reader.readLong() ^ Long.MIN_VALUE)
+                : Instant.ofEpochSecond(reader.readLong() ^ Long.MIN_VALUE, reader.readInt());
     }
 
     public static byte[] encodeDate(long epochMillis) {
@@ -126,6 +140,12 @@ public final class IndexKeys {
             }
             default -> throw new MalformedDataException("Unknown index key tag=" + bytes[0]);
         };
+    }
+
+    private static ByteWriter writeInstant(Instant instant) {
+        ByteWriter writer = startKey(DATE_TIME, instant.getEpochSecond(), 2 * Long.BYTES);
+        writer.writeInt(instant.getNano());
+        return writer;
     }
 
     private static ByteWriter startKey(int tag, long signedValue, int payloadLength) {

@@ -2,10 +2,11 @@ package io.stratagraph.model.schema;
 
 import java.math.BigDecimal;
 import java.math.BigInteger;
+import java.time.Instant;
 import java.time.OffsetDateTime;
+import java.time.ZoneOffset;
 import java.util.Date;
 import java.util.Locale;
-import java.util.function.Consumer;
 
 /** The values that an index accepts, and their keys. The order of the constants is part of the stored format. */
 public enum IndexType {
@@ -44,8 +45,8 @@ public enum IndexType {
     }
 
     /**
-     * Returns the key of {@code value}, or the {@link IndexKeys#TYPE_MISMATCH} key if it does not fit. Numbers with
-     * the same mathematical value have the same key.
+     * Returns the key of {@code value}, or the {@link IndexKeys#TYPE_MISMATCH} key if it does not fit. Equal values
+     * have the same key, as {@link KeyFormat#CANONICAL} requires.
      */
     @SuppressWarnings("JavaUtilDate") // 3.7 drivers send Date.
     public byte[] encodeKey(Object value) {
@@ -55,29 +56,20 @@ public enum IndexType {
         return switch (this) {
             case STRING, TEXT, IP -> IndexKeys.encodeString(IndexKeys.STRING, (String) value);
             case LONG -> IndexKeys.encodeLong(((Number) value).longValue());
-            case DOUBLE -> IndexKeys.encodeDouble(((Number) value).doubleValue());
+            case DOUBLE -> IndexKeys.encodeDouble(((Number) value).doubleValue() + 0.0); // -0.0 + 0.0 is 0.0.
             case BOOLEAN -> IndexKeys.encodeBoolean((Boolean) value);
             case DATETIME ->
-                value instanceof Date date
-                        ? IndexKeys.encodeDate(date.getTime())
-                        : IndexKeys.encodeDateTime((OffsetDateTime) value);
+                IndexKeys.encodeDateTime(
+                        value instanceof Date date
+                                ? Instant.ofEpochMilli(date.getTime())
+                                : ((OffsetDateTime) value).toInstant(),
+                        ZoneOffset.UTC);
         };
     }
 
     /** Returns whether a value has keys besides {@link #encodeKey}. */
     boolean hasDerivedKeys() {
         return this == IP || this == TEXT;
-    }
-
-    void encodeDerivedKeys(Object value, Consumer<byte[]> sink) {
-        if (this == IP && value instanceof String text) {
-            byte[] address = IpAddresses.parse(text);
-            if (address != null) {
-                sink.accept(IndexKeys.encodeAddress(address));
-            }
-        } else if (this == TEXT && value instanceof String text) {
-            Words.split(text).forEach(word -> sink.accept(IndexKeys.encodeString(IndexKeys.WORD, word)));
-        }
     }
 
     private static boolean isExactLong(Number number) {
@@ -90,9 +82,8 @@ public enum IndexType {
         };
     }
 
-    /** Excludes -0.0, which Gremlin orders before 0. */
     private static boolean isWholeBelow(double value, double limit) {
-        return Math.abs(value) < limit && Double.compare(value, (double) (long) value) == 0;
+        return Math.abs(value) < limit && value == Math.rint(value);
     }
 
     private static boolean isExactDouble(Number number) {

@@ -49,11 +49,64 @@ public record Schema(long version, int nextIndexId, List<IndexDefinition> indexe
     public Schema withDroppingIndexesOf(Schema previous) {
         List<IndexDefinition> allIndexes = new ArrayList<>(indexes);
         for (IndexDefinition index : previous.indexes) {
-            if (index.unique() && !index.isBuilding() && !indexes.contains(index)) {
+            if (index.unique() && !index.isBuilding() && indexes.stream().noneMatch(kept -> kept.id() == index.id())) {
                 allIndexes.add(index.withReadyTimestamp(IndexDefinition.DROPPING));
             }
         }
         return new Schema(version, nextIndexId, allIndexes, edgeOrders);
+    }
+
+    /**
+     * Returns the successor that moves every index to the current key format, or this schema if there is nothing to start.
+     * A ready index whose keys differ in that format keeps serving, and is followed by its rebuild. The schema must have no
+     * dropping index.
+     */
+    public Schema upgradeKeyFormats() {
+        List<IndexDefinition> upgraded = new ArrayList<>();
+        int newId = nextIndexId;
+        for (IndexDefinition index : indexes) {
+            if (index.keyFormat() == KeyFormat.CANONICAL) {
+                upgraded.add(index);
+            } else if (index.isBuilding()) {
+                upgraded.add(SchemaSpec.Index.of(index).createBuildingIndex(newId++));
+            } else if (index.needsRebuild()) {
+                upgraded.add(index);
+                if (findIndexes(index.label(), index.property()).stream().noneMatch(this::isRebuild)) {
+                    upgraded.add(SchemaSpec.Index.of(index).createBuildingIndex(newId++));
+                }
+            } else {
+                upgraded.add(index.withCurrentKeyFormat());
+            }
+        }
+        return upgraded.equals(indexes) ? this : new Schema(version + 1, newId, upgraded, edgeOrders);
+    }
+
+    /** Returns whether {@code index} is being built to replace a ready index that differs only in its key format. */
+    public boolean isRebuild(IndexDefinition index) {
+        IndexDefinition serving = index.isBuilding() ? findIndex(index.label(), index.property()) : null;
+        return serving != null
+                && !serving.isBuilding()
+                && serving.needsRebuild()
+                && SchemaSpec.Index.of(serving).equals(SchemaSpec.Index.of(index));
+    }
+
+    /** Returns this version with one entry, the one that serves, for each index that is changing its key format. */
+    public Schema withoutRebuilds() {
+        return new Schema(
+                version,
+                nextIndexId,
+                indexes.stream()
+                        .filter(index -> !isRebuild(index) && !isReplacedByRebuild(index))
+                        .toList(),
+                edgeOrders);
+    }
+
+    private boolean isReplacedByRebuild(IndexDefinition index) {
+        return index.isDropping()
+                && index.needsRebuild()
+                && indexes.stream()
+                        .anyMatch(other -> !other.isDropping()
+                                && SchemaSpec.Index.of(other).equals(SchemaSpec.Index.of(index)));
     }
 
     /** Returns the successor of this schema that has {@code newIndexes}. */

@@ -15,6 +15,10 @@ public record SchemaSpec(List<Index> indexes, List<EdgeOrder> edgeOrders) {
         public static Index of(IndexDefinition definition) {
             return new Index(definition.label(), definition.property(), definition.type(), definition.unique());
         }
+
+        IndexDefinition createBuildingIndex(int id) {
+            return new IndexDefinition(id, label, property, type, unique, IndexDefinition.BUILDING);
+        }
     }
 
     public SchemaSpec {
@@ -66,13 +70,7 @@ public record SchemaSpec(List<Index> indexes, List<EdgeOrder> edgeOrders) {
         int nextIndexId = schema.nextIndexId();
         for (Index index : indexes) {
             if (definitions.stream().map(Index::of).noneMatch(index::equals)) {
-                definitions.add(new IndexDefinition(
-                        nextIndexId++,
-                        index.label(),
-                        index.property(),
-                        index.type(),
-                        index.unique(),
-                        IndexDefinition.BUILDING));
+                definitions.add(index.createBuildingIndex(nextIndexId++));
             }
         }
         boolean unchanged = definitions.equals(schema.indexes())

@@ -1,35 +1,150 @@
 package io.stratagraph.model.schema;
 
+import com.ibm.icu.text.Normalizer2;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.apache.lucene.analysis.Analyzer;
 import org.apache.lucene.analysis.TokenStream;
+import org.apache.lucene.analysis.Tokenizer;
+import org.apache.lucene.analysis.icu.segmentation.ICUTokenizer;
 import org.apache.lucene.analysis.standard.StandardAnalyzer;
+import org.apache.lucene.analysis.standard.StandardTokenizer;
 import org.apache.lucene.analysis.tokenattributes.CharTermAttribute;
+import org.apache.lucene.analysis.tokenattributes.OffsetAttribute;
+import org.apache.lucene.analysis.tokenattributes.TypeAttribute;
 
 /**
- * Splits text into lower-case words by the Unicode segmentation rules, with no stop words or stemming. Postings of
- * {@code text} indexes hold the result, so a change to it requires them to be built again.
+ * Splits text into words by the Unicode segmentation rules and folds them by NFKC_Casefold, with no stop words or
+ * stemming. Intent records of {@code text} indexes hold the result, so a change to it requires a new {@link KeyFormat}.
  */
 public final class Words {
-    private static final Analyzer ANALYZER = new StandardAnalyzer();
+    private static final Analyzer LOWER_CASE_ANALYZER = new StandardAnalyzer();
+    private static final Analyzer RULE_ANALYZER = createAnalyzer(StandardTokenizer::new);
+
+    /** Only for Thai, Lao, Khmer and Burmese: it would also split a word that mixes Latin and Cyrillic letters. */
+    private static final Analyzer DICTIONARY_ANALYZER = createAnalyzer(ICUTokenizer::new);
+
+    private record Token(String text, String type, int startOffset, int endOffset) {
+        boolean hasType(int standardType) {
+            return type.equals(StandardTokenizer.TOKEN_TYPES[standardType]);
+        }
+
+        boolean isPartOfRun() {
+            return hasType(StandardTokenizer.IDEOGRAPHIC) || hasType(StandardTokenizer.HIRAGANA);
+        }
+
+        boolean continuesRun(Token previous) {
+            return isPartOfRun() && previous.isPartOfRun() && previous.endOffset == startOffset;
+        }
+    }
 
     private Words() {}
 
-    public static List<String> split(String text) {
-        List<String> words = new ArrayList<>();
-        try (TokenStream tokens = ANALYZER.tokenStream("", text)) {
-            CharTermAttribute term = tokens.addAttribute(CharTermAttribute.class);
-            tokens.reset();
-            while (tokens.incrementToken()) {
-                words.add(term.toString());
+    /**
+     * Returns the distinct ways to split {@code text} into words: none if it has no word, and at most two. One folds first
+     * and uses dictionaries. The other splits first and uses none, so a trademark sign stays apart from its name, and an
+     * unfinished or misspelled Thai word stays whole.
+     */
+    public static List<List<Word>> listSegmentations(String text) {
+        List<Word> foldedFirst = joinRuns(splitByDictionary(tokenize(RULE_ANALYZER, foldText(text))));
+        List<Word> splitFirst = text.chars().allMatch(unit -> unit <= Byte.MAX_VALUE)
+                ? foldedFirst
+                : joinRuns(tokenize(RULE_ANALYZER, text)).stream()
+                        .map(word -> new Word(foldText(word.text()), word.isRun()))
+                        .filter(word -> !word.text().isEmpty())
+                        .toList();
+        return Stream.of(foldedFirst, splitFirst)
+                .filter(words -> !words.isEmpty())
+                .distinct()
+                .toList();
+    }
+
+    /** Returns the words of all segmentations, possibly with repeats. */
+    public static List<Word> listWords(String text) {
+        return listSegmentations(text).stream().flatMap(List::stream).toList();
+    }
+
+    /** Returns the terms of {@link KeyFormat#CANONICAL}. */
+    static List<String> listTerms(String text) {
+        return listWords(text).stream()
+                .flatMap(word -> word.listTerms().stream())
+                .toList();
+    }
+
+    /** Returns the terms of {@link KeyFormat#LITERAL}. */
+    static List<String> listLowerCaseTokens(String text) {
+        return tokenize(LOWER_CASE_ANALYZER, text).stream().map(Token::text).toList();
+    }
+
+    /**
+     * Beyond NFKC_Casefold, this unifies the apostrophes and the four Turkish forms of i. It also restores the Thai and Lao
+     * vowel AM, which the dictionaries know only in its composed form.
+     */
+    private static String foldText(String text) {
+        Normalizer2 normalizer = Normalizer2.getNFKCCasefoldInstance();
+        String unified = normalizer
+                .normalize(text)
+                .replace('\u2018', '\'')
+                .replace('\u2019', '\'')
+                .replace('\u02BC', '\'')
+                .replace('\u0131', 'i')
+                .replace("i\u0307", "i");
+        return normalizer.normalize(unified).replace("\u0E4D\u0E32", "\u0E33").replace("\u0ECD\u0EB2", "\u0EB3");
+    }
+
+    private static List<Token> splitByDictionary(List<Token> tokens) {
+        List<Token> parts = new ArrayList<>(tokens.size());
+        for (Token token : tokens) {
+            if (token.hasType(StandardTokenizer.SOUTHEAST_ASIAN)) {
+                parts.addAll(tokenize(DICTIONARY_ANALYZER, token.text()));
+            } else {
+                parts.add(token);
             }
-            tokens.end();
+        }
+        return parts;
+    }
+
+    private static List<Word> joinRuns(List<Token> tokens) {
+        List<Word> words = new ArrayList<>(tokens.size());
+        StringBuilder text = new StringBuilder();
+        for (int index = 0; index < tokens.size(); index++) {
+            Token token = tokens.get(index);
+            text.append(token.text());
+            if (index + 1 == tokens.size() || !tokens.get(index + 1).continuesRun(token)) {
+                words.add(new Word(text.toString(), token.isPartOfRun()));
+                text.setLength(0);
+            }
+        }
+        return words;
+    }
+
+    private static List<Token> tokenize(Analyzer analyzer, String text) {
+        List<Token> tokens = new ArrayList<>();
+        try (TokenStream stream = analyzer.tokenStream("", text)) {
+            CharTermAttribute term = stream.addAttribute(CharTermAttribute.class);
+            TypeAttribute type = stream.addAttribute(TypeAttribute.class);
+            OffsetAttribute offsets = stream.addAttribute(OffsetAttribute.class);
+            stream.reset();
+            while (stream.incrementToken()) {
+                tokens.add(new Token(term.toString(), type.type(), offsets.startOffset(), offsets.endOffset()));
+            }
+            stream.end();
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
-        return words;
+        return tokens;
+    }
+
+    private static Analyzer createAnalyzer(Supplier<Tokenizer> tokenizerFactory) {
+        return new Analyzer() {
+            @Override
+            protected TokenStreamComponents createComponents(String fieldName) {
+                return new TokenStreamComponents(tokenizerFactory.get());
+            }
+        };
     }
 }

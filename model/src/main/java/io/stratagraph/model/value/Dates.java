@@ -30,6 +30,15 @@ public final class Dates {
         return date instanceof OffsetDateTime dateTime ? dateTime.toInstant() : ((Date) date).toInstant();
     }
 
+    /** Returns the epoch milliseconds of {@code date}, rounded down and limited to the range of a long. */
+    public static long toSaturatedEpochMillis(Object date) {
+        Instant instant = toInstant(date);
+        if (instant.isAfter(Instant.ofEpochMilli(Long.MAX_VALUE))) {
+            return Long.MAX_VALUE;
+        }
+        return instant.isBefore(Instant.ofEpochMilli(Long.MIN_VALUE)) ? Long.MIN_VALUE : instant.toEpochMilli();
+    }
+
     /** Returns {@code date} with its own offset, or in UTC if it has none. {@link #isDate} must hold. */
     public static OffsetDateTime toOffsetDateTime(Object date) {
         return date instanceof OffsetDateTime dateTime

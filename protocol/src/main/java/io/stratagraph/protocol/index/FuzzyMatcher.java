@@ -2,6 +2,8 @@ package io.stratagraph.protocol.index;
 
 import io.stratagraph.model.codec.KeyPrefixes;
 import io.stratagraph.model.schema.IndexKeys;
+import java.util.Arrays;
+import java.util.List;
 import org.apache.lucene.util.automaton.Automaton;
 import org.apache.lucene.util.automaton.LevenshteinAutomata;
 import org.apache.lucene.util.automaton.Operations;
@@ -12,16 +14,22 @@ import org.jspecify.annotations.Nullable;
 public final class FuzzyMatcher {
     private static final int NO_STATE = -1;
 
-    /** Deterministic, over code points. */
-    private final Automaton automaton;
+    /** One per spelling; deterministic, over code points. */
+    private final List<Automaton> automata;
 
     public FuzzyMatcher(FuzzyWord fuzzyWord) {
-        automaton = new LevenshteinAutomata(fuzzyWord.word(), true).toAutomaton(fuzzyWord.maxEditCount());
+        automata = fuzzyWord.spellings().stream()
+                .map(spelling -> new LevenshteinAutomata(spelling, true).toAutomaton(fuzzyWord.maxEditCount()))
+                .toList();
+    }
+
+    public boolean matchesWord(String word) {
+        return automata.stream().anyMatch(automaton -> Operations.run(automaton, word));
     }
 
     /** Returns whether the word key with which {@code bytes} begin matches. */
     public boolean matches(byte[] bytes) {
-        return Operations.run(automaton, IndexKeys.decodeString(bytes));
+        return matchesWord(IndexKeys.decodeString(bytes));
     }
 
     /**
@@ -30,12 +38,26 @@ public final class FuzzyMatcher {
      */
     public byte @Nullable [] findSkipTarget(byte[] posting) {
         String word = IndexKeys.decodeString(posting);
+        byte[] lowestTarget = null;
+        for (Automaton automaton : automata) {
+            byte[] target = findSkipTarget(automaton, word, posting);
+            if (target == null) {
+                return null;
+            }
+            if (lowestTarget == null || Arrays.compareUnsigned(target, lowestTarget) < 0) {
+                lowestTarget = target;
+            }
+        }
+        return lowestTarget;
+    }
+
+    private static byte @Nullable [] findSkipTarget(Automaton automaton, String word, byte[] posting) {
         int state = 0;
         for (int offset = 0; offset < word.length(); ) {
             int codePoint = word.codePointAt(offset);
             int nextState = automaton.step(state, codePoint);
             if (nextState == NO_STATE) {
-                return skipPastCharacter(word, offset, state);
+                return skipPastCharacter(automaton, word, offset, state);
             }
             state = nextState;
             offset += Character.charCount(codePoint);
@@ -44,7 +66,7 @@ public final class FuzzyMatcher {
     }
 
     /** Returns the next prefix that can match, when the character at {@code offset} has no transition. */
-    private byte[] skipPastCharacter(String word, int offset, int state) {
+    private static byte[] skipPastCharacter(Automaton automaton, String word, int offset, int state) {
         int codePoint = word.codePointAt(offset);
         String prefix = word.substring(0, offset);
         // Keys are in code unit order, which is code point order only below the surrogates.

@@ -1,6 +1,12 @@
 package io.stratagraph.protocol.index;
 
-/** The words within {@code maxEditCount} insertions, deletions, substitutions or transpositions of {@code word}. */
-public record FuzzyWord(String word, int maxEditCount) {
+import java.util.List;
+
+/** The words within {@code maxEditCount} insertions, deletions, substitutions or transpositions of one of {@code spellings}. */
+public record FuzzyWord(List<String> spellings, int maxEditCount) {
     public static final int MAX_EDIT_COUNT = 2;
+
+    public FuzzyWord(String word, int maxEditCount) {
+        this(List.of(word), maxEditCount);
+    }
 }

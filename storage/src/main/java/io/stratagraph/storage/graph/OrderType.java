@@ -2,6 +2,7 @@ package io.stratagraph.storage.graph;
 
 import io.stratagraph.model.codec.ByteReader;
 import io.stratagraph.model.codec.ByteWriter;
+import io.stratagraph.model.value.Dates;
 import java.time.Instant;
 import java.time.OffsetDateTime;
 import java.time.ZoneOffset;
@@ -11,7 +12,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * The Java types by which an edge list can be sorted, each with a lossless, prefix-free key encoding in <b>descending</b>
  * value order, so that the newest edges come first. A list holds values of one type, which makes key order agree with
- * Gremlin's order exactly. The ordinal is part of the stored format.
+ * Gremlin's order. Equal values with different keys, such as both zeros or the offsets of an instant, are adjacent.
+ * The ordinal is part of the stored format.
  */
 @SuppressWarnings("JavaUtilDate") // 3.7 drivers send Date.
 enum OrderType {
@@ -95,9 +97,10 @@ enum OrderType {
                 double wholeBound = upper ? Math.ceil(bound) : Math.floor(bound);
                 encode(writer, this == DOUBLE ? bound : wholeBound);
             }
-            case OffsetDateTime dateTime when this == DATE_TIME -> writeInstant(writer, dateTime.toInstant());
+            case OffsetDateTime _, Date _ when this == DATE_TIME -> writeInstant(writer, Dates.toInstant(operand));
             case String _ when this == STRING -> encode(writer, operand);
-            case Date _ when this == DATE -> encode(writer, operand);
+            case OffsetDateTime _, Date _
+            when this == DATE -> writeDescending(writer, Dates.toSaturatedEpochMillis(operand));
             default -> {
                 return null;
             }

@@ -4,16 +4,20 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.stratagraph.model.codec.ByteReader;
 import io.stratagraph.model.codec.ByteWriter;
+import io.stratagraph.model.codec.KeyPrefixes;
 import io.stratagraph.model.query.Operator;
-import io.stratagraph.model.value.GremlinValues;
 import java.time.Instant;
+import java.time.OffsetDateTime;
 import java.time.ZoneOffset;
 import java.util.Arrays;
+import java.util.Date;
 import java.util.List;
+import net.jqwik.api.Example;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import net.jqwik.api.PropertyDefaults;
 import net.jqwik.api.constraints.IntRange;
+import org.apache.tinkerpop.gremlin.util.GremlinValueComparator;
 
 @PropertyDefaults(tries = 500)
 class OrderTypeTest {
@@ -39,12 +43,38 @@ class OrderTypeTest {
 
     @Property(seed = "1")
     void boundsIncludeValuesThatGremlinRoundsToOperand(@ForAll long number) {
-        for (Object value : List.<Object>of(number, (int) number, (double) number)) {
-            for (Object operand : List.<Object>of(number, (double) number, (float) number, (float) (int) number)) {
+        assertBoundsIncludeMatches(
+                List.of(number, (int) number, (double) number),
+                List.of(number, (double) number, (float) number, (float) (int) number));
+    }
+
+    @Property(seed = "1")
+    void boundsOfEitherDateTypeIncludeEveryMatch(
+            @ForAll int millis, @ForAll @IntRange(min = -3, max = 3) int halfMillis) {
+        Instant instant = Instant.ofEpochMilli(millis);
+        Instant other = instant.plusNanos(halfMillis * 500_000L);
+        assertBoundsIncludeMatches(
+                List.of(Date.from(instant), instant.atOffset(ZoneOffset.MAX), instant.atOffset(ZoneOffset.MIN)),
+                List.of(
+                        Date.from(other),
+                        other.atOffset(ZoneOffset.UTC),
+                        OffsetDateTime.MIN.plusDays(1),
+                        OffsetDateTime.MAX.minusDays(1)));
+    }
+
+    @Example
+    void boundsOfZeroIncludeBothSigns() {
+        assertBoundsIncludeMatches(List.of(0.0, -0.0, 0, 0L), List.of(0.0, -0.0, -0f, 0));
+    }
+
+    private static void assertBoundsIncludeMatches(List<Object> values, List<Object> operands) {
+        for (Object value : values) {
+            for (Object operand : operands) {
                 byte[] lower = OrderType.of(value).encodeBound(operand, false);
                 byte[] upper = OrderType.of(value).encodeBound(operand, true);
                 if (Operator.GTE.test(value, operand)) {
-                    assertThat(Arrays.compareUnsigned(encode(value), lower)).isNotPositive();
+                    assertThat(Arrays.compareUnsigned(encode(value), KeyPrefixes.getPrefixEnd(lower)))
+                            .isNegative();
                 }
                 if (Operator.LTE.test(value, operand)) {
                     assertThat(Arrays.compareUnsigned(encode(value), upper)).isNotNegative();
@@ -56,7 +86,7 @@ class OrderTypeTest {
     private static void assertEncodingKeepsOrder(Object left, Object right) {
         assertThat(OrderType.of(left).decode(new ByteReader(encode(left)))).isEqualTo(left);
         assertThat(Integer.signum(Arrays.compareUnsigned(encode(right), encode(left))))
-                .isEqualTo(Integer.signum(GremlinValues.compareForOrder(left, right)));
+                .isEqualTo(Integer.signum(GremlinValueComparator.ORDERABILITY.compare(left, right)));
     }
 
     private static byte[] encode(Object value) {

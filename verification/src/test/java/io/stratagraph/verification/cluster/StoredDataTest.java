@@ -3,7 +3,6 @@ package io.stratagraph.verification.cluster;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.stratagraph.cli.cluster.ClusterLayout;
-import io.stratagraph.cli.cluster.LocalCluster;
 import io.stratagraph.cli.schema.SchemaFile;
 import io.stratagraph.model.schema.SchemaSpec;
 import io.stratagraph.verification.differential.CanonicalForm;
@@ -11,8 +10,6 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
-import java.util.UUID;
-import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.apache.tinkerpop.gremlin.driver.Client;
 import org.apache.tinkerpop.gremlin.driver.Result;
@@ -33,7 +30,6 @@ import org.junit.jupiter.params.provider.MethodSource;
 @Timeout(120)
 class StoredDataTest {
     private static final Path RELEASES = Path.of("stored-data");
-    private static final Pattern PORT = Pattern.compile("(?<=port\" : |127\\.0\\.0\\.1:)\\d+");
 
     private static final List<String> READS = List.of(
             "g.V()",
@@ -56,23 +52,16 @@ class StoredDataTest {
 
     static List<Path> listReleases() throws IOException {
         try (Stream<Path> releases = Files.list(RELEASES)) {
-            return releases.sorted().toList();
+            return releases.filter(release -> !release.equals(StoredEqualValuesTest.FIXTURE))
+                    .sorted()
+                    .toList();
         }
     }
 
     @ParameterizedTest
     @MethodSource("listReleases")
     void opensDataDirectory(Path release) throws Exception {
-        Process tar = new ProcessBuilder(
-                        "tar", "-xzf", release.resolve("cluster.tar.gz").toString(), "-C", directory.toString())
-                .redirectErrorStream(true)
-                .start();
-        assertThat(tar.waitFor()).isZero();
-        Path clusterDirectory = directory.resolve("cluster");
-        Files.writeString(clusterDirectory.resolve("secret"), UUID.randomUUID().toString());
-        assignFreePorts(clusterDirectory.resolve("cluster.json"));
-
-        try (TestCluster cluster = TestCluster.start(LocalCluster.open(clusterDirectory))) {
+        try (TestCluster cluster = StoredClusters.startCopy(release, directory)) {
             String resend = "g.with('idempotencyKey', 'payment-1').addV('duplicate').id()";
             assertThat(cluster.runSuccessfully("query", resend)).contains("edge-2");
             assertWholeGraph(cluster, release);
@@ -88,19 +77,6 @@ class StoredDataTest {
                     "backup", "restore", release.resolve("backup").toString());
             assertWholeGraph(cluster, release);
         }
-    }
-
-    private static void assignFreePorts(Path clusterFile) throws IOException {
-        String json = Files.readString(clusterFile);
-        int oldBasePort = PORT.matcher(json)
-                .results()
-                .mapToInt(port -> Integer.parseInt(port.group()))
-                .min()
-                .orElseThrow();
-        int offset = TestCluster.findFreeBasePort() - oldBasePort;
-        Files.writeString(
-                clusterFile,
-                PORT.matcher(json).replaceAll(port -> Integer.toString(Integer.parseInt(port.group()) + offset)));
     }
 
     private static void assertWholeGraph(TestCluster cluster, Path release) throws IOException {
@@ -147,7 +123,7 @@ class StoredDataTest {
         return ((Traversal<?, ?>) GremlinQueryParser.parse(script, new GremlinAntlrToJava(g))).toList();
     }
 
-    private static List<Object> submitScript(Client client, String script) {
+    static List<Object> submitScript(Client client, String script) {
         return client.submit(script).all().join().stream()
                 .map(Result::getObject)
                 .toList();

@@ -9,6 +9,8 @@ import io.stratagraph.front.admin.index.VerificationReport;
 import io.stratagraph.front.admin.schema.ApplyOptions;
 import io.stratagraph.front.admin.schema.BuildProgress;
 import io.stratagraph.front.admin.schema.IndexActivator;
+import io.stratagraph.front.admin.schema.IndexNotices;
+import io.stratagraph.front.admin.schema.IndexUpgrader;
 import io.stratagraph.front.admin.schema.SchemaStore;
 import io.stratagraph.front.transaction.GraphReader;
 import io.stratagraph.front.transaction.GraphTransaction;
@@ -20,9 +22,13 @@ import io.stratagraph.model.graph.VertexRecord;
 import io.stratagraph.model.query.Operator;
 import io.stratagraph.model.query.PropertyFilter;
 import io.stratagraph.model.query.VertexQuery;
+import io.stratagraph.model.schema.IndexDefinition;
 import io.stratagraph.model.schema.IndexType;
+import io.stratagraph.model.schema.KeyFormat;
+import io.stratagraph.model.schema.Schema;
 import io.stratagraph.model.schema.SchemaSpec;
 import io.stratagraph.protocol.cluster.ClusterView;
+import io.stratagraph.protocol.cluster.MetadataProtocol;
 import io.stratagraph.protocol.cluster.NodeConfig;
 import io.stratagraph.runtime.Futures;
 import io.stratagraph.runtime.NodeRuntime;
@@ -97,6 +103,43 @@ public final class Front {
             }
             continuation = progress.continuation();
         }
+    }
+
+    /** Stores {@code indexes} as ready and in the key format of release 0.1.0. The graph must be empty. */
+    void installLiteralSchema(SchemaSpec.Index... indexes) {
+        List<IndexDefinition> definitions = new ArrayList<>();
+        for (SchemaSpec.Index index : indexes) {
+            definitions.add(new IndexDefinition(
+                    definitions.size(), LABEL, index.property(), index.type(), index.unique(), KeyFormat.LITERAL, 0));
+        }
+        Schema schema = new Schema(1, definitions.size(), definitions, List.of());
+        assertThat(run(() -> view.callMetadataLeader(MetadataProtocol.SET_SCHEMA, schema)))
+                .isTrue();
+        simulation.runFor(Duration.ofSeconds(3));
+    }
+
+    void startUpgrader() {
+        runtime.getLoop().execute(new IndexUpgrader(runtime, view, transactions)::start);
+    }
+
+    long getCommitCount() {
+        return (long)
+                runtime.getMeterRegistry().counter("stratagraph.front.commits").count();
+    }
+
+    boolean isUpgraded() {
+        return view.getMap().schema().indexes().stream().allMatch(index -> index.keyFormat() == KeyFormat.CANONICAL);
+    }
+
+    List<String> listNotices() {
+        return run(new IndexNotices(view, transactions)::listNotices);
+    }
+
+    List<Long> searchTerms(String mode, String operand) {
+        Map<String, String> parameters = Map.of("label", LABEL, "property", KEY, mode, operand);
+        return getIds(search(reader -> reader.planTermSearch(parameters), Integer.MAX_VALUE)).stream()
+                .sorted()
+                .toList();
     }
 
     /** Adds the vertices with ids from 0 to {@code count - 1}. */

@@ -1,11 +1,8 @@
 package io.stratagraph.front.admin.schema;
 
-import io.stratagraph.front.admin.index.ReplicaClient;
-import io.stratagraph.front.search.IndexClient;
 import io.stratagraph.front.transaction.ClaimBackfill;
 import io.stratagraph.front.transaction.TransactionManager;
 import io.stratagraph.model.ElementId;
-import io.stratagraph.model.ErrorCode;
 import io.stratagraph.model.StratagraphException;
 import io.stratagraph.model.codec.Codec;
 import io.stratagraph.model.codec.Codecs;
@@ -16,8 +13,6 @@ import io.stratagraph.model.schema.IndexKeys;
 import io.stratagraph.model.schema.Schema;
 import io.stratagraph.protocol.cluster.ClusterView;
 import io.stratagraph.protocol.index.KeyRanges;
-import io.stratagraph.protocol.index.PostingScan;
-import io.stratagraph.protocol.index.Postings;
 import io.stratagraph.protocol.index.ReplicaStatus;
 import io.stratagraph.protocol.storage.StorageMethods;
 import io.stratagraph.protocol.storage.StorageMethods.EdgeOrderProgress;
@@ -25,14 +20,11 @@ import io.stratagraph.protocol.storage.StorageMethods.EdgeOrderRequest;
 import io.stratagraph.runtime.EventLoop;
 import io.stratagraph.runtime.Futures;
 import io.stratagraph.runtime.NodeRuntime;
-import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CompletionException;
 import java.util.concurrent.TimeUnit;
-import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -49,21 +41,20 @@ import org.jspecify.annotations.Nullable;
  *   <li>The change is done when every partition has also moved its existing edges to the new edge orders.
  * </ol>
  *
- * <p>It also removes dropping indexes, once every partition has resolved the transactions that could read them.
+ * <p>It also removes dropping indexes, once every partition has resolved the transactions that could read them. It
+ * leaves rebuilds to the {@link IndexUpgrader}.
  */
 public final class IndexActivator {
-    private static final int CLAIM_BATCH_SIZE = 1024;
+
     private static final int MAX_NAMED_COUNT = 100;
     private static final long POLL_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
     private static final long REQUEST_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(10);
 
-    private final NodeRuntime runtime;
     private final EventLoop loop;
     private final ClusterView view;
     private final TransactionManager transactions;
     private final SchemaStore schemas;
-    private final IndexClient indexClient;
-    private final ReplicaClient replicas;
+    private final BuildSteps steps;
 
     /** How far the claims of one index have come: through the posting {@code cursor}, or nowhere if it is empty. */
     private record Backfill(int indexId, byte[] cursor, long postingCount, List<String> duplicates) {
@@ -71,13 +62,12 @@ public final class IndexActivator {
     }
 
     public IndexActivator(NodeRuntime runtime, ClusterView view, TransactionManager transactions) {
-        this.runtime = runtime;
+
         this.loop = runtime.getLoop();
         this.view = view;
         this.transactions = transactions;
         this.schemas = new SchemaStore(view);
-        this.indexClient = new IndexClient(runtime, view);
-        this.replicas = new ReplicaClient(runtime, view);
+        this.steps = new BuildSteps(runtime, view);
     }
 
     /** Performs one step. A step that fails may be repeated with the same {@code continuation}. */
@@ -87,7 +77,7 @@ public final class IndexActivator {
             if (schema.indexes().stream().anyMatch(IndexDefinition::isDropping)) {
                 return finishDrops(schema, continuation);
             }
-            List<IndexDefinition> building = schema.indexes().stream()
+            List<IndexDefinition> building = schema.withoutRebuilds().indexes().stream()
                     .filter(IndexDefinition::isBuilding)
                     .toList();
             if (building.isEmpty()) {
@@ -98,10 +88,7 @@ public final class IndexActivator {
                     return claimNextBatch(index, backfill);
                 }
             }
-            return Futures.collectAll(view.getMap().shards().stream()
-                            .map(replicas::getStatuses)
-                            .toList())
-                    .thenCompose(statuses -> advanceIfBuilt(building, statuses));
+            return steps.getStatusesByShard().thenCompose(statuses -> advanceIfBuilt(building, statuses));
         });
     }
 
@@ -130,47 +117,23 @@ public final class IndexActivator {
     }
 
     private CompletableFuture<BuildProgress> finishDrops(Schema schema, byte[] continuation) {
-        return Futures.collectAll(view.getMap().partitions().stream()
-                        .map(partition -> testSettled(partition.id(), schema))
-                        .toList())
-                .thenCompose(settled -> settled.contains(false)
-                        ? loop.delay(POLL_DELAY_NANOS).thenApply(ignored -> false)
-                        : schemas.removeDroppingIndexes(schema))
+        return steps.removeSettledDrops(schema)
+                .thenCompose(
+                        isSettled -> isSettled ? CompletableFuture.completedFuture(null) : loop.delay(POLL_DELAY_NANOS))
                 .thenApply(ignored -> new BuildProgress(
                         false, "Dropping unique indexes: waiting for earlier transactions", List.of(), continuation));
     }
 
-    /** A partition refuses a scan as retryable until it has resolved every transaction of an earlier schema. */
-    private CompletableFuture<Boolean> testSettled(int partitionId, Schema schema) {
-        PostingScan scan = new PostingScan(runtime, view, partitionId, schema.version(), List.of());
-        return scan.readPage(1).handle((page, error) -> {
-            scan.close();
-            if (error == null || isRetryable(Futures.unwrap(error))) {
-                return error == null;
-            }
-            throw new CompletionException(Futures.unwrap(error));
-        });
-    }
-
-    private static boolean isRetryable(Throwable error) {
-        return error instanceof StratagraphException refusal && refusal.getCode() == ErrorCode.RETRYABLE;
-    }
-
     private CompletableFuture<BuildProgress> advanceIfBuilt(
             List<IndexDefinition> building, List<List<ReplicaStatus>> statusesByShard) {
-        List<Integer> indexIds = building.stream().map(IndexDefinition::id).toList();
-        long builtShardCount = statusesByShard.stream()
-                .filter(statuses -> !statuses.isEmpty()
-                        && statuses.stream()
-                                .allMatch(status -> status.builtIndexIds().containsAll(indexIds)))
-                .count();
+        long builtShardCount = BuildSteps.countBuiltShards(building, statusesByShard);
         if (builtShardCount < statusesByShard.size()) {
             String message = describeBuild(builtShardCount, statusesByShard);
             return loop.delay(POLL_DELAY_NANOS).thenApply(ignored -> BuildProgress.of(false, message));
         }
         KeyRanges mismatches = KeyRanges.ofTag(IndexKeys.TYPE_MISMATCH);
         return Futures.collectAll(building.stream()
-                        .map(index -> readCandidates(index, mismatches, MAX_NAMED_COUNT))
+                        .map(index -> steps.readCandidates(index, mismatches, MAX_NAMED_COUNT))
                         .toList())
                 .thenCompose(postingsByIndex -> advanceIfTypesFit(building, postingsByIndex));
     }
@@ -179,7 +142,7 @@ public final class IndexActivator {
             List<IndexDefinition> building, List<List<byte[]>> mismatchesByIndex) {
         for (int i = 0; i < building.size(); i++) {
             IndexDefinition index = building.get(i);
-            List<ElementId> vertexIds = getVertexIds(mismatchesByIndex.get(i));
+            List<ElementId> vertexIds = BuildSteps.getVertexIds(mismatchesByIndex.get(i));
             if (!vertexIds.isEmpty()) {
                 String detail = "index=%s was not added: %s vertices have a value that does not fit type=%s: %s"
                         .formatted(
@@ -212,12 +175,12 @@ public final class IndexActivator {
     }
 
     private CompletableFuture<BuildProgress> claimNextBatch(IndexDefinition index, Backfill backfill) {
-        KeyRanges ranges = KeyRanges.ALL_VALUES.getRemainder(backfill.cursor(), false);
-        return readCandidates(index, ranges, CLAIM_BATCH_SIZE)
+        return steps.readClaimBatch(index, backfill.cursor())
                 .thenCompose(postings -> transactions
                         .runWrite(
                                 loop.getNanos() + REQUEST_TIMEOUT_NANOS,
-                                transaction -> ClaimBackfill.claimValues(transaction, index, getVertexIds(postings)))
+                                transaction -> ClaimBackfill.claimValues(
+                                        transaction, index, BuildSteps.getVertexIds(postings)))
                         .thenCompose(found -> finishBatch(index, backfill, postings, found)));
     }
 
@@ -226,7 +189,7 @@ public final class IndexActivator {
         Set<String> duplicates = new LinkedHashSet<>(backfill.duplicates());
         found.forEach(duplicate -> duplicates.add("value '%s' on vertices %s and %s"
                 .formatted(duplicate.value(), duplicate.owner(), duplicate.vertex())));
-        if (postings.size() == CLAIM_BATCH_SIZE && duplicates.size() < MAX_NAMED_COUNT) {
+        if (postings.size() == BuildSteps.CLAIM_BATCH_SIZE && duplicates.size() < MAX_NAMED_COUNT) {
             Backfill next = new Backfill(
                     index.id(), postings.getLast(), backfill.postingCount() + postings.size(), List.copyOf(duplicates));
             return CompletableFuture.completedFuture(new BuildProgress(
@@ -247,39 +210,13 @@ public final class IndexActivator {
 
     private CompletableFuture<BuildProgress> markReady(List<IndexDefinition> finished) {
         List<String> names = finished.stream().map(IndexDefinition::getName).toList();
-        return view.getTimestamp()
-                .thenCompose(timestamp -> updateIndexes(indexes -> {
-                    for (IndexDefinition index : finished) {
-                        if (indexes.contains(index)) {
-                            indexes.removeIf(replaced -> replaced.covers(index.label(), index.property()));
-                            indexes.add(index.withReadyTimestamp(timestamp));
-                        }
-                    }
-                }))
-                .thenApply(_ -> BuildProgress.of(false, "Ready: " + String.join(", ", names)));
+        return steps.markReady(finished).thenApply(_ -> BuildProgress.of(false, "Ready: " + String.join(", ", names)));
     }
 
     private CompletableFuture<BuildProgress> dropFailedIndex(IndexDefinition failed, StratagraphException error) {
-        return updateIndexes(indexes -> indexes.remove(failed))
+        return steps.dropIndex(failed)
                 .thenApply(_ -> new BuildProgress(
                         false, "Failed: " + failed.getName(), List.of(error.getMessage()), new byte[0]));
-    }
-
-    private CompletableFuture<Schema> updateIndexes(Consumer<List<IndexDefinition>> change) {
-        return schemas.update(schema -> {
-            List<IndexDefinition> indexes = new ArrayList<>(schema.indexes());
-            change.accept(indexes);
-            return indexes.equals(schema.indexes()) ? schema : schema.withIndexes(indexes);
-        });
-    }
-
-    private CompletableFuture<List<byte[]>> readCandidates(IndexDefinition index, KeyRanges ranges, int count) {
-        return view.getTimestamp()
-                .thenCompose(timestamp -> indexClient.readCandidates(index, ranges, timestamp, count));
-    }
-
-    private static List<ElementId> getVertexIds(List<byte[]> postings) {
-        return postings.stream().map(Postings::getVertexId).distinct().toList();
     }
 
     private static String formatCount(int count) {

@@ -33,9 +33,15 @@ public final class SchemaOperations {
     public static List<AdminOperation> create(NodeRuntime runtime, ClusterView view, TransactionManager transactions) {
         SchemaStore schemas = new SchemaStore(view);
         SchemaApplier applier = new SchemaApplier(schemas, transactions);
+        IndexNotices notices = new IndexNotices(view, transactions);
         IndexActivator activator = new IndexActivator(runtime, view, transactions);
         return List.of(
-                JsonOperation.of(SHOW, Role.READ, () -> schemas.read().thenApply(SchemaReport::of)),
+                JsonOperation.of(
+                        SHOW,
+                        Role.READ,
+                        () -> schemas.read()
+                                .thenCompose(schema ->
+                                        notices.listNotices().thenApply(found -> SchemaReport.of(schema, found)))),
                 JsonOperation.of(
                         APPLY,
                         Role.ADMIN,

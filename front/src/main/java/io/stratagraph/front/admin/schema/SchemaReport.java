@@ -5,8 +5,8 @@ import io.stratagraph.model.schema.IndexDefinition;
 import io.stratagraph.model.schema.Schema;
 import java.util.List;
 
-/** The schema as an operator sees it, with the names of a schema file. */
-public record SchemaReport(long version, List<Index> indexes, List<EdgeOrder> edgeOrder) {
+/** The schema as an operator sees it, with the names of a schema file, and the {@link IndexNotices}. */
+public record SchemaReport(long version, List<Index> indexes, List<EdgeOrder> edgeOrder, List<String> notices) {
 
     /** An index; {@code state} is {@code ready}, {@code building} or {@code dropping}. */
     public record Index(String label, String property, String type, boolean unique, String state) {
@@ -22,8 +22,11 @@ public record SchemaReport(long version, List<Index> indexes, List<EdgeOrder> ed
         }
     }
 
-    static SchemaReport of(Schema schema) {
+    static SchemaReport of(Schema schema, List<String> notices) {
         return new SchemaReport(
-                schema.version(), schema.indexes().stream().map(Index::of).toList(), schema.edgeOrders());
+                schema.version(),
+                schema.withoutRebuilds().indexes().stream().map(Index::of).toList(),
+                schema.edgeOrders(),
+                notices);
     }
 }

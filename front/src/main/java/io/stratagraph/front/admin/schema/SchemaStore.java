@@ -44,13 +44,17 @@ public final class SchemaStore {
                 .thenApply(before -> {
                     Plan plan = planChange(before, spec, options);
                     return SchemaChange.between(
-                            before, plan.successor(), !plan.lostEntries().isEmpty());
+                            before.withoutRebuilds(),
+                            plan.successor(),
+                            !plan.lostEntries().isEmpty());
                 });
     }
 
     private static Plan planChange(Schema schema, SchemaSpec spec, ApplyOptions options) {
         SchemaSpec target = options.keepExisting() ? spec.addExisting(schema) : spec;
-        return new Plan(target.applyTo(schema), DropGuard.listLostEntries(schema, target, options.keepExisting()));
+        return new Plan(
+                target.applyTo(schema),
+                DropGuard.listLostEntries(schema.withoutRebuilds(), target, options.keepExisting()));
     }
 
     /** Removes the dropping indexes of {@code settled}, unless another change has intervened. */

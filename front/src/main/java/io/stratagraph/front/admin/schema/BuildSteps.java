@@ -1,0 +1,124 @@
+package io.stratagraph.front.admin.schema;
+
+import io.stratagraph.front.admin.index.ReplicaClient;
+import io.stratagraph.front.search.IndexClient;
+import io.stratagraph.model.ElementId;
+import io.stratagraph.model.ErrorCode;
+import io.stratagraph.model.StratagraphException;
+import io.stratagraph.model.schema.IndexDefinition;
+import io.stratagraph.model.schema.Schema;
+import io.stratagraph.protocol.cluster.ClusterView;
+import io.stratagraph.protocol.index.KeyRanges;
+import io.stratagraph.protocol.index.PostingScan;
+import io.stratagraph.protocol.index.Postings;
+import io.stratagraph.protocol.index.ReplicaStatus;
+import io.stratagraph.runtime.Futures;
+import io.stratagraph.runtime.NodeRuntime;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.function.Consumer;
+
+/** The idempotent steps of building and dropping an index, for {@link IndexActivator} and {@link IndexUpgrader}. */
+final class BuildSteps {
+    static final int CLAIM_BATCH_SIZE = 1024;
+
+    private final NodeRuntime runtime;
+    private final ClusterView view;
+    private final SchemaStore schemas;
+    private final IndexClient indexClient;
+    private final ReplicaClient replicas;
+
+    BuildSteps(NodeRuntime runtime, ClusterView view) {
+        this.runtime = runtime;
+        this.view = view;
+        this.schemas = new SchemaStore(view);
+        this.indexClient = new IndexClient(runtime, view);
+        this.replicas = new ReplicaClient(runtime, view);
+    }
+
+    /** Returns the statuses of the replicas that answer. */
+    CompletableFuture<List<List<ReplicaStatus>>> getStatusesByShard() {
+        return Futures.collectAll(
+                view.getMap().shards().stream().map(replicas::getStatuses).toList());
+    }
+
+    /** Counts the shards that have a running replica, and whose running replicas have built all {@code indexes}. */
+    static long countBuiltShards(List<IndexDefinition> indexes, List<List<ReplicaStatus>> statusesByShard) {
+        List<Integer> indexIds = indexes.stream().map(IndexDefinition::id).toList();
+        return statusesByShard.stream()
+                .filter(statuses -> !statuses.isEmpty()
+                        && statuses.stream()
+                                .allMatch(status -> status.builtIndexIds().containsAll(indexIds)))
+                .count();
+    }
+
+    CompletableFuture<List<byte[]>> readCandidates(IndexDefinition index, KeyRanges ranges, int count) {
+        return view.getTimestamp()
+                .thenCompose(timestamp -> indexClient.readCandidates(index, ranges, timestamp, count));
+    }
+
+    /** Returns the value postings after {@code cursor}; fewer than {@link #CLAIM_BATCH_SIZE} only at the end. */
+    CompletableFuture<List<byte[]>> readClaimBatch(IndexDefinition index, byte[] cursor) {
+        return readCandidates(index, KeyRanges.ALL_VALUES.getRemainder(cursor, false), CLAIM_BATCH_SIZE);
+    }
+
+    static List<ElementId> getVertexIds(List<byte[]> postings) {
+        return postings.stream().map(Postings::getVertexId).distinct().toList();
+    }
+
+    /** Makes those of {@code finished} that are still building ready, in place of the indexes that they follow. */
+    CompletableFuture<?> markReady(List<IndexDefinition> finished) {
+        return view.getTimestamp()
+                .thenCompose(timestamp -> updateIndexes(indexes -> {
+                    for (IndexDefinition index : finished) {
+                        int position = indexes.indexOf(index);
+                        if (position >= 0) {
+                            indexes.set(position, index.withReadyTimestamp(timestamp));
+                            indexes.subList(0, position)
+                                    .removeIf(replaced -> replaced.covers(index.label(), index.property()));
+                        }
+                    }
+                }));
+    }
+
+    CompletableFuture<?> dropIndex(IndexDefinition index) {
+        return updateIndexes(indexes -> indexes.remove(index));
+    }
+
+    /** Removes the dropping indexes of {@code schema}, or returns false while a transaction may still read them. */
+    CompletableFuture<Boolean> removeSettledDrops(Schema schema) {
+        return Futures.collectAll(view.getMap().partitions().stream()
+                        .map(partition -> testSettled(partition.id(), schema))
+                        .toList())
+                .thenCompose(settled -> settled.contains(false)
+                        ? CompletableFuture.completedFuture(false)
+                        : schemas.removeDroppingIndexes(schema).thenApply(_ -> true));
+    }
+
+    /** A partition refuses a scan as retryable until it has resolved every transaction of an earlier schema. */
+    private CompletableFuture<Boolean> testSettled(int partitionId, Schema schema) {
+        PostingScan scan = new PostingScan(runtime, view, partitionId, schema.version(), List.of());
+        return scan.readPage(1).handle((page, error) -> {
+            scan.close();
+            if (error == null || isRetryable(error)) {
+                return error == null;
+            }
+            throw new CompletionException(Futures.unwrap(error));
+        });
+    }
+
+    static boolean isRetryable(Throwable error) {
+        return Futures.unwrap(error) instanceof StratagraphException refusal
+                && refusal.getCode() == ErrorCode.RETRYABLE;
+    }
+
+    private CompletableFuture<Schema> updateIndexes(Consumer<List<IndexDefinition>> change) {
+        return schemas.update(schema -> {
+            List<IndexDefinition> indexes = new ArrayList<>(schema.indexes());
+            change.accept(indexes);
+            return indexes.equals(schema.indexes()) ? schema : schema.withIndexes(indexes);
+        });
+    }
+}
