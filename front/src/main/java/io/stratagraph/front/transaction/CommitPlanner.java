@@ -72,6 +72,7 @@ final class CommitPlanner {
                             .thenCombine(readStoredVertices(new ArrayList<>(labelIds), false), (whole, labels) -> null);
                 })
                 .thenCompose(read -> {
+                    reads.planUpsertClaims(mutations);
                     planEdgeRemovals();
                     writes.getVertexChanges().forEach(change -> planVertex(change, storedVertices.get(change.id)));
                     planEdgeAdditions();

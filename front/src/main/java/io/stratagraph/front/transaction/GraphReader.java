@@ -25,7 +25,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>In a read-only transaction, queries go to storage as they are. In a write transaction, edges are always whole,
  * and so is a vertex if the query names any key; the keys decide which read conditions a registering reader adds. The
- * value of a claim is always registered. A search registers its hits but no range, so it does not exclude phantoms.
+ * value of a claim is always registered. A search registers its hits but no range, so it excludes only the phantoms of other upserts; see {@link UpsertGuard}.
  */
 public final class GraphReader {
     /** Storage sorts by reading all edges of a vertex once per few hundred results, which is quadratic without a bound. */
@@ -131,7 +131,8 @@ public final class GraphReader {
     public CompletableFuture<Page<EdgeRecord>> scanEdges(List<String> labels, List<PropertyFilter> filters) {
         if (state == null) {
             return Scan.scanEdges(snapshot, labels, filters);
-        }
+}
+registerEdgeSearch(labels, filters);
         AdjacencyQuery query = new AdjacencyQuery(
                 Direction.OUT, labels, null, filters, null, AdjacencyQuery.NO_LIMIT, AdjacencyQuery.Output.EDGES, null);
         return new EdgeOverlay(snapshot, state.writes())
@@ -168,13 +169,30 @@ public final class GraphReader {
         return findVertices(planSearch(query), expectedCount);
     }
 
+    /** Guards the creation of a vertex that {@code search} could find. A unique claim is its own guard. */
+    public void registerVertexSearch(VertexSearch search) {
+        if (!search.parts.isEmpty()) {
+            search.parts.forEach(this::registerVertexSearch);
+        } else if (reads != null && !search.usesClaims()) {
+            reads.getUpsertGuard().vertexSearches().addSearch(search.query.labels(), search.query.filters());
+        }
+    }
+
+    /** Guards the creation of an edge that {@link #scanEdges} could find with these arguments. */
+    public void registerEdgeSearch(List<String> labels, List<PropertyFilter> filters) {
+        if (reads != null) {
+            reads.getUpsertGuard().edgeSearches().addSearch(labels, filters);
+        }
+    }
+
     /** Runs {@code search}. {@code expectedCount} sizes the first page and does not limit the result. */
     public CompletableFuture<Page<VertexRecord>> findVertices(VertexSearch search, int expectedCount) {
         CompletableFuture<Page<VertexRecord>> firstPage = finder.findVertices(search, expectedCount);
         ReadSet readSet = reads;
         if (readSet == null) {
             return firstPage;
-        }
+}
+registerVertexSearch(search);
         return firstPage.thenApply(page -> page.mapPages(vertices -> {
             vertices.forEach(vertex -> readSet.addVertexRead(vertex.id(), search.query));
             return vertices;

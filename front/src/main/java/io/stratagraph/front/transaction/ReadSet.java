@@ -1,5 +1,7 @@
 package io.stratagraph.front.transaction;
 
+import io.stratagraph.model.graph.Mutation;
+import org.jspecify.annotations.Nullable;
 import io.stratagraph.model.ElementId;
 import io.stratagraph.model.StratagraphException;
 import io.stratagraph.model.graph.Direction;
@@ -19,7 +21,10 @@ final class ReadSet {
     private final Set<ReadCondition> distinctConditions = new HashSet<>();
     private final List<ReadCondition> conditions = new ArrayList<>();
 
-    ReadSet(WriteSet writes) {
+    /** Null until the first search by index or scan, so that other transactions pay nothing. */
+private @Nullable UpsertGuard upsertGuard;
+
+ReadSet(WriteSet writes) {
         this.writes = writes;
     }
 
@@ -63,6 +68,20 @@ final class ReadSet {
     void addEdgeRead(EdgeKey edge, Direction direction) {
         addCondition(new ReadCondition.Adjacency(
                 edge.getVertex(direction), direction, edge.label(), edge.getVertex(direction.getOpposite())));
+    }
+
+    UpsertGuard getUpsertGuard() {
+        if (upsertGuard == null) {
+            upsertGuard = new UpsertGuard();
+        }
+        return upsertGuard;
+    }
+
+    /** Adds the conditions of the {@link UpsertGuard}, and appends its mutations. */
+    void planUpsertClaims(List<Mutation> mutations) {
+        if (upsertGuard != null) {
+            upsertGuard.planClaims(writes, this::addCondition, mutations);
+        }
     }
 
     List<ReadCondition> getConditions() {

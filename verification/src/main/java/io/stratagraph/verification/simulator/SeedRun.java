@@ -171,7 +171,7 @@ public final class SeedRun {
         executeOperation(workload.readEverything());
         indexChecker.waitUntilExact();
         indexChecker.comparePostings(
-                runQuery(transaction -> transaction.findVertices(Accounts.createQuery(), null, Integer.MAX_VALUE)));
+                runQuery(transaction -> transaction.findVertices(Accounts.ALL_VERTICES, null, Integer.MAX_VALUE)));
         executeOperation(workload.dropEverything());
         executeOperation(workload.readEverything());
         new HistoryChecker(history, commits, runQuery(RecordedTransaction::readReceipts)).check();

@@ -40,11 +40,13 @@ public final class ElementSearch {
     private final TransactionGraph graph;
     private final TransactionBridge bridge;
     private final ElementCache elements;
+private final SearchRegistrar registrar;
 
-    ElementSearch(TransactionGraph graph, TransactionBridge bridge, ElementCache elements) {
+    ElementSearch(TransactionGraph graph, TransactionBridge bridge, ElementCache elements, boolean isMutating) {
         this.graph = graph;
         this.bridge = bridge;
         this.elements = elements;
+this.registrar = new SearchRegistrar(bridge, isMutating);
     }
 
     /** Returns the vertices that exist among {@code clientIds}, which may also be elements, in their order. */
@@ -83,7 +85,9 @@ public final class ElementSearch {
 
     /** Returns the edges that have the labels and pass the filters of {@code conditions}. */
     public Iterator<Edge> scanEdges(VertexQuery conditions) {
-        return iterateEdges(bridge.read(reader -> reader.scanEdges(conditions.labels(), conditions.filters())));
+        Iterator<Edge> edges = iterateEdges(bridge.read(reader -> reader.scanEdges(conditions.labels(), conditions.filters())));
+registrar.registerEdgeSearch(conditions, edges);
+return edges;
     }
 
     /**
@@ -92,6 +96,12 @@ public final class ElementSearch {
      * @param expectedCount how many the caller will probably take
      */
     public Hits findVertices(VertexQuery query, @Nullable PropertyOrder order, int expectedCount) {
+        Hits hits = readHits(query, order, expectedCount);
+        registrar.registerVertexSearch(query, hits.vertices());
+        return hits;
+    }
+
+    private Hits readHits(VertexQuery query, @Nullable PropertyOrder order, int expectedCount) {
         valueOwners.readAhead(bridge, query);
         Page<VertexRecord> candidates = valueOwners.findCandidates(query);
         if (candidates != null) {

@@ -48,14 +48,15 @@ public final class TransactionGraph implements Graph {
      * Creates a graph with empty caches.
      *
      * @param lookupStrategies for the traversals that steps such as {@code mergeV} build internally
+     * @param isMutating whether the request has a step that writes
      */
-    public TransactionGraph(TransactionBridge bridge, RandomGenerator random, TraversalStrategies lookupStrategies) {
+    public TransactionGraph(TransactionBridge bridge, RandomGenerator random, TraversalStrategies lookupStrategies, boolean isMutating) {
         this.bridge = bridge;
         this.random = random;
         this.lookupStrategies = lookupStrategies;
         this.elements = new ElementCache(this, bridge);
         this.adjacency = new AdjacencyCache(this, bridge, elements);
-        this.search = new ElementSearch(this, bridge, elements);
+        this.search = new ElementSearch(this, bridge, elements, isMutating);
     }
 
     /** Returns the id that {@code value} is or has, or null if no element can have it. */

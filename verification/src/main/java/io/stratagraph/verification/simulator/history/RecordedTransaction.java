@@ -144,6 +144,20 @@ public final class RecordedTransaction {
                 query, reader -> reader.planSearch(query), query::matches, Integer.MAX_VALUE, null, isUnique);
     }
 
+    /**
+     * Adds {@code vertex}, which matches {@code query}, unless a search finds a match, and returns the matches. If only
+     * this method creates matches, then none may exist when the addition commits.
+     */
+    public CompletableFuture<List<VertexRecord>> upsertVertex(VertexQuery query, VertexRecord vertex) {
+        return findVertices(query, null, Integer.MAX_VALUE).thenApply(matches -> {
+            if (matches.isEmpty()) {
+                addRead("upsertVertex", query, matches, model -> Results.checkEqual(select(model.getVertices().stream(), query::matches, query), matches));
+                addVertex(vertex);
+            }
+            return matches;
+        });
+    }
+
     /** Searches by index or scan. If no index gives {@code order}, the result is unordered. */
     public CompletableFuture<List<VertexRecord>> findVertices(
             VertexQuery query, @Nullable PropertyOrder order, int limit) {

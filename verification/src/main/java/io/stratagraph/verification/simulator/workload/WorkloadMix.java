@@ -20,6 +20,7 @@ public final class WorkloadMix {
                 new BalanceWorkload(accounts),
                 new SearchWorkload(accounts),
                 new TermWorkload(accounts),
+new UpsertWorkload(accounts),
                 new EdgeWorkload(accounts));
         while (generators.isEmpty()) {
             for (Workload workload : workloads) {
@@ -47,13 +48,13 @@ public final class WorkloadMix {
     public Operation readEverything() {
         return Operation.read(
                         "scan",
-                        transaction -> transaction.findVertices(Accounts.createQuery(), null, Integer.MAX_VALUE))
+                        transaction -> transaction.findVertices(Accounts.ALL_VERTICES, null, Integer.MAX_VALUE))
                 .combineWith(EdgeWorkload.readAllHalves(accounts.getIds()));
     }
 
     /** Returns a write that needs every lock and releases every claim. */
     public Operation dropEverything() {
         return Operation.blindWrite(
-                "dropEverything", transaction -> accounts.getIds().forEach(transaction::dropVertex));
+                "dropEverything", transaction -> accounts.getIds().forEach(transaction::dropVertex)).combineWith(UpsertWorkload.dropDevices());
     }
 }
