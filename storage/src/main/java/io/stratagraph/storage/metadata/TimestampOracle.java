@@ -6,7 +6,8 @@ import io.stratagraph.model.Timestamps;
  * Issues the timestamps of one leadership term. Performs no I/O.
  *
  * <p>Invariant: {@code initial reservation < issued timestamp <= applied reservation}. A later leader applies the whole
- * log first and therefore starts above everything issued here. The clock only sets the pace.
+ * log first and therefore starts above everything issued here. The clock only sets the pace: a timestamp is ahead of
+ * it only after a floor or a burst of grants, and then advances by the least step until the clock has caught up.
  */
 final class TimestampOracle {
     /** The result of {@link #issueTimestamp} when the reservation must be extended first. */
@@ -17,18 +18,24 @@ final class TimestampOracle {
     /** The last issued timestamp, or where issuing starts; a multiple of {@link Timestamps#ISSUE_STEP}. */
     private long position;
 
-    private long positionNanos;
+    private final long startPosition;
+    private long lastClockNanos;
+
+    /** The time since the term began; a clock that steps back adds nothing. */
+    private long elapsedNanos;
 
     TimestampOracle(long reservedTimestamp, long nowNanos) {
         position = reservedTimestamp;
-        positionNanos = nowNanos;
+startPosition = reservedTimestamp;
+lastClockNanos = nowNanos;
     }
 
     /** Returns a timestamp above {@code floor} and all earlier ones, or {@link #EXHAUSTED}. */
     long issueTimestamp(long floor, long reservedTimestamp, long nowNanos) {
-        long elapsed = Timestamps.fromNanos(Math.max(0, nowNanos - positionNanos));
-        positionNanos = nowNanos;
-        position = Math.max(position + elapsed, floor & -Timestamps.ISSUE_STEP) + Timestamps.ISSUE_STEP;
+        elapsedNanos += Math.max(0, nowNanos - lastClockNanos);
+        lastClockNanos = nowNanos;
+        long minPosition = Math.max(position, floor & -Timestamps.ISSUE_STEP) + Timestamps.ISSUE_STEP;
+        position = Math.max(minPosition, startPosition + Timestamps.fromNanos(elapsedNanos));
         return position <= reservedTimestamp ? position : EXHAUSTED;
     }
 
