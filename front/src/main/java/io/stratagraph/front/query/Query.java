@@ -101,6 +101,21 @@ public final class Query {
         return transactionEnd;
     }
 
+    /**
+     * Returns digests of which a resend of this query has at least one. That of the statements is the same for bytecode
+     * and a script. That of a script's text also holds when {@code datetime()} or {@code UUID()} yields a new value.
+     */
+    public List<String> computeFingerprints() {
+        List<String> fingerprints = new ArrayList<>(2);
+        if (!hasArgumentStatements) {
+            fingerprints.add(QueryDigest.computeDigest(statements));
+        }
+        if (script != null) {
+            fingerprints.add(QueryDigest.computeDigest(List.of(script, bindings)));
+        }
+        return fingerprints;
+    }
+
     /** Returns the steps without any argument value, for logs. */
     public String describeShape() {
         return QueryShape.describe(statements);

@@ -1,5 +1,6 @@
 package io.stratagraph.front.server;
 
+import io.stratagraph.front.transaction.IdempotencyKey;
 import io.stratagraph.front.plan.QueryPlan;
 import io.stratagraph.front.query.Query;
 import io.stratagraph.front.query.TransactionControl;
@@ -101,8 +102,8 @@ final class QueryExecutor {
                                     body.apply(transaction, new ResultStream(request, ResultStream.Mode.HOLDING)))
                     .thenAccept(ResultStream::sendHeldMessages);
         }
-        return transactions
-                .runWriteOnce(request.deadlineNanos(), idempotencyKey, ResultListCodec.INSTANCE, transaction -> {
+        IdempotencyKey key = new IdempotencyKey(idempotencyKey, request.query().computeFingerprints());
+return transactions.runWriteOnce(request.deadlineNanos(), key, ResultListCodec.INSTANCE, transaction -> {
                     ResultStream stream = new ResultStream(request, ResultStream.Mode.RETAINING);
                     return body.apply(transaction, stream).thenApply(ResultStream::getRetainedResults);
                 })

@@ -1,5 +1,6 @@
 package io.stratagraph.front.server;
 
+import static io.stratagraph.front.server.OptionNames.IDEMPOTENCY_KEY;
 import io.stratagraph.model.StratagraphException;
 import java.time.Duration;
 import java.util.Map;
@@ -20,12 +21,15 @@ record RequestOptions(
     static final long MAX_TIMEOUT_MILLIS = Duration.ofHours(1).toMillis();
 
     private static final int DEFAULT_BATCH_SIZE = 64;
-    private static final String IDEMPOTENCY_KEY = "idempotencyKey";
+    
 
     /** Reads each setting from {@code queryOptions}, which {@code g.with()} set, or else from {@code arguments}. */
     static RequestOptions parse(Map<?, ?> arguments, Map<String, Object> queryOptions, long defaultTimeoutMillis) {
+        OptionNames.checkOptions(queryOptions.keySet());
+        OptionNames.checkArguments(arguments.keySet());
         Settings settings = new Settings(arguments, queryOptions);
-        long timeoutMillis = settings.getCount(Tokens.ARGS_EVAL_TIMEOUT, 0, defaultTimeoutMillis);
+        checkIsolation(settings.find(OptionNames.ISOLATION));
+        long timeoutMillis = settings.getCount(Tokens.ARGS_EVAL_TIMEOUT, 0, settings.getCount(OptionNames.SCRIPT_TIMEOUT, 0, defaultTimeoutMillis));
         long batchSize = settings.getCount(Tokens.ARGS_BATCH_SIZE, 1, DEFAULT_BATCH_SIZE);
         return new RequestOptions(
                 // In TinkerPop, 0 disables the timeout.
@@ -33,6 +37,13 @@ record RequestOptions(
                 (int) Math.min(batchSize, Integer.MAX_VALUE),
                 parseMaterialization(settings.find(Tokens.ARGS_MATERIALIZE_PROPERTIES)),
                 parseIdempotencyKey(settings));
+    }
+
+    /** Every write runs as serializable, which also gives what snapshot isolation promises. */
+    private static void checkIsolation(@Nullable Object value) {
+        if (value != null && !value.equals("serializable") && !value.equals("snapshot")) {
+            throw StratagraphException.invalidRequest("isolation must be 'serializable' or 'snapshot', not " + value);
+        }
     }
 
     private static boolean parseMaterialization(@Nullable Object value) {
@@ -49,6 +60,10 @@ record RequestOptions(
         Object key = settings.find(IDEMPOTENCY_KEY);
         if (key == null && !settings.queryOptions().containsKey(IDEMPOTENCY_KEY)) {
             return null;
+        }
+        Object argument = settings.arguments().get(IDEMPOTENCY_KEY);
+        if (argument != null && !argument.toString().equals(String.valueOf(key))) {
+            throw StratagraphException.invalidRequest("g.with() and the request's arguments give different values of idempotencyKey; a request has one");
         }
         if (key instanceof String || key instanceof UUID || key instanceof Long || key instanceof Integer) {
             return key.toString();
@@ -68,8 +83,9 @@ record RequestOptions(
             if (value == null) {
                 return defaultValue;
             }
-            if (value instanceof Number number && number.longValue() >= minimum) {
-                return number.longValue();
+            if (value instanceof Number number && number.doubleValue() >= minimum) {
+// Rounding down would turn a timeout below 1 ms into 0, which disables it.
+return (long) Math.ceil(number.doubleValue());
             }
             throw StratagraphException.invalidRequest(
                     name + " must be an integer of at least " + minimum + ", not " + value);

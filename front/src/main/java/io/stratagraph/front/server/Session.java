@@ -1,5 +1,6 @@
 package io.stratagraph.front.server;
 
+import io.stratagraph.front.transaction.IdempotencyKey;
 import io.stratagraph.front.query.Query;
 import io.stratagraph.front.query.TransactionControl;
 import io.stratagraph.front.transaction.GraphTransaction;
@@ -85,7 +86,7 @@ final class Session {
         return transactions
                 .runWriteOnce(
                         request.deadlineNanos(),
-                        CLAIM_PREFIX + id,
+                        new IdempotencyKey(CLAIM_PREFIX + id, List.of()),
                         Codecs.forType(Long.class),
                         _ -> stores
                                 ? CompletableFuture.completedFuture(token)

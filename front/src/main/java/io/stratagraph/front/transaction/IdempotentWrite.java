@@ -1,5 +1,6 @@
 package io.stratagraph.front.transaction;
 
+import java.time.Duration;
 import io.stratagraph.model.StratagraphException;
 import io.stratagraph.model.Timestamps;
 import io.stratagraph.model.codec.Codec;
@@ -11,21 +12,25 @@ import java.util.function.Function;
 
 /**
  * Runs a write once per idempotency key. The key is an expiring claim that is committed with the write and holds a
- * format version and the result. Of two concurrent requests, one fails validation of the claim, and its next attempt
+ * format version, the fingerprints of the write and its result. Of two concurrent requests, one fails validation of the claim, and its next attempt
  * returns the other's result.
  */
 final class IdempotentWrite<T> implements Function<GraphTransaction, CompletableFuture<T>> {
-    private static final int FORMAT_VERSION = 1;
-    private static final long RETENTION = Timestamps.fromMillis(TransactionLimits.IDEMPOTENCY_RETENTION.toMillis());
+    /** Timestamps skip up to 3 s at each election of the metadata leader, and its clock may run fast. */
+    private static final Duration RETENTION_MARGIN = Duration.ofHours(1);
+
+    private static final long RETENTION = Timestamps.fromMillis(TransactionLimits.IDEMPOTENCY_RETENTION.plus(RETENTION_MARGIN).toMillis());
 
     private final ClaimKey key;
-    private final Codec<T> resultCodec;
+    private final List<String> fingerprints;
+private final Codec<T> resultCodec;
     private final Function<GraphTransaction, CompletableFuture<T>> body;
 
-    IdempotentWrite(String key, Codec<T> resultCodec, Function<GraphTransaction, CompletableFuture<T>> body) {
-        TransactionLimits.measureName("idempotency key", key);
-        this.key = ClaimKey.forIdempotencyKey(key);
-        this.resultCodec = resultCodec.withFormatVersion("stored result", FORMAT_VERSION);
+    IdempotentWrite(IdempotencyKey key, Codec<T> resultCodec, Function<GraphTransaction, CompletableFuture<T>> body) {
+        TransactionLimits.measureName("idempotency key", key.name());
+        this.key = ClaimKey.forIdempotencyKey(key.name());
+this.fingerprints = key.fingerprints();
+        this.resultCodec = resultCodec;
         this.body = body;
     }
 
@@ -34,7 +39,7 @@ final class IdempotentWrite<T> implements Function<GraphTransaction, Completable
         WriteState state = transaction.getWriteState();
         return state.readClaims(List.of(key)).thenCompose(values -> {
             if (values.getFirst().length > 0) {
-                return CompletableFuture.completedFuture(resultCodec.fromBytes(values.getFirst()));
+                return CompletableFuture.completedFuture(decodeResult(values.getFirst()));
             }
             return body.apply(transaction).thenApply(result -> {
                 long expiryTimestamp = transaction.getTimestamp() + RETENTION;
@@ -44,6 +49,15 @@ final class IdempotentWrite<T> implements Function<GraphTransaction, Completable
         });
     }
 
+    private T decodeResult(byte[] claimValue) {
+        StoredWrite stored = StoredWrite.CODEC.fromBytes(claimValue);
+        if (!stored.matches(fingerprints)) {
+            throw StratagraphException.invalidRequest(
+                    "The idempotencyKey was already used for a different write, so this one was not applied. A resend must have the same steps and values; a new write needs a new key");
+        }
+        return resultCodec.fromBytes(stored.result());
+    }
+
     private byte[] encodeResult(T result) {
         byte[] bytes = resultCodec.toBytes(result);
         if (bytes.length > TransactionLimits.MAX_VALUE_BYTES) {
@@ -51,6 +65,6 @@ final class IdempotentWrite<T> implements Function<GraphTransaction, Completable
                     "The result to keep for idempotencyKey has byteCount=%d, above maxValueBytes=%d; return less"
                             .formatted(bytes.length, TransactionLimits.MAX_VALUE_BYTES));
         }
-        return bytes;
+        return StoredWrite.CODEC.toBytes(new StoredWrite(fingerprints, bytes));
     }
 }

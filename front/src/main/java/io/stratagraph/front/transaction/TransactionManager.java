@@ -95,10 +95,10 @@ public final class TransactionManager {
         return new Execution<>(Mode.WRITE, false, deadlineNanos, body).start();
     }
 
-    /** Like {@link #runWrite}, but if a write with {@code idempotencyKey} has committed, returns that one's result. */
+    /** Like {@link #runWrite}, but if a write with {@code idempotencyKey} has committed, returns that one's result, or fails if it was a different write. */
     public <T> CompletableFuture<T> runWriteOnce(
             long deadlineNanos,
-            String idempotencyKey,
+            IdempotencyKey idempotencyKey,
             Codec<T> resultCodec,
             Function<GraphTransaction, CompletableFuture<T>> body) {
         return Futures.callSafely(() -> new Execution<>(

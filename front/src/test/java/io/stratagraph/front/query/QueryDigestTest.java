@@ -1,0 +1,71 @@
+package io.stratagraph.front.query;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import java.util.Date;
+import java.util.List;
+import java.util.Map;
+import java.nio.ByteBuffer;
+import org.apache.tinkerpop.gremlin.process.traversal.P;
+import org.apache.tinkerpop.gremlin.structure.util.empty.EmptyGraph;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class QueryDigestTest {
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '"', textBlock = """
+            g.V(1).property('n', 2.5f)                     | g.V(1L).property('n',2.5d).toList()
+            g.V(1).property('n', 100)                      | g.with('evaluationTimeout', 5).V(1).property('n', 100.0d)
+            g.mergeV(['a': 1, 'b': 2])                     | g.mergeV(['b': 2, 'a': 1])
+            g.V().has('a', within(1, 2)).drop()            | g.V().has('a', within([2, 1])).drop()
+            g.inject(datetime('2025-01-01T01:00:00+01:00')) | g.inject(datetime('2025-01-01T00:00:00Z'))
+            g.addV().property('a', UUID())                 | g.addV().property('a', UUID())
+            g.addV().property('a', g.V(1).id().next())     | g.addV().property('a', g.V(1).id().next())
+            """)
+    void matchesTheSameWrite(String first, String second) {
+        assertThat(computeFingerprints(first)).containsAnyElementsOf(computeFingerprints(second));
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '"', textBlock = """
+            g.V(1).drop()                              | g.V('1').drop()
+            g.V(9007199254740992L).drop()              | g.V(9007199254740993L).drop()
+            g.addV().property('ab', 'c')               | g.addV().property('a', 'bc')
+            g.addV().property(id, 1)                   | g.addV().property('id', 1)
+            g.addV().property('a', true)               | g.addV().property('a', 'true')
+            g.addV().property('a', [1, 2])             | g.addV().property('a', [2, 1])
+            g.mergeV(['a': 1, 'b': 2])                 | g.mergeV(['a': 2, 'b': 1])
+            g.V().has('a', gt(1)).drop()               | g.V().has('a', lt(1)).drop()
+            g.V().has('a', not(gt(1))).drop()          | g.V().has('a', not(lt(1))).drop()
+            g.V().has('a', between(1, 2)).drop()       | g.V().has('a', between(1, 3)).drop()
+            g.V().has('a', regex('x')).drop()          | g.V().has('a', notRegex('x')).drop()
+            g.V(1).addE('a').to(V(2))                  | g.V(1).addE('a').to(V(3))
+            g.addV().iterate(); g.addV()               | g.addV('a').iterate(); g.addV()
+            g.V().property('a', 1).next()              | g.V().property('a', 1)
+            g.addV().property('a', g.V(1).id().next()) | g.addV().property('a', g.V(2).id().next())
+            g.withStrategies(SeedStrategy(seed: 1)).V() | g.withStrategies(SeedStrategy(seed: 2)).V()
+            """)
+    void distinguishesDifferentWrites(String first, String second) {
+        assertThat(computeFingerprints(first)).doesNotContainAnyElementsOf(computeFingerprints(second));
+    }
+
+    @Test
+    void matchesBytecodeWithAScriptAndItsBindings() {
+        List<String> expected = Query.fromBytecode(EmptyGraph.instance().traversal().V().has("at", P.gt(new Date(0))).property("data", ByteBuffer.wrap(new byte[] {1})).asAdmin().getBytecode()).computeFingerprints();
+        String script = "g.V().has('at', gt(datetime('1970-01-01T00:00:00Z'))).property('data', data)";
+
+        assertThat(Query.fromScript(script, Map.of("data", ByteBuffer.wrap(new byte[] {1}))).computeFingerprints()).containsAnyElementsOf(expected);
+        assertThat(Query.fromScript(script, Map.of("data", ByteBuffer.wrap(new byte[] {2}))).computeFingerprints()).doesNotContainAnyElementsOf(expected);
+    }
+
+    /** A failure means that resends of writes stored by an earlier release would be refused. */
+    @Test
+    void keepsTheStoredEncoding() {
+        assertThat(computeFingerprints("g.V().has('n', within(1, 2.5d)).order().by('n').limit(1).addE('paid').to(mergeV([(T.id): 'b'])).property('at', datetime('2025-01-01T00:00:00Z')).iterate()"))
+                .containsExactly("GOLD1", "GOLD2");
+    }
+
+    private static List<String> computeFingerprints(String script) {
+        return Query.fromScript(script, Map.of()).computeFingerprints();
+    }
+}
