@@ -66,6 +66,14 @@ record ClusterFile(
                 Json.MAPPER.writerWithDefaultPrettyPrinter().writeValueAsBytes(this));
     }
 
+    NodeSettings toSettings() {
+        return new NodeSettings(memoryBytes, nodeArguments);
+    }
+
+    ClusterFile withSettings(NodeSettings settings) {
+        return new ClusterFile(formatVersion, shape, metadataVoters, settings.memoryBytes(), settings.arguments(), nodes);
+    }
+
     /** Replaces each metadata voter that is no longer among {@code newNodes} by another storage node. */
     ClusterFile withNodes(List<LocalNode> newNodes) {
         List<String> storageNodes = newNodes.stream()

@@ -1,5 +1,6 @@
 package io.stratagraph.cli.cluster;
 
+import java.util.Optional;
 import io.stratagraph.protocol.cluster.ClusterShape;
 import io.stratagraph.protocol.cluster.NodeRole;
 import java.nio.file.Path;
@@ -37,6 +38,18 @@ public record ClusterLayout(
                 basePort,
                 SMALL_NODE_BYTES * (frontCount + storageCount + indexCount),
                 List.of());
+    }
+
+    /** Recovers the front count and base port from the ports that {@link #toFile} gave {@code node}, if it did. */
+    static Optional<ClusterLayout> deriveFromNode(ClusterShape shape, LocalNode node) {
+        int frontCount = node.adminPort() - node.port() - shape.storageNodeCount() - shape.indexNodeCount();
+        if (frontCount < 1) {
+            return Optional.empty();
+        }
+        return new ClusterLayout(frontCount, shape, 1, 0, List.of()).toFile(Path.of("")).nodes().stream()
+                .filter(initial -> initial.name().equals(node.name()))
+                .findFirst()
+                .map(initial -> new ClusterLayout(frontCount, shape, node.port() - initial.port() + 1, 0, List.of()));
     }
 
     ClusterFile toFile(Path directory) {

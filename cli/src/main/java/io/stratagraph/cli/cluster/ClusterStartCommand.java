@@ -1,5 +1,6 @@
 package io.stratagraph.cli.cluster;
 
+
 import io.stratagraph.cli.CommandException;
 import io.stratagraph.cli.CredentialOptions;
 import io.stratagraph.cli.OutputOptions;
@@ -61,7 +62,7 @@ final class ClusterStartCommand implements Callable<Integer> {
     @Option(
             names = "--node-option",
             paramLabel = "OPTION",
-            description = "A `node run` option for every node of a new cluster, as --node-option=--NAME=VALUE.")
+            description = "A `node run` option for every node, as --node-option=--NAME=VALUE. Later starts keep it.")
     private List<String> nodeArguments = new ArrayList<>();
 
     @Option(names = "--node", paramLabel = "NAME", description = "Restart only this node.")
@@ -82,19 +83,15 @@ final class ClusterStartCommand implements Callable<Integer> {
     @Override
     public Integer call() throws IOException, InterruptedException {
         SchemaSpec schema = schemaFile == null ? null : SchemaFile.read(schemaFile);
-        LocalCluster cluster;
-        if (nodeName != null) {
-            cluster = openCluster();
-            cluster.startNode(nodeName);
-        } else if (LocalCluster.exists(directory)) {
-            output.printProgress("Starting the nodes of " + directory + " that are down");
-            cluster = openCluster().start();
-        } else {
-            cluster = startNewCluster();
-        }
+        if (memoryMebibytes < 0) {
+throw new ParameterException(command.commandLine(), "--memory-mib=%d must not be negative".formatted(memoryMebibytes));
+}
+        LocalCluster cluster = nodeName != null || LocalCluster.exists(directory) ? restartCluster() : startNewCluster();
         if (schema != null) {
-            new SchemaClient(credentials.createClient(cluster.getEndpoints().getFirst()))
-                    .apply(schema, ApplyOptions.KEEP_EXISTING, output::printProgress);
+            createSchemaClient(cluster).apply(schema, ApplyOptions.KEEP_EXISTING, output::printProgress);
+        } else if (!credentials.toArguments().isEmpty()) {
+            // Fails unless the cluster accepts --user and --tls-ca.
+            createSchemaClient(cluster).show();
         }
         List<String> endpoints =
                 cluster.getEndpoints().stream().map(NodeAddress::toString).toList();
@@ -110,6 +107,42 @@ final class ClusterStartCommand implements Callable<Integer> {
                 .limit(1)
                 .map(credentials::createClient)
                 .forEach(RecoveryClient::checkNoDecisionNeeded));
+}
+
+    private SchemaClient createSchemaClient(LocalCluster cluster) {
+        return new SchemaClient(credentials.createClient(cluster.findRunningFront("")));
+    }
+
+    private LocalCluster restartCluster() throws IOException, InterruptedException {
+        LocalCluster cluster = openCluster();
+ClusterFile stored = ClusterFile.read(directory);
+        CreationOptions.checkUnchanged(command.commandLine(), stored);
+        NodeSettings settings = stored.toSettings().mergeArguments(nodeArguments);
+        if (command.commandLine().getParseResult().hasMatchedOption("--memory-mib")) {
+            settings = settings.withMemoryBytes(memoryMebibytes << 20);
+        }
+        if (settings.equals(stored.toSettings())) {
+            startNodes(cluster);
+            return cluster;
+        }
+        cluster.changeSettings(settings);
+        try {
+            startNodes(cluster);
+        } catch (CommandException e) {
+            cluster.stop();
+            cluster.changeSettings(stored.toSettings());
+            throw new CommandException(e.getMessage() + "\nThe cluster is stopped and keeps its earlier options", e);
+        }
+        return cluster;
+    }
+
+    private void startNodes(LocalCluster cluster) throws IOException, InterruptedException {
+        if (nodeName != null) {
+            cluster.startNode(nodeName);
+        } else {
+            output.printProgress("Starting the nodes of " + directory + " that are down");
+            cluster.start();
+        }
     }
 
     private LocalCluster startNewCluster() throws IOException, InterruptedException {

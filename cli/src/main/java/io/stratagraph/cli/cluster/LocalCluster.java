@@ -32,7 +32,11 @@ public final class LocalCluster implements AutoCloseable {
         List<LocalNode> apply(ClusterFile cluster) throws IOException;
     }
 
-    private final Path directory;
+    private interface FileUpdate {
+ClusterFile apply(ClusterFile cluster) throws IOException;
+}
+
+private final Path directory;
     private Runnable stallCheck = () -> {};
 
     private LocalCluster(Path directory) {
@@ -115,6 +119,17 @@ public final class LocalCluster implements AutoCloseable {
         launchNodes(node -> true);
         ReadinessWaiter.waitUntilReady(directory, getNodes(), stallCheck);
         return this;
+    }
+
+    /** Stores the settings of every later launch. All nodes must be down, or some would run with the old ones. */
+    void changeSettings(NodeSettings settings) throws IOException {
+        updateFile(cluster -> {
+            if (cluster.nodes().stream().anyMatch(node -> node.findProcess().isPresent())) {
+                throw new CommandException(
+                        "--node-option and --memory-mib cannot change while nodes are running; first run: cluster stop --directory " + directory);
+            }
+            return cluster.withSettings(settings);
+        });
     }
 
     /** Starts one node if it is down and returns when it serves. */
@@ -221,16 +236,19 @@ public final class LocalCluster implements AutoCloseable {
         }
     }
 
-    /** Rewrites the node list under a lock that excludes other threads and processes. */
     private List<LocalNode> updateNodes(NodeListUpdate update) throws IOException {
+        return updateFile(cluster -> cluster.withNodes(update.apply(cluster))).nodes();
+    }
+
+    /** Rewrites {@code cluster.json} under a lock that excludes other threads and processes. */
+    private ClusterFile updateFile(FileUpdate update) throws IOException {
         synchronized (LocalCluster.class) {
             try (FileChannel lockFile = FileChannel.open(
                     directory.resolve("cluster.lock"), StandardOpenOption.CREATE, StandardOpenOption.WRITE)) {
                 lockFile.lock();
-                ClusterFile cluster = ClusterFile.read(directory);
-                List<LocalNode> nodes = update.apply(cluster);
-                cluster.withNodes(nodes).write(directory);
-                return nodes;
+                ClusterFile updated = update.apply(ClusterFile.read(directory));
+updated.write(directory);
+return updated;
             }
         }
     }

@@ -107,14 +107,17 @@ public final class TestCluster implements AutoCloseable {
 
     /** Runs a {@code stratagraph} command against the first front server, in this process. */
     public CommandResult runCommand(String... arguments) {
+        return runWithoutEndpoint(Stream.concat(Stream.of(arguments), Stream.of("--endpoint=" + getEndpoint(0))));
+    }
+
+    static CommandResult runWithoutEndpoint(Stream<String> arguments) {
         StringWriter output = new StringWriter();
         StringWriter errorOutput = new StringWriter();
         CommandLine commandLine = Main.createCommandLine()
                 .setOut(new PrintWriter(output, true))
                 .setErr(new PrintWriter(errorOutput, true));
         int exitStatus =
-                commandLine.execute(Stream.concat(Stream.of(arguments), Stream.of("--endpoint=" + getEndpoint(0)))
-                        .toArray(String[]::new));
+                commandLine.execute(arguments.toArray(String[]::new));
         return new CommandResult(exitStatus, output.toString(), errorOutput.toString());
     }
 

@@ -1,0 +1,55 @@
+package io.stratagraph.verification.cluster;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import io.stratagraph.front.server.access.PasswordHash;
+import io.stratagraph.front.server.access.Role;
+import io.stratagraph.front.server.access.UserFile;
+import io.stratagraph.cli.cluster.ClusterLayout;
+import io.stratagraph.protocol.cluster.NodeRole;
+import io.stratagraph.verification.cluster.TestCluster.CommandResult;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** {@code cluster start} on an existing directory. */
+class ClusterStartTest {
+    @Test
+    void appliesOrRefusesEveryOption(@TempDir Path directory) throws Exception {
+        int basePort = TestCluster.findFreeBasePort();
+        Path userFile = directory.resolve("users");
+        UserFile.write(userFile, List.of(new UserFile.User("ann", Role.ADMIN, PasswordHash.create("test-password"))));
+        String usersOption = "--node-option=--users=" + userFile;
+        try (TestCluster cluster = TestCluster.start(directory, ClusterLayout.createSmall(1, 1, 1, 1, basePort))) {
+            cluster.getCluster().addNode(NodeRole.FRONT);
+
+            assertThat(runStart(cluster, "--front=1", "--storage=1", "--replicas=1", "--base-port=" + basePort, "--memory-mib=1800").exitStatus()).isZero();
+            assertThat(runStart(cluster, "--front=2").exitStatus()).isZero();
+            for (String option : List.of("--front", "--storage", "--index", "--replicas", "--index-replicas", "--partitions", "--base-port")) {
+                assertFailure(runStart(cluster, option + "=7"), 2, option + "=7 cannot be applied");
+            }
+            assertFailure(runStart(cluster, usersOption), 1, "cluster stop");
+            assertFailure(runStart(cluster, "--node=front1", "--memory-mib=2000"), 1, "cluster stop");
+
+            cluster.getCluster().stop();
+            assertFailure(runStart(cluster, "--node-option=--misspelled"), 1, "keeps its earlier options");
+            assertThat(runStart(cluster, usersOption).exitStatus()).isZero();
+            assertFailure(cluster.runCommand("schema", "show"), 1, "authentication");
+
+            cluster.getCluster().stop();
+            assertThat(runStart(cluster, "--node-option=--lanes=1", "--memory-mib=2048").exitStatus()).isZero();
+            assertFailure(cluster.runCommand("schema", "show"), 1, "authentication");
+            assertThat(cluster.getCluster().getDirectory().resolve("cluster.json")).content().contains("--lanes=1", String.valueOf(2048L << 20));
+        }
+    }
+
+    private static CommandResult runStart(TestCluster cluster, String... options) {
+        return TestCluster.runWithoutEndpoint(Stream.concat(Stream.of("cluster", "start", "--directory=" + cluster.getCluster().getDirectory()), Stream.of(options)));
+    }
+
+    private static void assertFailure(CommandResult result, int expectedStatus, String expectedText) {
+        assertThat(result.errorOutput()).contains(expectedText);
+        assertThat(result.exitStatus()).isEqualTo(expectedStatus);
+    }
+}
