@@ -92,10 +92,7 @@ final class QueryDigest {
 
     /** A float counts as its decimal text, which is what GraphSON carries. */
     private static String formatNumber(Number number) {
-        if (number instanceof BigDecimal || number instanceof BigInteger || !Double.isFinite(number.doubleValue())) {
-            return number.toString();
-        }
-        return new BigDecimal(number.toString()).stripTrailingZeros().toPlainString();
+        return Double.isFinite(number.doubleValue()) ? new BigDecimal(number.toString()).stripTrailingZeros().toString() : number.toString();
     }
 
     private void addSequence(char tag, Collection<?> items) {

@@ -1,5 +1,8 @@
 package io.stratagraph.verification.gremlin;
 
+import org.apache.tinkerpop.gremlin.process.traversal.AnonymousTraversalSource;
+import org.apache.tinkerpop.gremlin.process.traversal.P;
+import java.util.function.Function;
 import static io.stratagraph.verification.gremlin.DriverErrors.assertRefused;
 import static org.apache.tinkerpop.gremlin.process.traversal.AnonymousTraversalSource.traversal;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -181,6 +184,34 @@ class ProtocolTest {
         assertThat(HttpProbe.of(cluster.getEndpoint(1)).query(script).get(0).asText())
                 .isEqualTo(firstId);
         assertThat(g.V("ann").outE("paid").count().next()).isOne();
+    }
+
+    @Test
+    void matchesAResendInEveryFormatAndRefusesAnotherWrite() throws Exception {
+        Function<GraphTraversalSource, Object> write = source -> source.with("idempotencyKey", "order-1")
+                .mergeV(Map.of(T.label, "order", "number", 1))
+                .has("number", P.between(0, 5).or(P.not(P.within(8, 9))))
+                .addV("receipt")
+                .property("amount", 19.99f)
+                .property("at", OffsetDateTime.parse("2025-01-01T01:00:00+01:00"))
+                .id()
+                .next();
+        Object receiptId = write.apply(g);
+
+        Cluster graphSon = buildDriver().serializer(Serializers.GRAPHSON_V3).create();
+        try {
+            assertThat(write.apply(AnonymousTraversalSource.traversal().with(DriverRemoteConnection.using(graphSon, "g")))).isEqualTo(receiptId);
+        } finally {
+            graphSon.close();
+        }
+        String script = "g.with('idempotencyKey', 'order-1').mergeV(['number': 1, (T.label): 'order'])"
+                + ".has('number', between(0, 5).or(not(within(8, 9)))).addV('receipt').property('amount', 19.99)"
+                + ".property('at', datetime('2025-01-01T00:00:00Z')).id()";
+        assertThat(http.query(script).get(0).asText()).isEqualTo(receiptId.toString());
+
+        assertRefused(499, () -> submitScript(script.replace("19.99", "29.99"))).startsWith("INVALID_REQUEST: The idempotencyKey was already used for a different write");
+        assertRefused(499, () -> submitScript(script.replace("idempotencyKey", "idempotencykey"))).contains("the nearest is 'idempotencyKey'");
+        assertThat(g.V().hasLabel("receipt").count().next()).isOne();
     }
 
     @Test
