@@ -71,7 +71,8 @@ record ClusterFile(
     }
 
     ClusterFile withSettings(NodeSettings settings) {
-        return new ClusterFile(formatVersion, shape, metadataVoters, settings.memoryBytes(), settings.arguments(), nodes);
+        return new ClusterFile(
+                formatVersion, shape, metadataVoters, settings.memoryBytes(), settings.arguments(), nodes);
     }
 
     /** Replaces each metadata voter that is no longer among {@code newNodes} by another storage node. */

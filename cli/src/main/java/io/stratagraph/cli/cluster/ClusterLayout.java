@@ -1,11 +1,11 @@
 package io.stratagraph.cli.cluster;
 
-import java.util.Optional;
 import io.stratagraph.protocol.cluster.ClusterShape;
 import io.stratagraph.protocol.cluster.NodeRole;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 
 /**
  * What a new local cluster consists of. Its ports count up from {@code basePort}, two per node.
@@ -46,10 +46,12 @@ public record ClusterLayout(
         if (frontCount < 1) {
             return Optional.empty();
         }
-        return new ClusterLayout(frontCount, shape, 1, 0, List.of()).toFile(Path.of("")).nodes().stream()
-                .filter(initial -> initial.name().equals(node.name()))
-                .findFirst()
-                .map(initial -> new ClusterLayout(frontCount, shape, node.port() - initial.port() + 1, 0, List.of()));
+        return new ClusterLayout(frontCount, shape, 1, 0, List.of())
+                .toFile(Path.of("")).nodes().stream()
+                        .filter(initial -> initial.name().equals(node.name()))
+                        .findFirst()
+                        .map(initial ->
+                                new ClusterLayout(frontCount, shape, node.port() - initial.port() + 1, 0, List.of()));
     }
 
     ClusterFile toFile(Path directory) {

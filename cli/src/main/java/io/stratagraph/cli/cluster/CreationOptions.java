@@ -2,7 +2,6 @@ package io.stratagraph.cli.cluster;
 
 import io.stratagraph.protocol.cluster.ClusterShape;
 import io.stratagraph.protocol.cluster.NodeRole;
-import java.nio.file.Path;
 import java.util.List;
 import picocli.CommandLine;
 import picocli.CommandLine.ParameterException;
@@ -28,7 +27,8 @@ final class CreationOptions {
         for (CreationOption option : listOptions(cluster)) {
             int value = commandLine.getParseResult().matchedOptionValue(option.name(), option.currentValue());
             if (value != option.currentValue() && value != option.initialValue()) {
-                throw new ParameterException(commandLine,
+                throw new ParameterException(
+                        commandLine,
                         "%s=%d cannot be applied: the existing cluster has %1$s=%3$d. Omit the option or, to change it, %4$s"
                                 .formatted(option.name(), value, option.currentValue(), option.advice()));
             }
@@ -38,15 +38,21 @@ final class CreationOptions {
     private static List<CreationOption> listOptions(ClusterFile cluster) {
         ClusterShape shape = cluster.shape();
         ClusterLayout current = new ClusterLayout(
-                Math.max(1, countNodes(cluster, NodeRole.FRONT)), shape, cluster.nodes().getFirst().port(), 0, List.of());
+                Math.max(1, countNodes(cluster, NodeRole.FRONT)),
+                shape,
+                cluster.nodes().getFirst().port(),
+                0,
+                List.of());
         ClusterLayout initial = cluster.nodes().stream()
                 .flatMap(node -> ClusterLayout.deriveFromNode(shape, node).stream())
                 .findFirst()
                 .orElse(current);
         return List.of(
                 new CreationOption("--front", initial.frontCount(), countNodes(cluster, NodeRole.FRONT), RESIZE_ADVICE),
-                new CreationOption("--storage", shape.storageNodeCount(), countNodes(cluster, NodeRole.STORAGE), RESIZE_ADVICE),
-                new CreationOption("--index", shape.indexNodeCount(), countNodes(cluster, NodeRole.INDEX), RESIZE_ADVICE),
+                new CreationOption(
+                        "--storage", shape.storageNodeCount(), countNodes(cluster, NodeRole.STORAGE), RESIZE_ADVICE),
+                new CreationOption(
+                        "--index", shape.indexNodeCount(), countNodes(cluster, NodeRole.INDEX), RESIZE_ADVICE),
                 new CreationOption("--base-port", initial.basePort()),
                 new CreationOption("--replicas", shape.replicaCount()),
                 new CreationOption("--index-replicas", shape.indexReplicaCount()),

@@ -25,7 +25,9 @@ record NodeSettings(long memoryBytes, List<String> arguments) {
             return this;
         }
         argumentsByOption.putAll(replacements);
-        return new NodeSettings(memoryBytes, argumentsByOption.values().stream().flatMap(List::stream).toList());
+        return new NodeSettings(
+                memoryBytes,
+                argumentsByOption.values().stream().flatMap(List::stream).toList());
     }
 
     /** An argument without leading dashes is the value of the option before it. */

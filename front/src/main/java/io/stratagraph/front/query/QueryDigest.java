@@ -22,7 +22,6 @@ import org.apache.tinkerpop.gremlin.process.traversal.util.ConnectiveP;
 import org.apache.tinkerpop.gremlin.structure.Element;
 import org.apache.tinkerpop.gremlin.structure.Property;
 import org.jspecify.annotations.Nullable;
-import java.math.BigInteger;
 
 /**
  * Hashes statements and their arguments, leaving out what drivers and serializers choose freely: the type of a number or
@@ -62,11 +61,21 @@ final class QueryDigest {
             case ByteBuffer bytes -> addBytes('y', bytes.duplicate());
             case byte[] bytes -> addBytes('y', ByteBuffer.wrap(bytes));
             case Statement statement when statement.returnsAllResults() -> addValue(statement.bytecode());
-            case Statement statement -> addSequence('S', List.of(statement.bytecode(), statement.terminal(), statement.count(), statement.asString()));
-            case Bytecode bytecode -> addSequence('B', List.of(bytecode.getSourceInstructions(), bytecode.getStepInstructions()));
-            case Bytecode.Instruction step -> addSequence('I', List.of(step.getOperator(), Arrays.asList(step.getArguments())));
+            case Statement statement ->
+                addSequence(
+                        'S',
+                        List.of(statement.bytecode(), statement.terminal(), statement.count(), statement.asString()));
+            case Bytecode bytecode ->
+                addSequence('B', List.of(bytecode.getSourceInstructions(), bytecode.getStepInstructions()));
+            case Bytecode.Instruction step ->
+                addSequence('I', List.of(step.getOperator(), Arrays.asList(step.getArguments())));
             case P<?> predicate -> addPredicate(predicate);
-            case TraversalStrategyProxy<?> strategy -> addSequence('G', List.of(strategy.getStrategyClass().getSimpleName(), ConfigurationConverter.getMap(strategy.getConfiguration())));
+            case TraversalStrategyProxy<?> strategy ->
+                addSequence(
+                        'G',
+                        List.of(
+                                strategy.getStrategyClass().getSimpleName(),
+                                ConfigurationConverter.getMap(strategy.getConfiguration())));
             case Element element -> addSequence('E', Arrays.asList(element.id()));
             case Property<?> property -> addSequence('R', Arrays.asList(property.key(), property.value()));
             case Map.Entry<?, ?> entry -> addSequence('K', Arrays.asList(entry.getKey(), entry.getValue()));
@@ -83,7 +92,8 @@ final class QueryDigest {
             addValue(connective.getPredicates());
         } else if (predicate instanceof NotP<?>) {
             addValue(predicate.negate());
-        } else if ((Object) predicate.getBiPredicate() instanceof Contains && predicate.getValue() instanceof Collection<?> members) {
+        } else if ((Object) predicate.getBiPredicate() instanceof Contains
+                && predicate.getValue() instanceof Collection<?> members) {
             addUnordered('U', members);
         } else {
             addValue(predicate.getValue());
@@ -92,7 +102,9 @@ final class QueryDigest {
 
     /** A float counts as its decimal text, which is what GraphSON carries. */
     private static String formatNumber(Number number) {
-        return Double.isFinite(number.doubleValue()) ? new BigDecimal(number.toString()).stripTrailingZeros().toString() : number.toString();
+        return Double.isFinite(number.doubleValue())
+                ? new BigDecimal(number.toString()).stripTrailingZeros().toString()
+                : number.toString();
     }
 
     private void addSequence(char tag, Collection<?> items) {
@@ -115,6 +127,9 @@ final class QueryDigest {
     }
 
     private void addHeader(char tag, int length) {
-        digest.update(ByteBuffer.allocate(Character.BYTES + Integer.BYTES).putChar(tag).putInt(length).flip());
+        digest.update(ByteBuffer.allocate(Character.BYTES + Integer.BYTES)
+                .putChar(tag)
+                .putInt(length)
+                .flip());
     }
 }

@@ -22,17 +22,35 @@ final class OptionNames {
     private static final int MAX_COMPARED_LENGTH = 100;
 
     private static final List<String> OPTIONS = List.of(
-            Tokens.ARGS_BATCH_SIZE, Tokens.ARGS_EVAL_TIMEOUT, Tokens.ARGS_MATERIALIZE_PROPERTIES, IDEMPOTENCY_KEY, ISOLATION,
-            Tokens.REQUEST_ID, Tokens.ARGS_USER_AGENT, SCRIPT_TIMEOUT);
+            Tokens.ARGS_BATCH_SIZE,
+            Tokens.ARGS_EVAL_TIMEOUT,
+            Tokens.ARGS_MATERIALIZE_PROPERTIES,
+            IDEMPOTENCY_KEY,
+            ISOLATION,
+            Tokens.REQUEST_ID,
+            Tokens.ARGS_USER_AGENT,
+            SCRIPT_TIMEOUT);
 
     /** The options, and the other arguments of the Gremlin Server protocol. */
     private static final List<String> ARGUMENTS = Stream.concat(
-            Stream.of(Tokens.ARGS_GREMLIN, Tokens.ARGS_ALIASES, Tokens.ARGS_BINDINGS, Tokens.ARGS_LANGUAGE, Tokens.ARGS_SESSION,
-                    Tokens.ARGS_MANAGE_TRANSACTION, Tokens.ARGS_MAINTAIN_STATE_AFTER_EXCEPTION, Tokens.ARGS_HOST, "force", "accept", "rebindings"),
-            OPTIONS.stream()).toList();
+                    Stream.of(
+                            Tokens.ARGS_GREMLIN,
+                            Tokens.ARGS_ALIASES,
+                            Tokens.ARGS_BINDINGS,
+                            Tokens.ARGS_LANGUAGE,
+                            Tokens.ARGS_SESSION,
+                            Tokens.ARGS_MANAGE_TRANSACTION,
+                            Tokens.ARGS_MAINTAIN_STATE_AFTER_EXCEPTION,
+                            Tokens.ARGS_HOST,
+                            "force",
+                            "accept",
+                            "rebindings"),
+                    OPTIONS.stream())
+            .toList();
 
     /** A hint for another database: a name with a namespace, as {@code Neptune#repeatMode}, or one of DataStax Graph. */
-    private static final Pattern VENDOR_HINT = Pattern.compile(".*[#.:~].*|allow-filtering|ignore-unindexed|label-warning");
+    private static final Pattern VENDOR_HINT =
+            Pattern.compile(".*[#.:~].*|allow-filtering|ignore-unindexed|label-warning");
 
     /** Names that look like a hint but are meant for this server. */
     private static final Pattern OWN_NAME = Pattern.compile("stratagraph|idempoten", Pattern.CASE_INSENSITIVE);
@@ -59,15 +77,22 @@ final class OptionNames {
 
     private static void checkUnknownName(String kind, String name, List<String> knownNames) {
         String letters = StringUtils.replaceChars(name, "#.:~-_", "").toLowerCase(Locale.ROOT);
-        if (VENDOR_HINT.matcher(name).matches() && !OWN_NAME.matcher(name).find() && knownNames.stream().noneMatch(letters::equalsIgnoreCase)) {
+        if (VENDOR_HINT.matcher(name).matches()
+                && !OWN_NAME.matcher(name).find()
+                && knownNames.stream().noneMatch(letters::equalsIgnoreCase)) {
             return;
         }
-        String nearest = knownNames.stream().min(Comparator.comparingInt(known -> measureDistance(letters, known.toLowerCase(Locale.ROOT)))).orElseThrow();
-        throw StratagraphException.invalidRequest("unknown %s '%s'; the nearest is '%s'".formatted(kind, name, nearest));
+        String nearest = knownNames.stream()
+                .min(Comparator.comparingInt(known -> measureDistance(letters, known.toLowerCase(Locale.ROOT))))
+                .orElseThrow();
+        throw StratagraphException.invalidRequest(
+                "unknown %s '%s'; the nearest is '%s'".formatted(kind, name, nearest));
     }
 
     /** A name that is part of the other, as {@code timeout} is, counts as equal. */
     private static int measureDistance(String name, String known) {
-        return known.contains(name) || name.contains(known) ? 0 : LevenshteinDistance.getDefaultInstance().apply(name, known);
+        return known.contains(name) || name.contains(known)
+                ? 0
+                : LevenshteinDistance.getDefaultInstance().apply(name, known);
     }
 }

@@ -1,12 +1,12 @@
 package io.stratagraph.front.server;
 
-import io.stratagraph.front.transaction.IdempotencyKey;
 import io.stratagraph.front.plan.QueryPlan;
 import io.stratagraph.front.query.Query;
 import io.stratagraph.front.query.TransactionControl;
 import io.stratagraph.front.server.wire.ResultListCodec;
 import io.stratagraph.front.tinkerpop.TraversalTask;
 import io.stratagraph.front.transaction.GraphTransaction;
+import io.stratagraph.front.transaction.IdempotencyKey;
 import io.stratagraph.front.transaction.TransactionManager;
 import io.stratagraph.model.StratagraphException;
 import io.stratagraph.runtime.Cancellable;
@@ -103,7 +103,8 @@ final class QueryExecutor {
                     .thenAccept(ResultStream::sendHeldMessages);
         }
         IdempotencyKey key = new IdempotencyKey(idempotencyKey, request.query().computeFingerprints());
-return transactions.runWriteOnce(request.deadlineNanos(), key, ResultListCodec.INSTANCE, transaction -> {
+        return transactions
+                .runWriteOnce(request.deadlineNanos(), key, ResultListCodec.INSTANCE, transaction -> {
                     ResultStream stream = new ResultStream(request, ResultStream.Mode.RETAINING);
                     return body.apply(transaction, stream).thenApply(ResultStream::getRetainedResults);
                 })

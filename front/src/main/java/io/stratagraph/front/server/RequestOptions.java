@@ -1,6 +1,7 @@
 package io.stratagraph.front.server;
 
 import static io.stratagraph.front.server.OptionNames.IDEMPOTENCY_KEY;
+
 import io.stratagraph.model.StratagraphException;
 import java.time.Duration;
 import java.util.Map;
@@ -21,7 +22,6 @@ record RequestOptions(
     static final long MAX_TIMEOUT_MILLIS = Duration.ofHours(1).toMillis();
 
     private static final int DEFAULT_BATCH_SIZE = 64;
-    
 
     /** Reads each setting from {@code queryOptions}, which {@code g.with()} set, or else from {@code arguments}. */
     static RequestOptions parse(Map<?, ?> arguments, Map<String, Object> queryOptions, long defaultTimeoutMillis) {
@@ -29,7 +29,8 @@ record RequestOptions(
         OptionNames.checkArguments(arguments.keySet());
         Settings settings = new Settings(arguments, queryOptions);
         checkIsolation(settings.find(OptionNames.ISOLATION));
-        long timeoutMillis = settings.getCount(Tokens.ARGS_EVAL_TIMEOUT, 0, settings.getCount(OptionNames.SCRIPT_TIMEOUT, 0, defaultTimeoutMillis));
+        long timeoutMillis = settings.getCount(
+                Tokens.ARGS_EVAL_TIMEOUT, 0, settings.getCount(OptionNames.SCRIPT_TIMEOUT, 0, defaultTimeoutMillis));
         long batchSize = settings.getCount(Tokens.ARGS_BATCH_SIZE, 1, DEFAULT_BATCH_SIZE);
         return new RequestOptions(
                 // In TinkerPop, 0 disables the timeout.
@@ -63,7 +64,8 @@ record RequestOptions(
         }
         Object argument = settings.arguments().get(IDEMPOTENCY_KEY);
         if (argument != null && !argument.toString().equals(String.valueOf(key))) {
-            throw StratagraphException.invalidRequest("g.with() and the request's arguments give different values of idempotencyKey; a request has one");
+            throw StratagraphException.invalidRequest(
+                    "g.with() and the request's arguments give different values of idempotencyKey; a request has one");
         }
         if (key instanceof String || key instanceof UUID || key instanceof Long || key instanceof Integer) {
             return key.toString();
@@ -84,8 +86,8 @@ record RequestOptions(
                 return defaultValue;
             }
             if (value instanceof Number number && number.doubleValue() >= minimum) {
-// Rounding down would turn a timeout below 1 ms into 0, which disables it.
-return (long) Math.ceil(number.doubleValue());
+                // Rounding down would turn a timeout below 1 ms into 0, which disables it.
+                return (long) Math.ceil(number.doubleValue());
             }
             throw StratagraphException.invalidRequest(
                     name + " must be an integer of at least " + minimum + ", not " + value);

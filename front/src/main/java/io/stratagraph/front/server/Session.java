@@ -1,9 +1,9 @@
 package io.stratagraph.front.server;
 
-import io.stratagraph.front.transaction.IdempotencyKey;
 import io.stratagraph.front.query.Query;
 import io.stratagraph.front.query.TransactionControl;
 import io.stratagraph.front.transaction.GraphTransaction;
+import io.stratagraph.front.transaction.IdempotencyKey;
 import io.stratagraph.front.transaction.TransactionManager;
 import io.stratagraph.model.ErrorCode;
 import io.stratagraph.model.StratagraphException;

@@ -56,8 +56,8 @@ public final class TraversalTask {
 
     private @Nullable Throwable runQuery(Query query, ResultConsumer consumer, long seed) {
         try {
-            TransactionGraph graph =
-                    new TransactionGraph(bridge, new SplittableRandom(seed), StorageStrategy.LOOKUP_STRATEGIES, query.isMutating());
+            TransactionGraph graph = new TransactionGraph(
+                    bridge, new SplittableRandom(seed), StorageStrategy.LOOKUP_STRATEGIES, query.isMutating());
             StatementRunner runner = new StatementRunner(graph, consumer);
             query.evaluate(runner);
             runner.finish();

@@ -131,8 +131,8 @@ public final class GraphReader {
     public CompletableFuture<Page<EdgeRecord>> scanEdges(List<String> labels, List<PropertyFilter> filters) {
         if (state == null) {
             return Scan.scanEdges(snapshot, labels, filters);
-}
-registerEdgeSearch(labels, filters);
+        }
+        registerEdgeSearch(labels, filters);
         AdjacencyQuery query = new AdjacencyQuery(
                 Direction.OUT, labels, null, filters, null, AdjacencyQuery.NO_LIMIT, AdjacencyQuery.Output.EDGES, null);
         return new EdgeOverlay(snapshot, state.writes())
@@ -191,8 +191,8 @@ registerEdgeSearch(labels, filters);
         ReadSet readSet = reads;
         if (readSet == null) {
             return firstPage;
-}
-registerVertexSearch(search);
+        }
+        registerVertexSearch(search);
         return firstPage.thenApply(page -> page.mapPages(vertices -> {
             vertices.forEach(vertex -> readSet.addVertexRead(vertex.id(), search.query));
             return vertices;

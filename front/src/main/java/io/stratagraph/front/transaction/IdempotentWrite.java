@@ -1,11 +1,11 @@
 package io.stratagraph.front.transaction;
 
-import java.time.Duration;
 import io.stratagraph.model.StratagraphException;
 import io.stratagraph.model.Timestamps;
 import io.stratagraph.model.codec.Codec;
 import io.stratagraph.model.graph.ClaimKey;
 import io.stratagraph.model.graph.Mutation;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
@@ -19,17 +19,18 @@ final class IdempotentWrite<T> implements Function<GraphTransaction, Completable
     /** Timestamps skip up to 3 s at each election of the metadata leader, and its clock may run fast. */
     private static final Duration RETENTION_MARGIN = Duration.ofHours(1);
 
-    private static final long RETENTION = Timestamps.fromMillis(TransactionLimits.IDEMPOTENCY_RETENTION.plus(RETENTION_MARGIN).toMillis());
+    private static final long RETENTION = Timestamps.fromMillis(
+            TransactionLimits.IDEMPOTENCY_RETENTION.plus(RETENTION_MARGIN).toMillis());
 
     private final ClaimKey key;
     private final List<String> fingerprints;
-private final Codec<T> resultCodec;
+    private final Codec<T> resultCodec;
     private final Function<GraphTransaction, CompletableFuture<T>> body;
 
     IdempotentWrite(IdempotencyKey key, Codec<T> resultCodec, Function<GraphTransaction, CompletableFuture<T>> body) {
         TransactionLimits.measureName("idempotency key", key.name());
         this.key = ClaimKey.forIdempotencyKey(key.name());
-this.fingerprints = key.fingerprints();
+        this.fingerprints = key.fingerprints();
         this.resultCodec = resultCodec;
         this.body = body;
     }

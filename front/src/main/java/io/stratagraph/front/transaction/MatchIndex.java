@@ -1,6 +1,7 @@
 package io.stratagraph.front.transaction;
 
 import io.stratagraph.model.Slots;
+import io.stratagraph.model.StratagraphException;
 import io.stratagraph.model.graph.ClaimKey;
 import io.stratagraph.model.query.Operator;
 import io.stratagraph.model.query.PropertyFilter;
@@ -18,7 +19,6 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Function;
-import io.stratagraph.model.StratagraphException;
 
 /**
  * The searches of one transaction for one kind of element, and the claims of a new element that they could have found.
@@ -63,28 +63,37 @@ final class MatchIndex {
         }
         testedKeys.addAll(keys);
         Match match = new Match(labels, keys);
-        pairHashes.forEach(hash -> matchesByPairHash.computeIfAbsent(hash, _ -> new LinkedHashSet<>()).add(match));
+        pairHashes.forEach(hash -> matchesByPairHash
+                .computeIfAbsent(hash, _ -> new LinkedHashSet<>())
+                .add(match));
     }
 
     /** Passes the claims of a new element to {@code sink}. {@code valuesOfKey} is empty for a key outside {@code keys}. */
-    void collectClaims(String label, Set<String> keys, Function<String, List<Object>> valuesOfKey, Consumer<ClaimKey> sink) {
+    void collectClaims(
+            String label, Set<String> keys, Function<String, List<Object>> valuesOfKey, Consumer<ClaimKey> sink) {
         Map<Match, Map<String, Set<Long>>> pairHashesByMatch = new LinkedHashMap<>();
         for (String key : keys) {
             for (Object value : testedKeys.contains(key) ? valuesOfKey.apply(key) : List.of()) {
                 long pairHash = hashPair(key, value);
                 for (Match match : matchesByPairHash.getOrDefault(pairHash, Set.of())) {
-                    pairHashesByMatch.computeIfAbsent(match, _ -> new LinkedHashMap<>()).computeIfAbsent(key, _ -> new LinkedHashSet<>()).add(pairHash);
+                    pairHashesByMatch
+                            .computeIfAbsent(match, _ -> new LinkedHashMap<>())
+                            .computeIfAbsent(key, _ -> new LinkedHashSet<>())
+                            .add(pairHash);
                 }
             }
         }
         pairHashesByMatch.forEach((match, pairHashesByKey) -> {
-            if (acceptsLabel(match.labels(), label) && pairHashesByKey.size() == match.keys().size()) {
+            if (acceptsLabel(match.labels(), label)
+                    && pairHashesByKey.size() == match.keys().size()) {
                 combineHashes(pairHashesByKey.values()).forEach(hash -> sink.accept(ClaimKey.forMatch(hash)));
             }
         });
         for (UnkeyedSearch search : unkeyedSearches) {
             if (acceptsLabel(search.labels(), label)
-                    && search.filters().stream().allMatch(filter -> valuesOfKey.apply(filter.key()).stream().anyMatch(filter::testValue))) {
+                    && search.filters().stream()
+                            .allMatch(filter ->
+                                    valuesOfKey.apply(filter.key()).stream().anyMatch(filter::testValue))) {
                 // No property has an empty key.
                 sink.accept(ClaimKey.forMatch(hashPair("", label)));
                 return;
@@ -112,13 +121,16 @@ final class MatchIndex {
                         "A new vertex matches a search of its transaction with more than maxCombinationCount=%d combinations of values"
                                 .formatted(MAX_COMBINATION_COUNT));
             }
-            sums = sums.stream().flatMap(sum -> pairHashes.stream().map(hash -> sum + hash)).toList();
+            sums = sums.stream()
+                    .flatMap(sum -> pairHashes.stream().map(hash -> sum + hash))
+                    .toList();
         }
         return sums;
     }
 
     private long hashPair(String key, Object value) {
-        Object canonicalValue = value instanceof Number number ? formatNumber(number) : CanonicalValues.canonicalize(value);
+        Object canonicalValue =
+                value instanceof Number number ? formatNumber(number) : CanonicalValues.canonicalize(value);
         byte[] bytes = (elementKind + '\0' + key + '\0' + canonicalValue).getBytes(StandardCharsets.UTF_8);
         return Slots.hash(bytes, 0, bytes.length);
     }
@@ -126,6 +138,8 @@ final class MatchIndex {
     /** Gives numbers of different types one text if they are equal without rounding, as 1, 1L and 1.0 are. */
     private static String formatNumber(Number number) {
         double value = number.doubleValue();
-        return value == Math.rint(value) && Math.abs(value) <= 0x1p63 ? Long.toString(number.longValue()) : Double.toString(value);
+        return value == Math.rint(value) && Math.abs(value) <= 0x1p63
+                ? Long.toString(number.longValue())
+                : Double.toString(value);
     }
 }

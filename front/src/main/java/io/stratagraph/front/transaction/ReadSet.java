@@ -1,11 +1,10 @@
 package io.stratagraph.front.transaction;
 
-import io.stratagraph.model.graph.Mutation;
-import org.jspecify.annotations.Nullable;
 import io.stratagraph.model.ElementId;
 import io.stratagraph.model.StratagraphException;
 import io.stratagraph.model.graph.Direction;
 import io.stratagraph.model.graph.EdgeKey;
+import io.stratagraph.model.graph.Mutation;
 import io.stratagraph.model.graph.ReadCondition;
 import io.stratagraph.model.query.AdjacencyQuery;
 import io.stratagraph.model.query.PropertyFilter;
@@ -14,6 +13,7 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /** The distinct read conditions of a write transaction, in the order of their first registration. */
 final class ReadSet {
@@ -22,9 +22,9 @@ final class ReadSet {
     private final List<ReadCondition> conditions = new ArrayList<>();
 
     /** Null until the first search by index or scan, so that other transactions pay nothing. */
-private @Nullable UpsertGuard upsertGuard;
+    private @Nullable UpsertGuard upsertGuard;
 
-ReadSet(WriteSet writes) {
+    ReadSet(WriteSet writes) {
         this.writes = writes;
     }
 

@@ -4,7 +4,6 @@ import io.stratagraph.model.codec.Codec;
 import io.stratagraph.model.codec.Codecs;
 import java.util.Collections;
 import java.util.List;
-import java.util.Map;
 
 /**
  * The value of an idempotency key's claim.
@@ -13,7 +12,9 @@ import java.util.Map;
  */
 record StoredWrite(List<String> fingerprints, byte[] result) {
     static final Codec<StoredWrite> CODEC = Codecs.forType(StoredWrite.class)
-            .withEarlierFormats("stored result", List.of(reader -> new StoredWrite(List.of(), reader.readRaw(reader.getRemaining()))));
+            .withEarlierFormats(
+                    "stored result",
+                    List.of(reader -> new StoredWrite(List.of(), reader.readRaw(reader.getRemaining()))));
 
     /** A write in format 1 matches every other, because refusing its resend would report it as not applied. */
     boolean matches(List<String> otherFingerprints) {

@@ -38,7 +38,9 @@ record UpsertGuard(MatchIndex vertexSearches, MatchIndex edgeSearches) {
                 vertexSearches.collectClaims(
                         change.createdLabel,
                         change.properties.keySet(),
-                        key -> change.properties.getOrDefault(key, List.of()).stream().map(PropertyValue::value).toList(),
+                        key -> change.properties.getOrDefault(key, List.of()).stream()
+                                .map(PropertyValue::value)
+                                .toList(),
                         sink);
             }
         }

@@ -2,6 +2,7 @@ package io.stratagraph.front.server;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -12,8 +13,17 @@ class RequestOptionsTest {
     private static final RequestOptions DEFAULTS = parseOptions(Map.of(), Map.of());
 
     @ParameterizedTest
-    @CsvSource({"idempotencykey, idempotencyKey", "idempotency_key, idempotencyKey", "Idempotency-Key, idempotencyKey", "idempotency.key, idempotencyKey", "idempotentKey, idempotencyKey",
-        "stratagraph.batchSize, batchSize", "timeout, evaluationTimeout", "evaluation.timeout, evaluationTimeout", "materialiseProperties, materializeProperties"})
+    @CsvSource({
+        "idempotencykey, idempotencyKey",
+        "idempotency_key, idempotencyKey",
+        "Idempotency-Key, idempotencyKey",
+        "idempotency.key, idempotencyKey",
+        "idempotentKey, idempotencyKey",
+        "stratagraph.batchSize, batchSize",
+        "timeout, evaluationTimeout",
+        "evaluation.timeout, evaluationTimeout",
+        "materialiseProperties, materializeProperties"
+    })
     void refusesUnknownNameAndGivesTheNearest(String name, String nearest) {
         assertThatThrownBy(() -> parseOptions(Map.of(), Map.of(name, 1)))
                 .hasMessage("INVALID_REQUEST: unknown option '%s'; the nearest is '%s'", name, nearest);
@@ -22,13 +32,25 @@ class RequestOptionsTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"Neptune#repeatMode", "aerospike.graph.parallelize", "allow-filtering", "requestId", "userAgent"})
+    @ValueSource(
+            strings = {"Neptune#repeatMode", "aerospike.graph.parallelize", "allow-filtering", "requestId", "userAgent"
+            })
     void ignoresHintsOfOtherVendorsAndOptionsOfDrivers(String name) {
         assertThat(parseOptions(Map.of(name, "x"), Map.of(name, "x"))).isEqualTo(DEFAULTS);
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"gremlin", "aliases", "bindings", "language", "session", "accept", "manageTransaction", "maintainStateAfterException"})
+    @ValueSource(
+            strings = {
+                "gremlin",
+                "aliases",
+                "bindings",
+                "language",
+                "session",
+                "accept",
+                "manageTransaction",
+                "maintainStateAfterException"
+            })
     void acceptsProtocolArgumentOnlyInTheRequest(String name) {
         assertThat(parseOptions(Map.of(name, "x"), Map.of())).isEqualTo(DEFAULTS);
         assertThatThrownBy(() -> parseOptions(Map.of(), Map.of(name, "x"))).hasMessageContaining("unknown option");
@@ -36,21 +58,28 @@ class RequestOptionsTest {
 
     @Test
     void appliesTimeoutUnderItsEarlierNameAndRoundsItUp() {
-        assertThat(parseOptions(Map.of("scriptEvaluationTimeout", 7), Map.of()).timeoutMillis()).isEqualTo(7);
-        assertThat(parseOptions(Map.of("evaluationTimeout", 0.5), Map.of()).timeoutMillis()).isOne();
-        assertThatThrownBy(() -> parseOptions(Map.of("evaluationTimeout", Double.NaN), Map.of())).hasMessageContaining("must be an integer");
+        assertThat(parseOptions(Map.of("scriptEvaluationTimeout", 7), Map.of()).timeoutMillis())
+                .isEqualTo(7);
+        assertThat(parseOptions(Map.of("evaluationTimeout", 0.5), Map.of()).timeoutMillis())
+                .isOne();
+        assertThatThrownBy(() -> parseOptions(Map.of("evaluationTimeout", Double.NaN), Map.of()))
+                .hasMessageContaining("must be an integer");
     }
 
     @Test
     void refusesTwoDifferentIdempotencyKeys() {
-        assertThat(parseOptions(Map.of("idempotencyKey", "1"), Map.of("idempotencyKey", 1)).idempotencyKey()).isEqualTo("1");
-        assertThatThrownBy(() -> parseOptions(Map.of("idempotencyKey", "a"), Map.of("idempotencyKey", "b"))).hasMessageContaining("different values of idempotencyKey");
+        assertThat(parseOptions(Map.of("idempotencyKey", "1"), Map.of("idempotencyKey", 1))
+                        .idempotencyKey())
+                .isEqualTo("1");
+        assertThatThrownBy(() -> parseOptions(Map.of("idempotencyKey", "a"), Map.of("idempotencyKey", "b")))
+                .hasMessageContaining("different values of idempotencyKey");
     }
 
     @Test
     void refusesUnknownIsolation() {
         assertThat(parseOptions(Map.of(), Map.of("isolation", "serializable"))).isEqualTo(DEFAULTS);
-        assertThatThrownBy(() -> parseOptions(Map.of(), Map.of("isolation", "none"))).hasMessageContaining("isolation must be");
+        assertThatThrownBy(() -> parseOptions(Map.of(), Map.of("isolation", "none")))
+                .hasMessageContaining("isolation must be");
     }
 
     private static RequestOptions parseOptions(Map<String, Object> arguments, Map<String, Object> queryOptions) {

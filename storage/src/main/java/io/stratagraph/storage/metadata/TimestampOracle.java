@@ -26,8 +26,8 @@ final class TimestampOracle {
 
     TimestampOracle(long reservedTimestamp, long nowNanos) {
         position = reservedTimestamp;
-startPosition = reservedTimestamp;
-lastClockNanos = nowNanos;
+        startPosition = reservedTimestamp;
+        lastClockNanos = nowNanos;
     }
 
     /** Returns a timestamp above {@code floor} and all earlier ones, or {@link #EXHAUSTED}. */

@@ -1,6 +1,7 @@
 package io.stratagraph.storage.metadata;
 
 import static org.assertj.core.api.Assertions.assertThat;
+
 import io.stratagraph.model.Timestamps;
 import java.util.SplittableRandom;
 import java.util.concurrent.TimeUnit;
@@ -29,7 +30,8 @@ class TimestampOracleTest {
         TimestampOracle oracle = new TimestampOracle(0, 0);
         oracle.issueTimestamp(Timestamps.fromMillis(1_000), Long.MAX_VALUE, 0);
 
-        assertThat(oracle.issueTimestamp(0, Long.MAX_VALUE, TimeUnit.SECONDS.toNanos(2))).isEqualTo(Timestamps.fromMillis(2_000));
+        assertThat(oracle.issueTimestamp(0, Long.MAX_VALUE, TimeUnit.SECONDS.toNanos(2)))
+                .isEqualTo(Timestamps.fromMillis(2_000));
     }
 
     @Property(seed = "1", tries = 20)

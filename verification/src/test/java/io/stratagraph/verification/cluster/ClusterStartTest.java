@@ -1,10 +1,11 @@
 package io.stratagraph.verification.cluster;
 
 import static org.assertj.core.api.Assertions.assertThat;
+
+import io.stratagraph.cli.cluster.ClusterLayout;
 import io.stratagraph.front.server.access.PasswordHash;
 import io.stratagraph.front.server.access.Role;
 import io.stratagraph.front.server.access.UserFile;
-import io.stratagraph.cli.cluster.ClusterLayout;
 import io.stratagraph.protocol.cluster.NodeRole;
 import io.stratagraph.verification.cluster.TestCluster.CommandResult;
 import java.nio.file.Path;
@@ -24,9 +25,24 @@ class ClusterStartTest {
         try (TestCluster cluster = TestCluster.start(directory, ClusterLayout.createSmall(1, 1, 1, 1, basePort))) {
             cluster.getCluster().addNode(NodeRole.FRONT);
 
-            assertThat(runStart(cluster, "--front=1", "--storage=1", "--replicas=1", "--base-port=" + basePort, "--memory-mib=1800").exitStatus()).isZero();
+            assertThat(runStart(
+                                    cluster,
+                                    "--front=1",
+                                    "--storage=1",
+                                    "--replicas=1",
+                                    "--base-port=" + basePort,
+                                    "--memory-mib=1800")
+                            .exitStatus())
+                    .isZero();
             assertThat(runStart(cluster, "--front=2").exitStatus()).isZero();
-            for (String option : List.of("--front", "--storage", "--index", "--replicas", "--index-replicas", "--partitions", "--base-port")) {
+            for (String option : List.of(
+                    "--front",
+                    "--storage",
+                    "--index",
+                    "--replicas",
+                    "--index-replicas",
+                    "--partitions",
+                    "--base-port")) {
                 assertFailure(runStart(cluster, option + "=7"), 2, option + "=7 cannot be applied");
             }
             assertFailure(runStart(cluster, usersOption), 1, "cluster stop");
@@ -35,17 +51,26 @@ class ClusterStartTest {
             cluster.getCluster().stop();
             assertFailure(runStart(cluster, "--node-option=--misspelled"), 1, "keeps its earlier options");
             assertThat(runStart(cluster, usersOption).exitStatus()).isZero();
-            assertFailure(cluster.runCommand("schema", "show"), 1, "authentication");
+            assertFailure(cluster.runCommand("schema", "show"), 1, "password is missing");
 
             cluster.getCluster().stop();
-            assertThat(runStart(cluster, "--node-option=--lanes=1", "--memory-mib=2048").exitStatus()).isZero();
-            assertFailure(cluster.runCommand("schema", "show"), 1, "authentication");
-            assertThat(cluster.getCluster().getDirectory().resolve("cluster.json")).content().contains("--lanes=1", String.valueOf(2048L << 20));
+            assertThat(runStart(cluster, "--node-option=--lanes=1", "--memory-mib=2048")
+                            .exitStatus())
+                    .isZero();
+            assertFailure(cluster.runCommand("schema", "show"), 1, "password is missing");
+            assertThat(cluster.getCluster().getDirectory().resolve("cluster.json"))
+                    .content()
+                    .contains("--lanes=1", String.valueOf(2048L << 20));
         }
     }
 
     private static CommandResult runStart(TestCluster cluster, String... options) {
-        return TestCluster.runWithoutEndpoint(Stream.concat(Stream.of("cluster", "start", "--directory=" + cluster.getCluster().getDirectory()), Stream.of(options)));
+        return TestCluster.runWithoutEndpoint(Stream.concat(
+                Stream.of(
+                        "cluster",
+                        "start",
+                        "--directory=" + cluster.getCluster().getDirectory()),
+                Stream.of(options)));
     }
 
     private static void assertFailure(CommandResult result, int expectedStatus, String expectedText) {

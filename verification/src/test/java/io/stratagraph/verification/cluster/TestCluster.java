@@ -116,8 +116,7 @@ public final class TestCluster implements AutoCloseable {
         CommandLine commandLine = Main.createCommandLine()
                 .setOut(new PrintWriter(output, true))
                 .setErr(new PrintWriter(errorOutput, true));
-        int exitStatus =
-                commandLine.execute(arguments.toArray(String[]::new));
+        int exitStatus = commandLine.execute(arguments.toArray(String[]::new));
         return new CommandResult(exitStatus, output.toString(), errorOutput.toString());
     }
 

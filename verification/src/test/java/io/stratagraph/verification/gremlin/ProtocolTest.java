@@ -1,8 +1,5 @@
 package io.stratagraph.verification.gremlin;
 
-import org.apache.tinkerpop.gremlin.process.traversal.AnonymousTraversalSource;
-import org.apache.tinkerpop.gremlin.process.traversal.P;
-import java.util.function.Function;
 import static io.stratagraph.verification.gremlin.DriverErrors.assertRefused;
 import static org.apache.tinkerpop.gremlin.process.traversal.AnonymousTraversalSource.traversal;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -19,13 +16,16 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.UUID;
+import java.util.function.Function;
 import org.apache.tinkerpop.gremlin.driver.Channelizer;
 import org.apache.tinkerpop.gremlin.driver.Client;
 import org.apache.tinkerpop.gremlin.driver.Cluster;
 import org.apache.tinkerpop.gremlin.driver.RequestOptions;
 import org.apache.tinkerpop.gremlin.driver.Result;
 import org.apache.tinkerpop.gremlin.driver.remote.DriverRemoteConnection;
+import org.apache.tinkerpop.gremlin.process.traversal.AnonymousTraversalSource;
 import org.apache.tinkerpop.gremlin.process.traversal.Bindings;
+import org.apache.tinkerpop.gremlin.process.traversal.P;
 import org.apache.tinkerpop.gremlin.process.traversal.dsl.graph.GraphTraversalSource;
 import org.apache.tinkerpop.gremlin.process.traversal.dsl.graph.__;
 import org.apache.tinkerpop.gremlin.structure.Edge;
@@ -200,7 +200,9 @@ class ProtocolTest {
 
         Cluster graphSon = buildDriver().serializer(Serializers.GRAPHSON_V3).create();
         try {
-            assertThat(write.apply(AnonymousTraversalSource.traversal().with(DriverRemoteConnection.using(graphSon, "g")))).isEqualTo(receiptId);
+            assertThat(write.apply(
+                            AnonymousTraversalSource.traversal().with(DriverRemoteConnection.using(graphSon, "g"))))
+                    .isEqualTo(receiptId);
         } finally {
             graphSon.close();
         }
@@ -209,8 +211,10 @@ class ProtocolTest {
                 + ".property('at', datetime('2025-01-01T00:00:00Z')).id()";
         assertThat(http.query(script).get(0).asText()).isEqualTo(receiptId.toString());
 
-        assertRefused(499, () -> submitScript(script.replace("19.99", "29.99"))).startsWith("INVALID_REQUEST: The idempotencyKey was already used for a different write");
-        assertRefused(499, () -> submitScript(script.replace("idempotencyKey", "idempotencykey"))).contains("the nearest is 'idempotencyKey'");
+        assertRefused(499, () -> submitScript(script.replace("19.99", "29.99")))
+                .startsWith("INVALID_REQUEST: The idempotencyKey was already used for a different write");
+        assertRefused(499, () -> submitScript(script.replace("idempotencyKey", "idempotencykey")))
+                .contains("the nearest is 'idempotencyKey'");
         assertThat(g.V().hasLabel("receipt").count().next()).isOne();
     }
 

@@ -40,13 +40,13 @@ public final class ElementSearch {
     private final TransactionGraph graph;
     private final TransactionBridge bridge;
     private final ElementCache elements;
-private final SearchRegistrar registrar;
+    private final SearchRegistrar registrar;
 
     ElementSearch(TransactionGraph graph, TransactionBridge bridge, ElementCache elements, boolean isMutating) {
         this.graph = graph;
         this.bridge = bridge;
         this.elements = elements;
-this.registrar = new SearchRegistrar(bridge, isMutating);
+        this.registrar = new SearchRegistrar(bridge, isMutating);
     }
 
     /** Returns the vertices that exist among {@code clientIds}, which may also be elements, in their order. */
@@ -85,9 +85,10 @@ this.registrar = new SearchRegistrar(bridge, isMutating);
 
     /** Returns the edges that have the labels and pass the filters of {@code conditions}. */
     public Iterator<Edge> scanEdges(VertexQuery conditions) {
-        Iterator<Edge> edges = iterateEdges(bridge.read(reader -> reader.scanEdges(conditions.labels(), conditions.filters())));
-registrar.registerEdgeSearch(conditions, edges);
-return edges;
+        Iterator<Edge> edges =
+                iterateEdges(bridge.read(reader -> reader.scanEdges(conditions.labels(), conditions.filters())));
+        registrar.registerEdgeSearch(conditions, edges);
+        return edges;
     }
 
     /**

@@ -38,7 +38,8 @@ final class SearchRegistrar {
 
     void registerEdgeSearch(VertexQuery conditions, Iterator<Edge> hits) {
         if (mayPrecedeCreation(conditions, hits) && edgeQueries.add(conditions)) {
-            bridge.enqueue(transaction -> transaction.getReader().registerEdgeSearch(conditions.labels(), conditions.filters()));
+            bridge.enqueue(transaction ->
+                    transaction.getReader().registerEdgeSearch(conditions.labels(), conditions.filters()));
         }
     }
 
@@ -51,6 +52,8 @@ final class SearchRegistrar {
     }
 
     private static boolean listsValues(VertexQuery query) {
-        return query.filters().stream().flatMap(filter -> filter.predicates().stream()).anyMatch(predicate -> predicate.operator() == Operator.WITHIN);
+        return query.filters().stream()
+                .flatMap(filter -> filter.predicates().stream())
+                .anyMatch(predicate -> predicate.operator() == Operator.WITHIN);
     }
 }

@@ -50,7 +50,11 @@ public final class TransactionGraph implements Graph {
      * @param lookupStrategies for the traversals that steps such as {@code mergeV} build internally
      * @param isMutating whether the request has a step that writes
      */
-    public TransactionGraph(TransactionBridge bridge, RandomGenerator random, TraversalStrategies lookupStrategies, boolean isMutating) {
+    public TransactionGraph(
+            TransactionBridge bridge,
+            RandomGenerator random,
+            TraversalStrategies lookupStrategies,
+            boolean isMutating) {
         this.bridge = bridge;
         this.random = random;
         this.lookupStrategies = lookupStrategies;

@@ -151,7 +151,12 @@ public final class RecordedTransaction {
     public CompletableFuture<List<VertexRecord>> upsertVertex(VertexQuery query, VertexRecord vertex) {
         return findVertices(query, null, Integer.MAX_VALUE).thenApply(matches -> {
             if (matches.isEmpty()) {
-                addRead("upsertVertex", query, matches, model -> Results.checkEqual(select(model.getVertices().stream(), query::matches, query), matches));
+                addRead(
+                        "upsertVertex",
+                        query,
+                        matches,
+                        model -> Results.checkEqual(
+                                select(model.getVertices().stream(), query::matches, query), matches));
                 addVertex(vertex);
             }
             return matches;

@@ -26,25 +26,27 @@ public final class Accounts {
     public static final String STREET = "street";
     public static final String BALANCE = "balance";
     public static final String DEVICE = "device";
-public static final String FINGERPRINT = "fingerprint";
-public static final String PAID = "paid";
+    public static final String FINGERPRINT = "fingerprint";
+    public static final String PAID = "paid";
     public static final String KNOWS = "knows";
     public static final String CREATED_AT = "created_at";
 
     public static final Schema SCHEMA = new Schema(
-            1, 6, List.of(
+            1,
+            6,
+            List.of(
                     new IndexDefinition(0, LABEL, EMAIL, IndexType.STRING, true, 0),
                     new IndexDefinition(1, LABEL, SCORE, IndexType.LONG, false, 0),
                     new IndexDefinition(2, LABEL, TAGS, IndexType.STRING, false, 0),
                     new IndexDefinition(3, LABEL, ADDRESS, IndexType.IP, false, 0),
                     new IndexDefinition(4, LABEL, STREET, IndexType.TEXT, false, 0),
-new IndexDefinition(5, DEVICE, FINGERPRINT, IndexType.LONG, false, 0)),
+                    new IndexDefinition(5, DEVICE, FINGERPRINT, IndexType.LONG, false, 0)),
             List.of(new EdgeOrder(PAID, CREATED_AT)));
 
     /** Matches every vertex of the workloads. */
-public static final VertexQuery ALL_VERTICES = new VertexQuery(List.of(LABEL, DEVICE), List.of(), true, null);
+    public static final VertexQuery ALL_VERTICES = new VertexQuery(List.of(LABEL, DEVICE), List.of(), true, null);
 
-private final RandomGenerator random;
+    private final RandomGenerator random;
     private final List<ElementId> ids;
     private long nextSerialNumber = 1;
 

@@ -1,7 +1,7 @@
 package io.stratagraph.verification.simulator.workload;
 
-import io.stratagraph.front.transaction.IdempotencyKey;
 import io.stratagraph.front.transaction.GraphTransaction;
+import io.stratagraph.front.transaction.IdempotencyKey;
 import io.stratagraph.front.transaction.TransactionManager;
 import io.stratagraph.model.StratagraphException;
 import io.stratagraph.model.codec.Codec;
@@ -108,7 +108,8 @@ public final class Clients {
                 transaction -> runAttempt(front, request, operation, style, transaction);
         String key = request.getIdempotencyKey();
         if (key != null) {
-            return manager.runWriteOnce(deadlineNanos, new IdempotencyKey(key, List.of(operation.name())), ATTEMPT_NUMBER_CODEC, body);
+            return manager.runWriteOnce(
+                    deadlineNanos, new IdempotencyKey(key, List.of(operation.name())), ATTEMPT_NUMBER_CODEC, body);
         }
         if (style == Style.INTERACTIVE) {
             return manager.begin(GraphTransaction.Mode.INTERACTIVE, deadlineNanos)

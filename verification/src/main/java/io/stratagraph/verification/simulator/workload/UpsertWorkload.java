@@ -24,16 +24,21 @@ record UpsertWorkload(Accounts accounts) implements Workload {
     }
 
     static Operation dropDevices() {
-        return Operation.write("dropDevices", transaction -> transaction.findVertices(ALL_DEVICES, null, Integer.MAX_VALUE)
-                .thenAccept(devices -> devices.forEach(device -> transaction.dropVertex(device.id()))));
+        return Operation.write(
+                "dropDevices",
+                transaction -> transaction
+                        .findVertices(ALL_DEVICES, null, Integer.MAX_VALUE)
+                        .thenAccept(devices -> devices.forEach(device -> transaction.dropVertex(device.id()))));
     }
 
     private Operation upsertDevice() {
         String key = accounts.drawFrom(List.of(Accounts.FINGERPRINT, UNINDEXED_KEY));
         Object value = accounts.drawFrom(VALUES);
         Map<String, List<PropertyValue>> properties = Map.of(key, Accounts.toValues(value));
-        VertexRecord device = new VertexRecord(ElementId.of("device" + accounts.allocateSerialNumber()), Accounts.DEVICE, properties);
-        VertexQuery query = new VertexQuery(ALL_DEVICES.labels(), List.of(PropertyFilter.of(key, Operator.EQ, value)), true, null);
+        VertexRecord device =
+                new VertexRecord(ElementId.of("device" + accounts.allocateSerialNumber()), Accounts.DEVICE, properties);
+        VertexQuery query =
+                new VertexQuery(ALL_DEVICES.labels(), List.of(PropertyFilter.of(key, Operator.EQ, value)), true, null);
         return Operation.write("upsertDevice", transaction -> transaction.upsertVertex(query, device));
     }
 }

@@ -20,7 +20,7 @@ public final class WorkloadMix {
                 new BalanceWorkload(accounts),
                 new SearchWorkload(accounts),
                 new TermWorkload(accounts),
-new UpsertWorkload(accounts),
+                new UpsertWorkload(accounts),
                 new EdgeWorkload(accounts));
         while (generators.isEmpty()) {
             for (Workload workload : workloads) {
@@ -47,14 +47,14 @@ new UpsertWorkload(accounts),
     /** Returns a read of all vertices and both halves of all edges. */
     public Operation readEverything() {
         return Operation.read(
-                        "scan",
-                        transaction -> transaction.findVertices(Accounts.ALL_VERTICES, null, Integer.MAX_VALUE))
+                        "scan", transaction -> transaction.findVertices(Accounts.ALL_VERTICES, null, Integer.MAX_VALUE))
                 .combineWith(EdgeWorkload.readAllHalves(accounts.getIds()));
     }
 
     /** Returns a write that needs every lock and releases every claim. */
     public Operation dropEverything() {
         return Operation.blindWrite(
-                "dropEverything", transaction -> accounts.getIds().forEach(transaction::dropVertex)).combineWith(UpsertWorkload.dropDevices());
+                        "dropEverything", transaction -> accounts.getIds().forEach(transaction::dropVertex))
+                .combineWith(UpsertWorkload.dropDevices());
     }
 }
