@@ -174,14 +174,14 @@ public final class GraphReader {
         if (!search.parts.isEmpty()) {
             search.parts.forEach(this::registerVertexSearch);
         } else if (reads != null && !search.usesClaims()) {
-            reads.getUpsertGuard().vertexSearches().addSearch(search.query.labels(), search.query.filters());
+            reads.getUpsertGuard().vertexSearches.addSearch(search.query.labels(), search.query.filters());
         }
     }
 
     /** Guards the creation of an edge that {@link #scanEdges} could find with these arguments. */
     public void registerEdgeSearch(List<String> labels, List<PropertyFilter> filters) {
         if (reads != null) {
-            reads.getUpsertGuard().edgeSearches().addSearch(labels, filters);
+            reads.getUpsertGuard().edgeSearches.addSearch(labels, filters);
         }
     }
 

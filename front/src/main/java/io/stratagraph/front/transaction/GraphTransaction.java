@@ -65,6 +65,7 @@ public final class GraphTransaction {
     /** Adds {@code vertex}, whose id comes from {@link ElementIds} if {@code isIdGenerated}. */
     public void addVertex(VertexRecord vertex, boolean isIdGenerated) {
         getWriteState().writes().addVertex(vertex, isIdGenerated);
+        getWriteState().reads().guardCreation(vertex);
     }
 
     /**

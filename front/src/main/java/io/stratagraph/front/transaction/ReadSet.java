@@ -6,6 +6,7 @@ import io.stratagraph.model.graph.Direction;
 import io.stratagraph.model.graph.EdgeKey;
 import io.stratagraph.model.graph.Mutation;
 import io.stratagraph.model.graph.ReadCondition;
+import io.stratagraph.model.graph.VertexRecord;
 import io.stratagraph.model.query.AdjacencyQuery;
 import io.stratagraph.model.query.PropertyFilter;
 import io.stratagraph.model.query.VertexQuery;
@@ -72,15 +73,22 @@ final class ReadSet {
 
     UpsertGuard getUpsertGuard() {
         if (upsertGuard == null) {
-            upsertGuard = new UpsertGuard();
+            upsertGuard = new UpsertGuard(this::addCondition);
         }
         return upsertGuard;
+    }
+
+    /** Adds the conditions that the {@link UpsertGuard} requires for {@code vertex}, which the transaction creates. */
+    void guardCreation(VertexRecord vertex) {
+        if (upsertGuard != null) {
+            upsertGuard.claimVertex(vertex.label(), vertex.properties());
+        }
     }
 
     /** Adds the conditions of the {@link UpsertGuard}, and appends its mutations. */
     void planUpsertClaims(List<Mutation> mutations) {
         if (upsertGuard != null) {
-            upsertGuard.planClaims(writes, this::addCondition, mutations);
+            upsertGuard.planClaims(writes, mutations);
         }
     }
 

@@ -7,6 +7,7 @@ import io.stratagraph.model.graph.PropertyValue;
 import io.stratagraph.model.graph.ReadCondition;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
@@ -19,29 +20,34 @@ import java.util.stream.Stream;
  * removal has a version in the change log of every replica. A transaction with an older snapshot therefore fails
  * validation even after the locks are released, and its next attempt finds the element.
  */
-record UpsertGuard(MatchIndex vertexSearches, MatchIndex edgeSearches) {
-    UpsertGuard() {
-        this(new MatchIndex("vertex"), new MatchIndex("edge"));
+final class UpsertGuard {
+    final MatchIndex vertexSearches = new MatchIndex("vertex");
+    final MatchIndex edgeSearches = new MatchIndex("edge");
+
+    private final Consumer<ReadCondition> conditions;
+    private final Set<ClaimKey> claims = new LinkedHashSet<>();
+
+    /** {@code conditions} receives the read condition of each claim. */
+    UpsertGuard(Consumer<ReadCondition> conditions) {
+        this.conditions = conditions;
     }
 
-    /** Adds the conditions and mutations that the elements created in {@code writes} require. */
-    void planClaims(WriteSet writes, Consumer<ReadCondition> conditions, List<Mutation> mutations) {
-        Set<ClaimKey> plannedKeys = new LinkedHashSet<>();
-        Consumer<ClaimKey> sink = key -> {
-            if (plannedKeys.add(key)) {
-                conditions.accept(new ReadCondition.Claim(key));
-                mutations.add(new Mutation.RemoveClaim(key));
-            }
-        };
+    /** Claims the matches of a new vertex, also if the transaction changes or drops it later. */
+    void claimVertex(String label, Map<String, List<PropertyValue>> properties) {
+        vertexSearches.collectClaims(
+                label,
+                properties.keySet(),
+                key -> properties.getOrDefault(key, List.of()).stream()
+                        .map(PropertyValue::value)
+                        .toList(),
+                this::addClaim);
+    }
+
+    /** Claims the matches of the created elements in their final state, and appends the mutation of every claim. */
+    void planClaims(WriteSet writes, List<Mutation> mutations) {
         for (VertexChange change : writes.getVertexChanges()) {
             if (change.createdLabel != null) {
-                vertexSearches.collectClaims(
-                        change.createdLabel,
-                        change.properties.keySet(),
-                        key -> change.properties.getOrDefault(key, List.of()).stream()
-                                .map(PropertyValue::value)
-                                .toList(),
-                        sink);
+                claimVertex(change.createdLabel, change.properties);
             }
         }
         for (EdgeChange change : writes.getEdgeChanges()) {
@@ -51,8 +57,14 @@ record UpsertGuard(MatchIndex vertexSearches, MatchIndex edgeSearches) {
                         edge.key().label(),
                         edge.properties().keySet(),
                         key -> Stream.ofNullable(edge.properties().get(key)).toList(),
-                        sink);
+                        this::addClaim);
             }
         }
+        claims.forEach(claim -> mutations.add(new Mutation.RemoveClaim(claim)));
+    }
+
+    private void addClaim(ClaimKey claim) {
+        claims.add(claim);
+        conditions.accept(new ReadCondition.Claim(claim));
     }
 }
