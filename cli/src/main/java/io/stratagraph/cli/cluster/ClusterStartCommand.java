@@ -1,6 +1,5 @@
 package io.stratagraph.cli.cluster;
 
-
 import io.stratagraph.cli.CommandException;
 import io.stratagraph.cli.CredentialOptions;
 import io.stratagraph.cli.OutputOptions;
@@ -84,9 +83,11 @@ final class ClusterStartCommand implements Callable<Integer> {
     public Integer call() throws IOException, InterruptedException {
         SchemaSpec schema = schemaFile == null ? null : SchemaFile.read(schemaFile);
         if (memoryMebibytes < 0) {
-throw new ParameterException(command.commandLine(), "--memory-mib=%d must not be negative".formatted(memoryMebibytes));
-}
-        LocalCluster cluster = nodeName != null || LocalCluster.exists(directory) ? restartCluster() : startNewCluster();
+            throw new ParameterException(
+                    command.commandLine(), "--memory-mib=%d must not be negative".formatted(memoryMebibytes));
+        }
+        LocalCluster cluster =
+                nodeName != null || LocalCluster.exists(directory) ? restartCluster() : startNewCluster();
         if (schema != null) {
             createSchemaClient(cluster).apply(schema, ApplyOptions.KEEP_EXISTING, output::printProgress);
         } else if (!credentials.toArguments().isEmpty()) {
@@ -107,7 +108,7 @@ throw new ParameterException(command.commandLine(), "--memory-mib=%d must not be
                 .limit(1)
                 .map(credentials::createClient)
                 .forEach(RecoveryClient::checkNoDecisionNeeded));
-}
+    }
 
     private SchemaClient createSchemaClient(LocalCluster cluster) {
         return new SchemaClient(credentials.createClient(cluster.findRunningFront("")));
@@ -115,7 +116,7 @@ throw new ParameterException(command.commandLine(), "--memory-mib=%d must not be
 
     private LocalCluster restartCluster() throws IOException, InterruptedException {
         LocalCluster cluster = openCluster();
-ClusterFile stored = ClusterFile.read(directory);
+        ClusterFile stored = ClusterFile.read(directory);
         CreationOptions.checkUnchanged(command.commandLine(), stored);
         NodeSettings settings = stored.toSettings().mergeArguments(nodeArguments);
         if (command.commandLine().getParseResult().hasMatchedOption("--memory-mib")) {

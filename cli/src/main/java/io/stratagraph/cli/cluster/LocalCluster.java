@@ -33,10 +33,10 @@ public final class LocalCluster implements AutoCloseable {
     }
 
     private interface FileUpdate {
-ClusterFile apply(ClusterFile cluster) throws IOException;
-}
+        ClusterFile apply(ClusterFile cluster) throws IOException;
+    }
 
-private final Path directory;
+    private final Path directory;
     private Runnable stallCheck = () -> {};
 
     private LocalCluster(Path directory) {
@@ -126,7 +126,8 @@ private final Path directory;
         updateFile(cluster -> {
             if (cluster.nodes().stream().anyMatch(node -> node.findProcess().isPresent())) {
                 throw new CommandException(
-                        "--node-option and --memory-mib cannot change while nodes are running; first run: cluster stop --directory " + directory);
+                        "--node-option and --memory-mib cannot change while nodes are running; first run: cluster stop --directory "
+                                + directory);
             }
             return cluster.withSettings(settings);
         });
@@ -247,8 +248,8 @@ private final Path directory;
                     directory.resolve("cluster.lock"), StandardOpenOption.CREATE, StandardOpenOption.WRITE)) {
                 lockFile.lock();
                 ClusterFile updated = update.apply(ClusterFile.read(directory));
-updated.write(directory);
-return updated;
+                updated.write(directory);
+                return updated;
             }
         }
     }

@@ -45,6 +45,7 @@ final class BytecodeNormalizer {
             Set.of("withBulk", "withPath", "withSack", "withSideEffect", "withoutStrategies");
 
     private Map<String, Object> options = Map.of();
+    private boolean hasWithSource;
     private int stepCount;
     private boolean mutating;
     private boolean hasRegex;
@@ -55,6 +56,10 @@ final class BytecodeNormalizer {
 
     boolean hasRegex() {
         return hasRegex;
+    }
+
+    boolean hasWithSource() {
+        return hasWithSource;
     }
 
     Map<String, Object> getOptions() {
@@ -77,6 +82,7 @@ final class BytecodeNormalizer {
         if (operator.equals("withStrategies")) {
             addStrategies(target, arguments);
         } else if (operator.equals("with") && arguments.length > 0 && arguments.length <= 2) {
+            hasWithSource = true;
             setOption(String.valueOf(arguments[0]), arguments.length == 2 ? arguments[1] : true);
         } else if (PLAIN_SOURCES.contains(operator)) {
             target.addSource(operator, arguments);

@@ -92,6 +92,14 @@ public final class Query {
         return normalizer.getOptions();
     }
 
+    /**
+     * Returns whether {@link #getOptions} may hold the application's own names: TinkerPop lets an {@code OptionsStrategy}
+     * carry any, and ignoring one changes no data in a read.
+     */
+    public boolean allowsCustomOptions() {
+        return !isMutating() && !normalizer.hasWithSource();
+    }
+
     public boolean beginsTransaction() {
         return beginsTransaction;
     }

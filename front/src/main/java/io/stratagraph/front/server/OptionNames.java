@@ -20,6 +20,7 @@ final class OptionNames {
     static final String SCRIPT_TIMEOUT = "scriptEvaluationTimeout";
 
     private static final int MAX_COMPARED_LENGTH = 100;
+    private static final int MAX_MISSPELLING_DISTANCE = 4;
 
     private static final List<String> OPTIONS = List.of(
             Tokens.ARGS_BATCH_SIZE,
@@ -57,40 +58,46 @@ final class OptionNames {
 
     private OptionNames() {}
 
-    /** Checks the names that {@code g.with()} set. */
-    static void checkOptions(Set<String> names) {
-        checkNames("option", names, OPTIONS);
+    /** Checks the names that {@code g.with()} set. With {@code allowsCustom}, refuses only those that resemble an option. */
+    static void checkOptions(Set<String> names, boolean allowsCustom) {
+        checkNames("option", names, OPTIONS, allowsCustom);
     }
 
     /** Checks the arguments of a WebSocket message or the members of an HTTP body. */
     static void checkArguments(Set<?> names) {
-        checkNames("request argument", names, ARGUMENTS);
+        checkNames("request argument", names, ARGUMENTS, false);
     }
 
-    private static void checkNames(String kind, Set<?> names, List<String> knownNames) {
+    private static void checkNames(String kind, Set<?> names, List<String> knownNames, boolean allowsCustom) {
         for (Object name : names) {
             if (!knownNames.contains(String.valueOf(name))) {
-                checkUnknownName(kind, StringUtils.abbreviate(String.valueOf(name), MAX_COMPARED_LENGTH), knownNames);
+                checkUnknownName(
+                        kind,
+                        StringUtils.abbreviate(String.valueOf(name), MAX_COMPARED_LENGTH),
+                        knownNames,
+                        allowsCustom);
             }
         }
     }
 
-    private static void checkUnknownName(String kind, String name, List<String> knownNames) {
+    private static void checkUnknownName(String kind, String name, List<String> knownNames, boolean allowsCustom) {
         String letters = StringUtils.replaceChars(name, "#.:~-_", "").toLowerCase(Locale.ROOT);
-        if (VENDOR_HINT.matcher(name).matches()
-                && !OWN_NAME.matcher(name).find()
-                && knownNames.stream().noneMatch(letters::equalsIgnoreCase)) {
-            return;
-        }
+
         String nearest = knownNames.stream()
-                .min(Comparator.comparingInt(known -> measureDistance(letters, known.toLowerCase(Locale.ROOT))))
+                .min(Comparator.comparingInt(known -> measureDistance(letters, known)))
                 .orElseThrow();
-        throw StratagraphException.invalidRequest(
-                "unknown %s '%s'; the nearest is '%s'".formatted(kind, name, nearest));
+        boolean isForeign = VENDOR_HINT.matcher(name).matches()
+                ? !letters.equalsIgnoreCase(nearest)
+                : allowsCustom && measureDistance(letters, nearest) > MAX_MISSPELLING_DISTANCE;
+        if (!isForeign || OWN_NAME.matcher(name).find()) {
+            throw StratagraphException.invalidRequest(
+                    "unknown %s '%s'; the nearest is '%s'".formatted(kind, name, nearest));
+        }
     }
 
     /** A name that is part of the other, as {@code timeout} is, counts as equal. */
-    private static int measureDistance(String name, String known) {
+    private static int measureDistance(String name, String knownName) {
+        String known = knownName.toLowerCase(Locale.ROOT);
         return known.contains(name) || name.contains(known)
                 ? 0
                 : LevenshteinDistance.getDefaultInstance().apply(name, known);

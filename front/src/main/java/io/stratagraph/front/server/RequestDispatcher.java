@@ -116,8 +116,8 @@ public final class RequestDispatcher {
                 sendError(responder, ClientError.missingRole(role, Role.WRITE));
                 return null;
             }
-            RequestOptions options =
-                    RequestOptions.parse(message.arguments(), query.getOptions(), defaultTimeoutMillis);
+            RequestOptions options = RequestOptions.parse(
+                    message.arguments(), query.getOptions(), query.allowsCustomOptions(), defaultTimeoutMillis);
             long deadlineNanos = startNanos + TimeUnit.MILLISECONDS.toNanos(options.timeoutMillis());
             return new QueryRequest(query, options, deadlineNanos, connection, responder);
         } catch (StratagraphException e) {

@@ -3,6 +3,7 @@ package io.stratagraph.front.query;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.ByteBuffer;
+import java.time.Instant;
 import java.util.Date;
 import java.util.List;
 import java.util.Map;
@@ -55,7 +56,7 @@ class QueryDigestTest {
         List<String> expected = Query.fromBytecode(EmptyGraph.instance()
                         .traversal()
                         .V()
-                        .has("at", P.gt(new Date(0)))
+                        .has("at", P.gt(Date.from(Instant.EPOCH)))
                         .property("data", ByteBuffer.wrap(new byte[] {1}))
                         .asAdmin()
                         .getBytecode())

@@ -76,6 +76,14 @@ class RequestOptionsTest {
     }
 
     @Test
+    void refusesOnlyMisspellingsWhereCustomOptionsAreAllowed() {
+        assertThat(RequestOptions.parse(Map.of(), Map.of("tenant", 1), true, 30_000))
+                .isEqualTo(DEFAULTS);
+        assertThatThrownBy(() -> RequestOptions.parse(Map.of(), Map.of("evaluationTimout", 1), true, 30_000))
+                .hasMessageContaining("the nearest is 'evaluationTimeout'");
+    }
+
+    @Test
     void refusesUnknownIsolation() {
         assertThat(parseOptions(Map.of(), Map.of("isolation", "serializable"))).isEqualTo(DEFAULTS);
         assertThatThrownBy(() -> parseOptions(Map.of(), Map.of("isolation", "none")))
@@ -83,6 +91,6 @@ class RequestOptionsTest {
     }
 
     private static RequestOptions parseOptions(Map<String, Object> arguments, Map<String, Object> queryOptions) {
-        return RequestOptions.parse(arguments, queryOptions, 30_000);
+        return RequestOptions.parse(arguments, queryOptions, false, 30_000);
     }
 }
