@@ -1,12 +1,9 @@
 package io.stratagraph.front.plan;
 
-import io.stratagraph.model.value.GremlinValues;
+import io.stratagraph.front.query.CountPredicates;
 import java.util.List;
 import org.apache.tinkerpop.gremlin.process.traversal.Bytecode;
 import org.apache.tinkerpop.gremlin.process.traversal.Bytecode.Instruction;
-import org.apache.tinkerpop.gremlin.process.traversal.Compare;
-import org.apache.tinkerpop.gremlin.process.traversal.P;
-import org.jspecify.annotations.Nullable;
 
 /** Lets a test of a degree, such as {@code where(inE().count().is(lt(100)))}, stop counting at a supernode. */
 final class CountLimits {
@@ -26,30 +23,20 @@ final class CountLimits {
                 || steps.get(countIndex).getArguments().length > 0) {
             return condition;
         }
-        Long operand = findComparedInteger(steps.getLast());
-        if (operand == null || operand < 0 || operand >= Integer.MAX_VALUE) {
+        Instruction test = steps.getLast();
+        Long limit = test.getOperator().equals("is") && test.getArguments().length == 1
+                ? CountPredicates.findCountLimit(test.getArguments()[0])
+                : null;
+        if (limit == null) {
             return condition;
         }
         Bytecode limited = new Bytecode();
         for (int index = 0; index < steps.size(); index++) {
             if (index == countIndex) {
-                limited.addStep("limit", operand + 1);
+                limited.addStep("limit", limit);
             }
             limited.addStep(steps.get(index).getOperator(), steps.get(index).getArguments());
         }
         return limited;
-    }
-
-    private static @Nullable Long findComparedInteger(Instruction step) {
-        if (!step.getOperator().equals("is") || step.getArguments().length != 1) {
-            return null;
-        }
-        Object operand = step.getArguments()[0];
-        if (operand instanceof P<?> predicate
-                && predicate.getClass() == P.class
-                && (Object) predicate.getBiPredicate() instanceof Compare) {
-            operand = predicate.getValue();
-        }
-        return GremlinValues.isIntegral(operand) ? StepCursor.toLong(operand) : null;
     }
 }

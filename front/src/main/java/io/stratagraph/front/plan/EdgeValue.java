@@ -1,11 +1,12 @@
 package io.stratagraph.front.plan;
 
+import io.stratagraph.front.query.TieBreaker;
 import io.stratagraph.model.graph.Direction;
 import io.stratagraph.model.graph.EdgeRecord;
 import org.jspecify.annotations.Nullable;
 
 /** An edge as the value of a row. Equal by key. */
-final class EdgeValue {
+final class EdgeValue implements TieBreaker.SortableEdge {
     /** Has every property that a later step reads. */
     final EdgeRecord record;
 
@@ -15,6 +16,11 @@ final class EdgeValue {
     EdgeValue(EdgeRecord record, Direction otherEnd) {
         this.record = record;
         this.otherEnd = otherEnd;
+    }
+
+    @Override
+    public EdgeRecord getRecord() {
+        return record;
     }
 
     @Override

@@ -44,7 +44,10 @@ final class GraphStepCompiler {
         ElementFilter filter = ElementFilter.parse(steps);
         Collection<?> arguments = StepCursor.unrollArguments(step.getArguments());
         if (step.getArguments().length == 0 && filter.idTests.isEmpty()) {
-            stages.add(VertexSteps.createSearch(filter, steps.peekKeys(KeyDemand.NONE), steps.peekTopRows()));
+            StepCursor.TopRows topRows = steps.peekTopRows();
+            declineUnless(
+                    topRows == null || steps.peekArguments(1)[0] instanceof String, "A search sorts by a first value");
+            stages.add(VertexSteps.createSearch(filter, steps.peekKeys(KeyDemand.NONE), topRows));
             return;
         }
         if (step.getArguments().length == 0) {

@@ -2,6 +2,7 @@ package io.stratagraph.front.plan;
 
 import static io.stratagraph.front.plan.DeclinedException.declineUnless;
 
+import io.stratagraph.front.query.TieBreaker;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -32,14 +33,7 @@ final class ModulatorCompiler {
         }
         Object[] arguments = steps.peekName().equals("by") ? steps.next().getArguments() : new Object[0];
         if (arguments.length == 1 && arguments[0] instanceof Bytecode child) {
-            List<Instruction> childSteps = child.getStepInstructions();
-            if (childSteps.size() != 2
-                    || !startsWithOneKey(child)
-                    || !childSteps.getLast().getOperator().equals("fold")) {
-                return new Grouping(keyModulator, compileReduction(child));
-            }
-            StepCursor.requireNoArguments(childSteps.getLast());
-            arguments = childSteps.getFirst().getArguments();
+            return new Grouping(keyModulator, compileReduction(child));
         }
         List<Stage> stages = new ArrayList<>(compileModulator(arguments).stages());
         stages.add(Reduction.FOLD);
@@ -68,14 +62,17 @@ final class ModulatorCompiler {
         List<Order> orders = new ArrayList<>();
         for (Instruction by = steps.nextIf("by"); by != null; by = steps.nextIf("by")) {
             Object[] arguments = by.getArguments();
+            if (arguments.length == 1 && arguments[0] instanceof TieBreaker tieBreaker) {
+                return new Sort(modulators, orders, tieBreaker);
+            }
             Order order = arguments.length > 0 && arguments[arguments.length - 1] instanceof Order last ? last : null;
             declineUnless(order != Order.shuffle, "The order is random");
             modulators.add(compileModulator(Arrays.copyOf(arguments, arguments.length - (order == null ? 0 : 1))));
             orders.add(order == null ? Order.asc : order);
         }
         return modulators.isEmpty()
-                ? new Sort(List.of(Pipeline.IDENTITY), List.of(Order.asc))
-                : new Sort(modulators, orders);
+                ? new Sort(List.of(Pipeline.IDENTITY), List.of(Order.asc), null)
+                : new Sort(modulators, orders, null);
     }
 
     /** Consumes at most {@code maxCount} {@code by} steps. Without any, the modulator is the identity. */
@@ -96,18 +93,8 @@ final class ModulatorCompiler {
             case T.id -> ID;
             case T.label -> LABEL;
             case String key -> new Pipeline(List.of(PropertySteps.createValues(List.of(StepCursor.toKey(key)), true)));
-            case Bytecode child
-            when child.getStepInstructions().size() == 1 && startsWithOneKey(child) ->
-                compileModulator(child.getStepInstructions().getFirst().getArguments());
+
             case null, default -> compiler.compileReadingChild(arguments[0], 1);
         };
-    }
-
-    /** TinkerPop rewrites a modulator's {@code values(key)} to {@code by(key)}, which rejects a multi-property. */
-    private static boolean startsWithOneKey(Bytecode child) {
-        Instruction first = child.getStepInstructions().getFirst();
-        return first.getOperator().equals("values")
-                && first.getArguments().length == 1
-                && first.getArguments()[0] instanceof String;
     }
 }

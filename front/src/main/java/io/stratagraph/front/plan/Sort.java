@@ -1,12 +1,17 @@
 package io.stratagraph.front.plan;
 
+import io.stratagraph.front.query.TieBreaker;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.apache.tinkerpop.gremlin.process.traversal.Order;
+import org.jspecify.annotations.Nullable;
 
 /** {@code order().by()}: a stable sort that drops the rows for which a modulator has no result. */
-record Sort(List<Pipeline> modulators, List<Order> orders) implements Barrier {
+record Sort(
+        List<Pipeline> modulators,
+        List<Order> orders,
+        @Nullable TieBreaker tieBreaker) implements Barrier {
     @Override
     public CompletableFuture<List<Row>> apply(QueryContext context, List<Row> rows, int groupCount) {
         return ChildSteps.evaluateColumns(context, modulators, rows).thenApply(columns -> {
@@ -16,7 +21,13 @@ record Sort(List<Pipeline> modulators, List<Order> orders) implements Barrier {
                     indexes.add(index);
                 }
             }
-            indexes.sort((left, right) -> compareKeys(columns, left, right));
+            indexes.sort((left, right) -> {
+                int comparison = compareKeys(columns, left, right);
+                return comparison != 0 || tieBreaker == null
+                        ? comparison
+                        : tieBreaker.compare(
+                                rows.get(left).value(), rows.get(right).value());
+            });
             List<Row> output = new ArrayList<>(indexes.size());
             for (int index : indexes) {
                 output.add(rows.get(index));

@@ -3,6 +3,7 @@ package io.stratagraph.front.plan;
 import static io.stratagraph.front.plan.DeclinedException.castOrDecline;
 import static io.stratagraph.front.plan.DeclinedException.declineUnless;
 
+import io.stratagraph.front.query.TieBreaker;
 import io.stratagraph.model.ElementId;
 import io.stratagraph.model.query.PropertyOrder;
 import io.stratagraph.model.value.GremlinValues;
@@ -12,7 +13,6 @@ import java.util.Collection;
 import java.util.List;
 import org.apache.tinkerpop.gremlin.process.traversal.Bytecode;
 import org.apache.tinkerpop.gremlin.process.traversal.Bytecode.Instruction;
-import org.apache.tinkerpop.gremlin.process.traversal.Order;
 import org.apache.tinkerpop.gremlin.structure.Vertex;
 import org.jspecify.annotations.Nullable;
 
@@ -80,17 +80,17 @@ final class StepCursor {
     /** Returns the sort by one property key that the remaining steps begin with, if a limit follows it. */
     @Nullable
     TopRows peekTopRows() {
-        Object[] modulator = peekArguments(1);
+
         if (!peekName(0).equals("order")
                 || peekArguments(0).length > 0
                 || !peekName(1).equals("by")
-                || modulator.length == 0
-                || !(modulator[0] instanceof String key)) {
+                || peekArguments(2).length != 1
+                || !(peekArguments(2)[0] instanceof TieBreaker tieBreaker)
+                || tieBreaker.order().key().isEmpty()) {
             return null;
         }
-        long limit = peekLimit(2);
-        boolean isDescending = modulator.length > 1 && modulator[1] == Order.desc;
-        return limit == Operator.UNBOUNDED ? null : new TopRows(new PropertyOrder(key, isDescending), limit);
+        long limit = peekLimit(3);
+        return limit == Operator.UNBOUNDED ? null : new TopRows(tieBreaker.order(), limit);
     }
 
     /**
@@ -104,7 +104,11 @@ final class StepCursor {
             KeyDemand demand = switch (peekName(offset)) {
                 case "limit", "range", "skip", "dedup", "order", "identity" -> null;
                 case "by" ->
-                    arguments.length > 0 && arguments[0] instanceof String key && sortKeys.add(key) ? null : unknown;
+                    arguments.length > 0
+                                    && (arguments[0] instanceof TieBreaker
+                                            || (arguments[0] instanceof String key && sortKeys.add(key)))
+                            ? null
+                            : unknown;
                 case "values", "valueMap", "elementMap" -> KeyDemand.ofArguments(selectStrings(arguments));
                 case "label" -> KeyDemand.LABEL;
                 case "id", "count", "inV", "outV", "otherV", "bothV", "discard" -> KeyDemand.NONE;

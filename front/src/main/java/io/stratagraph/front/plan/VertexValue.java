@@ -1,12 +1,13 @@
 package io.stratagraph.front.plan;
 
+import io.stratagraph.front.query.TieBreaker;
 import io.stratagraph.model.ElementId;
 import io.stratagraph.model.graph.VertexRecord;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** A vertex as the value of a row: its id and, once a step has read it, a record. Equal by id. */
-final class VertexValue {
+final class VertexValue implements TieBreaker.SortableVertex {
     final ElementId id;
     private @Nullable VertexRecord record;
 
@@ -15,6 +16,11 @@ final class VertexValue {
 
     VertexValue(ElementId id) {
         this.id = id;
+    }
+
+    @Override
+    public ElementId getId() {
+        return id;
     }
 
     void setRecord(VertexRecord newRecord, @Nullable List<String> keys) {

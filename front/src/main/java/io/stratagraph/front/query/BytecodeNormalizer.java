@@ -17,11 +17,13 @@ import org.apache.commons.configuration2.Configuration;
 import org.apache.tinkerpop.gremlin.process.traversal.Bytecode;
 import org.apache.tinkerpop.gremlin.process.traversal.NotP;
 import org.apache.tinkerpop.gremlin.process.traversal.P;
+import org.apache.tinkerpop.gremlin.process.traversal.TraversalStrategy;
 import org.apache.tinkerpop.gremlin.process.traversal.dsl.graph.GraphTraversal;
 import org.apache.tinkerpop.gremlin.process.traversal.lambda.CardinalityValueTraversal;
 import org.apache.tinkerpop.gremlin.process.traversal.step.util.BulkSet;
 import org.apache.tinkerpop.gremlin.process.traversal.strategy.TraversalStrategyProxy;
 import org.apache.tinkerpop.gremlin.process.traversal.strategy.decoration.OptionsStrategy;
+import org.apache.tinkerpop.gremlin.process.traversal.strategy.optimization.ProductiveByStrategy;
 import org.apache.tinkerpop.gremlin.process.traversal.util.ConnectiveP;
 import org.apache.tinkerpop.gremlin.util.function.Lambda;
 import org.jspecify.annotations.Nullable;
@@ -37,6 +39,8 @@ final class BytecodeNormalizer {
         MUTATING,
         /** Has a form that only TinkerPop 3.7 accepts. */
         LEGACY,
+        SORT,
+        VALUE_MAP,
         UNSUPPORTED
     }
 
@@ -49,6 +53,7 @@ final class BytecodeNormalizer {
     private int stepCount;
     private boolean mutating;
     private boolean hasRegex;
+    private boolean hasSort;
 
     boolean isMutating() {
         return mutating;
@@ -73,7 +78,11 @@ final class BytecodeNormalizer {
             sources.clear();
             original.forEach(source -> addSource(bytecode, source.getOperator(), source.getArguments()));
         }
-        return normalizeSteps(bytecode, 0);
+        Bytecode normalized = normalizeSteps(bytecode, 0);
+        if (hasSort) {
+            TieBreakerInserter.insertInto(normalized);
+        }
+        return normalized;
     }
 
     private void addSource(Bytecode target, String operator, Object[] arguments) {
@@ -99,10 +108,16 @@ final class BytecodeNormalizer {
             if (strategy.getStrategyClass() == OptionsStrategy.class) {
                 Configuration configuration = strategy.getConfiguration();
                 configuration.getKeys().forEachRemaining(key -> setOption(key, configuration.getProperty(key)));
-            } else {
+            } else if (!isOptimizationHint(strategy.getStrategyClass())) {
                 target.addSource("withStrategies", strategy);
             }
         }
+    }
+
+    /** The server selects the optimizations, because several of TinkerPop's change results. One does so on purpose. */
+    static boolean isOptimizationHint(Class<?> strategyClass) {
+        return TraversalStrategy.OptimizationStrategy.class.isAssignableFrom(strategyClass)
+                && strategyClass != ProductiveByStrategy.class;
     }
 
     private void setOption(String key, Object value) {
@@ -114,12 +129,15 @@ final class BytecodeNormalizer {
 
     private Bytecode normalizeSteps(Bytecode bytecode, int depth) {
         boolean hasLegacyStep = false;
+        boolean hasValueMap = false;
         for (Bytecode.Instruction step : bytecode.getStepInstructions()) {
             countStep();
             normalizeArguments(step.getArguments(), depth);
             switch (STEP_KINDS.get(step.getOperator())) {
                 case READING -> {}
                 case MUTATING -> mutating = true;
+                case SORT -> hasSort = true;
+                case VALUE_MAP -> hasValueMap = true;
                 case LEGACY -> hasLegacyStep |= LegacySteps.isLegacy(step);
                 case UNSUPPORTED ->
                     throw StratagraphException.invalidRequest(step.getOperator()
@@ -127,7 +145,21 @@ final class BytecodeNormalizer {
                 case null -> throw StratagraphException.invalidRequest("unknown step " + step.getOperator() + "()");
             }
         }
+        if (hasValueMap) {
+            bytecode.getStepInstructions().replaceAll(BytecodeNormalizer::removeFalseTokenFlag);
+        }
         return hasLegacyStep ? LegacySteps.rewrite(bytecode) : bytecode;
+    }
+
+    /** TinkerPop's {@code valueMap(includeTokens, keys)} includes the id and label whatever the flag is. */
+    private static Bytecode.Instruction removeFalseTokenFlag(Bytecode.Instruction step) {
+        Object[] arguments = step.getArguments();
+        if (!step.getOperator().equals("valueMap") || arguments.length == 0 || !Boolean.FALSE.equals(arguments[0])) {
+            return step;
+        }
+        Bytecode replacement = new Bytecode();
+        replacement.addStep("valueMap", Arrays.copyOfRange(arguments, 1, arguments.length));
+        return replacement.getStepInstructions().getFirst();
     }
 
     private void countStep() {
@@ -232,11 +264,12 @@ final class BytecodeNormalizer {
                 kinds.put(method.getName(), StepKind.READING);
             }
         }
-        List.of("addV", "addE", "mergeV", "mergeE", "property", "drop")
-                .forEach(name -> kinds.put(name, StepKind.MUTATING));
+        Statement.MUTATING_STEPS.forEach(name -> kinds.put(name, StepKind.MUTATING));
         List.of("none", "store", "aggregate", "has").forEach(name -> kinds.put(name, StepKind.LEGACY));
         List.of("io", "read", "write", "program", "pageRank", "peerPressure", "connectedComponent", "shortestPath")
                 .forEach(name -> kinds.put(name, StepKind.UNSUPPORTED));
+        kinds.put("order", StepKind.SORT);
+        kinds.put("valueMap", StepKind.VALUE_MAP);
         return kinds;
     }
 }

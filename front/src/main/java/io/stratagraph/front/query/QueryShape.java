@@ -22,8 +22,11 @@ final class QueryShape {
 
     private static void appendSteps(StringBuilder text, Bytecode bytecode) {
         for (Bytecode.Instruction step : bytecode.getStepInstructions()) {
-            text.append('.').append(step.getOperator()).append('(');
             Object[] arguments = step.getArguments();
+            if (arguments.length == 1 && arguments[0] instanceof TieBreaker) {
+                continue;
+            }
+            text.append('.').append(step.getOperator()).append('(');
             for (int index = 0; index < arguments.length && text.length() <= MAX_LENGTH; index++) {
                 text.append(index == 0 ? "" : ",");
                 appendArgument(text, arguments[index]);

@@ -1,7 +1,6 @@
 package io.stratagraph.front.search;
 
 import io.stratagraph.front.search.CandidateSource.Order;
-import io.stratagraph.model.StratagraphException;
 import io.stratagraph.model.graph.VertexRecord;
 import io.stratagraph.model.query.PropertyOrder;
 import java.util.ArrayDeque;
@@ -120,22 +119,12 @@ public final class SearchCursor {
         acceptedCount += vertices.size();
         PropertyOrder order = plan.getOrder();
         if (order != null) {
-            vertices.removeIf(vertex -> !hasOrderValue(vertex, order.key()));
+            vertices.removeIf(vertex -> vertex.getValues(order.key()).isEmpty());
             if (needsSort) {
                 vertices.sort(order.createVertexComparator());
             }
         }
         results.addAll(vertices);
-    }
-
-    /** Throws for several values, as {@code order().by(key)} does. */
-    private static boolean hasOrderValue(VertexRecord vertex, String key) {
-        int valueCount = vertex.getValues(key).size();
-        if (valueCount > 1) {
-            throw StratagraphException.invalidRequest(
-                    "Multiple properties exist for the provided key, use Vertex.properties(%s)".formatted(key));
-        }
-        return valueCount == 1;
     }
 
     private Order getPlanOrder() {

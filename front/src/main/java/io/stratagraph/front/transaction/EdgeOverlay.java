@@ -6,9 +6,7 @@ import io.stratagraph.model.query.AdjacencyQuery;
 import io.stratagraph.model.query.PropertyOrder;
 import io.stratagraph.runtime.Futures;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.List;
-import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 
@@ -75,7 +73,7 @@ final class EdgeOverlay {
     private static CompletableFuture<Page<EdgeRecord>> mergePages(
             Page<EdgeRecord> stored, List<EdgeRecord> ownEdges, AdjacencyQuery query) {
         PropertyOrder order = query.order();
-        Page<EdgeRecord> merged = stored.mergeItems(ownEdges, order == null ? null : createComparator(order));
+        Page<EdgeRecord> merged = stored.mergeItems(ownEdges, order == null ? null : order.createEdgeComparator());
         return query.limit() == AdjacencyQuery.NO_LIMIT
                 ? CompletableFuture.completedFuture(merged)
                 : merged.collectItems(query.limit()).thenApply(Page::ofLast);
@@ -107,10 +105,5 @@ final class EdgeOverlay {
             }
         }
         return edges;
-    }
-
-    private static Comparator<EdgeRecord> createComparator(PropertyOrder order) {
-        return order.createComparator(
-                edge -> Objects.requireNonNull(edge.properties().get(order.key())));
     }
 }

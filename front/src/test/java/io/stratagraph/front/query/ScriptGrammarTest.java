@@ -13,6 +13,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Supplier;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.apache.tinkerpop.gremlin.language.grammar.GremlinAntlrToJava;
 import org.apache.tinkerpop.gremlin.language.grammar.GremlinParserException;
@@ -40,11 +41,12 @@ class ScriptGrammarTest {
     private static final GraphTraversalSource G = EmptyGraph.instance().traversal();
 
     /**
-     * Has a value that differs between two parses; an option, which does not stay in the traversal; or a {@code tail()}
+     * Has a value that differs between two parses; an option, an optimization strategy or a flag of {@code valueMap}, which do not stay in the traversal; or a {@code tail()}
      * for which TinkerPop allocates gigabytes.
      */
     private static final Pattern NOT_COMPARABLE =
-            Pattern.compile("(UUID|[dD]ate[tT]ime)\\(\\)|^g\\.with\\(|OptionsStrategy|tail\\([\\w.,]*\\d{10}");
+            Pattern.compile("(UUID|[dD]ate[tT]ime)\\(\\)|^g\\.with\\(|OptionsStrategy|tail\\([\\w.,]*\\d{10}"
+                    + "|valueMap\\(false|withStrategies\\(.*(" + listOptimizationStrategies() + ")");
 
     /** Scripts that need a GraphComputer or a file or exceed a limit, and those in which TinkerPop truncates or ignores an argument. */
     private static final Pattern INTENDED_REFUSAL = Pattern.compile(
@@ -80,6 +82,13 @@ class ScriptGrammarTest {
     void agreesOnNumbersEscapesAndComments() {
         assertThat(compareParsers(generateScripts(new GrammarScriptGenerator(SEED)::generateTokens)))
                 .isGreaterThan(5_000);
+    }
+
+    private static String listOptimizationStrategies() {
+        return AllowedClasses.STRATEGIES.stream()
+                .filter(BytecodeNormalizer::isOptimizationHint)
+                .map(Class::getSimpleName)
+                .collect(Collectors.joining("|"));
     }
 
     private static List<Script> generateScripts(Supplier<String> generator) {
@@ -143,7 +152,8 @@ class ScriptGrammarTest {
     private static String describeTraversal(Traversal.Admin<?, ?> traversal) {
         TraversalHelper.applyTraversalRecursively(GValueReductionStrategy.instance()::apply, traversal);
         String arguments = describeValue(traversal.getBytecode());
-        String steps = traversal.toString().replaceAll("@\\p{XDigit}+|Placeholder", "");
+        String steps =
+                traversal.toString().replaceAll("@\\p{XDigit}+|Placeholder", "").replace(", [identity, ties]", "");
         if (arguments.contains("egex(")) {
             return arguments;
         }
@@ -159,7 +169,11 @@ class ScriptGrammarTest {
             case null -> "null";
             case Traversal<?, ?> traversal -> describeValue(traversal.asAdmin().getBytecode());
             case Bytecode bytecode ->
-                describeValue(bytecode.getSourceInstructions()) + describeValue(bytecode.getStepInstructions());
+                describeValue(bytecode.getSourceInstructions())
+                        + describeValue(bytecode.getStepInstructions().stream()
+                                .filter(step ->
+                                        Arrays.stream(step.getArguments()).noneMatch(TieBreaker.class::isInstance))
+                                .toList());
             case Bytecode.Instruction step -> step.getOperator() + describeValue(Arrays.asList(step.getArguments()));
             case Bytecode.Binding<?> binding -> describeValue(binding.value());
             case ConnectiveP<?> connective -> connective.getPredicateName() + describeValue(connective.getPredicates());

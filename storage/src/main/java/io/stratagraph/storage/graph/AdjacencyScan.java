@@ -271,24 +271,24 @@ final class AdjacencyScan {
         return new Candidate(entry, edge, Objects.requireNonNull(orderValue));
     }
 
-    /** Breaks ties by key, so that the order agrees with the direction in which a sorted list is read. */
+    /** Agrees with the key order of a sorted list, in the direction in which it is read. */
     private int compareCandidates(Candidate left, Candidate right) {
-        int comparison = compareValues(right.orderValue, left.orderValue);
-        if (comparison == 0) {
-            comparison = Arrays.compareUnsigned(left.entry.key(), right.entry.key());
-        }
-        return Objects.requireNonNull(query.order()).descending() ? comparison : -Integer.signum(comparison);
+        PropertyOrder order = Objects.requireNonNull(query.order());
+        int comparison = order.descending()
+                ? compareValues(right.orderValue, left.orderValue)
+                : compareValues(left.orderValue, right.orderValue);
+        return comparison != 0 ? comparison : order.compareTiedEdges(left.edge, right.edge);
     }
 
     /**
      * Refines Gremlin's order to a transitive one, which paging needs. Gremlin rounds one of two numbers of different
-     * types, so -0.0 is below 0 although both equal a decimal zero.
+     * types, so two different integers can both equal one float.
      */
     private static int compareValues(Object left, Object right) {
         if (left.getClass() == right.getClass() || !(left instanceof Number first && right instanceof Number second)) {
             return GremlinValues.compareForOrder(left, right);
         }
-        int comparison = Double.compare(first.doubleValue(), second.doubleValue());
+        int comparison = GremlinValues.compareForOrder(first.doubleValue(), second.doubleValue());
         return comparison != 0 || !Double.isFinite(first.doubleValue())
                 ? comparison
                 : toDecimal(first).compareTo(toDecimal(second));

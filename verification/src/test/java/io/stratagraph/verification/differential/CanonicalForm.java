@@ -1,5 +1,6 @@
 package io.stratagraph.verification.differential;
 
+import io.stratagraph.model.value.CanonicalValues;
 import io.stratagraph.model.value.GremlinValues;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -21,8 +22,13 @@ import org.apache.tinkerpop.gremlin.util.iterator.IteratorUtils;
  * out, and everything without a defined order is sorted.
  *
  * @param distinguishesIntegerTypes false for a query that may return either of two equal numbers, such as 1 and 1L
+ * @param distinguishesRepresentations false to print equal dates, zeros and decimals alike
  */
-public record CanonicalForm(boolean distinguishesIntegerTypes) {
+public record CanonicalForm(boolean distinguishesIntegerTypes, boolean distinguishesRepresentations) {
+    public CanonicalForm(boolean distinguishesIntegerTypes) {
+        this(distinguishesIntegerTypes, true);
+    }
+
     public List<String> formatResults(List<?> results) {
         return sortItems(results.stream());
     }
@@ -51,7 +57,10 @@ public record CanonicalForm(boolean distinguishesIntegerTypes) {
             case Map.Entry<?, ?> entry -> formatValue(entry.getKey()) + ":" + formatValue(entry.getValue());
             case Enum<?> token -> token.name();
             case Number number when GremlinValues.isIntegral(number) && !distinguishesIntegerTypes -> number.toString();
-            default -> value.getClass().getSimpleName() + "(" + value + ")";
+            default -> {
+                Object scalar = distinguishesRepresentations ? value : CanonicalValues.canonicalize(value);
+                yield scalar.getClass().getSimpleName() + "(" + scalar + ")";
+            }
         };
     }
 

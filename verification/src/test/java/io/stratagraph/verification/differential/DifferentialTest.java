@@ -10,16 +10,15 @@ import java.util.List;
 import java.util.Set;
 import java.util.function.BiFunction;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.apache.tinkerpop.gremlin.language.grammar.GremlinAntlrToJava;
 import org.apache.tinkerpop.gremlin.language.grammar.GremlinQueryParser;
 import org.apache.tinkerpop.gremlin.process.traversal.Traversal;
 import org.apache.tinkerpop.gremlin.process.traversal.dsl.graph.GraphTraversal;
 import org.apache.tinkerpop.gremlin.process.traversal.dsl.graph.GraphTraversalSource;
-import org.apache.tinkerpop.gremlin.process.traversal.strategy.optimization.EarlyLimitStrategy;
 import org.apache.tinkerpop.gremlin.structure.T;
+import org.apache.tinkerpop.gremlin.structure.Transaction;
 import org.apache.tinkerpop.gremlin.structure.VertexProperty.Cardinality;
-import org.apache.tinkerpop.gremlin.tinkergraph.process.traversal.strategy.optimization.TinkerGraphStepStrategy;
-import org.apache.tinkerpop.gremlin.tinkergraph.structure.TinkerGraph;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.io.TempDir;
@@ -28,29 +27,38 @@ import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /**
- * Runs seeded random writes and reads on a running cluster and on TinkerGraph, and requires equal results.
+ * Runs seeded random writes and reads on a running cluster and on the {@link Oracle}, and requires equal results.
  *
- * <p>Every read runs twice on the cluster: as it is, which takes the fast path where that applies, and with an unused
- * side effect, which only the general path supports. Writes alternate between the two. To replay or extend a run, set
+ * <p>Every read runs three times on the cluster: as it is, which takes the fast path where that applies; with an unused
+ * side effect, which only the general path supports; and in {@code g.tx()}. Writes rotate among the three, and the reads
+ * of a transaction precede its commit. To replay or extend a run, set
  * {@code -Ddifferential.firstSeed} and {@code -Ddifferential.seedCount}.
  */
 class DifferentialTest {
-    private static final int WRITE_COUNT = 200;
-    private static final int READS_PER_WRITE = 4;
-    private static final int WRITES_PER_GRAPH_COMPARISON = 10;
+    private static final int INITIAL_WRITE_COUNT = 100;
+    private static final int ROUND_COUNT = 100;
+    private static final int READS_PER_ROUND = 9;
+    private static final int ROUNDS_PER_GRAPH_COMPARISON = 10;
     private static final int MAX_DIFFERENCE_COUNT = 5;
     private static final String FAILED = "the query failed";
 
     @FunctionalInterface
     private interface QueryGenerator extends BiFunction<RandomData, GraphTraversalSource, GraphTraversal<?, ?>> {}
 
+    private record TestCase(long querySeed, QueryGenerator generator, Outcome expected) {}
+
     private record Outcome(List<String> results, String errorMessage) {}
 
     private static TestCluster cluster;
     private static GraphTraversalSource fastPath;
     private static GraphTraversalSource generalPath;
+    private static int queryCount;
+    private static int emptyResultCount;
+    private static int failureCount;
 
+    private final GraphTraversalSource reference = Oracle.createSource();
     private final List<String> differences = new ArrayList<>();
+    private long nextQuerySeed;
 
     @BeforeAll
     static void startCluster(@TempDir Path directory) throws Exception {
@@ -62,6 +70,9 @@ class DifferentialTest {
 
     @AfterAll
     static void verifyIndexAndStopCluster() throws Exception {
+        System.out.printf(
+                "Differential: %d queries, of which %d have no result and %d fail on the oracle%n",
+                queryCount, emptyResultCount, failureCount);
         try {
             cluster.runSuccessfully("index", "verify");
         } finally {
@@ -77,35 +88,49 @@ class DifferentialTest {
     @ParameterizedTest
     @MethodSource("getSeeds")
     void matchesTinkerGraph(long seed) {
-        GraphTraversalSource reference = createReference();
         fastPath.V().drop().iterate();
-        long querySeed = seed * 1_000_000;
-        for (int writeIndex = 1; writeIndex <= WRITE_COUNT && differences.size() < MAX_DIFFERENCE_COUNT; writeIndex++) {
-            compareQuery(
-                    querySeed++,
-                    (data, g) -> new WriteGenerator(data).generateWrite(g),
-                    reference,
-                    List.of(writeIndex % 2 == 0 ? fastPath : generalPath));
-            if (writeIndex % WRITES_PER_GRAPH_COMPARISON == 0) {
-                compareQuery(querySeed, (data, g) -> g.V(), reference, List.of(fastPath));
-                compareQuery(querySeed, (data, g) -> g.V().bothE(), reference, List.of(fastPath));
-            }
-            for (int readIndex = 0; readIndex < READS_PER_WRITE; readIndex++) {
-                compareQuery(
-                        querySeed++,
-                        (data, g) -> new ReadGenerator(data).generateRead(g),
-                        reference,
-                        List.of(fastPath, generalPath));
+        nextQuerySeed = seed * 1_000_000;
+        for (int index = 0; index < INITIAL_WRITE_COUNT; index++) {
+            compareQuery(createTestCase(DifferentialTest::generateWrite), index % 2 == 0 ? fastPath : generalPath);
+        }
+        for (int round = 1; round <= ROUND_COUNT && differences.size() < MAX_DIFFERENCE_COUNT; round++) {
+            runRound(round);
+            if (round % ROUNDS_PER_GRAPH_COMPARISON == 0) {
+                for (QueryGenerator scan : List.<QueryGenerator>of((_, g) -> g.V(), (_, g) -> g.V().bothE())) {
+                    compareQuery(runOnOracle(scan), fastPath);
+                }
             }
         }
         assertThat(differences).isEmpty();
+    }
+
+    private void runRound(int round) {
+        TestCase write = createTestCase(DifferentialTest::generateWrite);
+        // A transaction reports a duplicate id only when it commits.
+        boolean writesInTransaction = round % 3 == 0 && !write.expected.results.contains(FAILED);
+        if (!writesInTransaction) {
+            compareQuery(write, round % 3 == 1 ? fastPath : generalPath);
+        }
+        Transaction transaction = fastPath.tx();
+        GraphTraversalSource inTransaction = transaction.begin();
+        if (writesInTransaction) {
+            compareQuery(write, inTransaction);
+        }
+        List<TestCase> reads = Stream.generate(() -> createTestCase(DifferentialTest::generateRead))
+                .limit(READS_PER_ROUND)
+                .toList();
+        reads.forEach(read -> compareQuery(read, inTransaction));
+        transaction.commit();
+        for (TestCase read : reads) {
+            compareQuery(read, fastPath);
+            compareQuery(read, generalPath);
+        }
     }
 
     /** The drivers send the set in {@code eq(set)} as its items, so only a script can express these. */
     @ParameterizedTest
     @ValueSource(strings = {"eq({1})", "neq({1})", "eq({1,2})", "eq([1,2])", "eq(1)", "gt({1})", "within([{1},2])"})
     void comparesSetOperandsLikeTinkerGraph(String predicate) throws Exception {
-        GraphTraversalSource reference = createReference();
         for (GraphTraversalSource g : List.of(reference, fastPath)) {
             g.V().drop().iterate();
             long id = 0;
@@ -127,7 +152,6 @@ class DifferentialTest {
     @ParameterizedTest
     @ValueSource(strings = {"", "L", "d", "f", "n", "m"})
     void upsertsOverRowsSeeEarlierWritesOfAnyNumberType(String typeSuffix) throws Exception {
-        GraphTraversalSource reference = createReference();
         for (GraphTraversalSource g : List.of(reference, fastPath)) {
             g.V().drop().iterate();
             g.addV("account").property(T.id, 1L).property("score", 1).iterate();
@@ -148,31 +172,44 @@ class DifferentialTest {
         assertThat(new AdminClient(cluster.getEndpoint(0)).runQuery(script)).hasToString("[1,1,2,2]");
     }
 
-    /**
-     * Two of TinkerGraph's optimizations change results: one merges adjacent ranges wrongly, and the other makes
-     * {@code V().hasId(7, 7)} return the vertex twice.
-     */
-    @SuppressWarnings("unchecked")
-    private static GraphTraversalSource createReference() {
-        return TinkerGraph.open()
-                .traversal()
-                .withoutStrategies(EarlyLimitStrategy.class, TinkerGraphStepStrategy.class);
+    private static GraphTraversal<?, ?> generateWrite(RandomData data, GraphTraversalSource g) {
+        return new WriteGenerator(data).generateWrite(g);
     }
 
-    private void compareQuery(
-            long querySeed,
-            QueryGenerator generator,
-            GraphTraversalSource reference,
-            List<GraphTraversalSource> paths) {
-        Outcome expected = runQuery(generator.apply(new RandomData(querySeed), reference));
-        for (GraphTraversalSource path : paths) {
-            GraphTraversal<?, ?> traversal = generator.apply(new RandomData(querySeed), path);
-            String query = traversal.asAdmin().getBytecode().toString();
-            Outcome actual = runQuery(traversal);
-            if (!actual.results.equals(expected.results)) {
-                differences.add("querySeed=%d query=%s%n  actual=%s%n  expected=%s%n"
-                        .formatted(querySeed, query, actual, expected));
-            }
+    private static GraphTraversal<?, ?> generateRead(RandomData data, GraphTraversalSource g) {
+        return switch (data.nextInt(10)) {
+            case 0, 1, 2 -> new SequenceGenerator(data).generateRead(g);
+            case 3 -> new PatternGenerator(data).generateRead(g);
+            default -> new ReadGenerator(data).generateRead(g);
+        };
+    }
+
+    private TestCase createTestCase(QueryGenerator generator) {
+        TestCase test = runOnOracle(generator);
+        nextQuerySeed++;
+        queryCount++;
+        emptyResultCount += test.expected.results.isEmpty() ? 1 : 0;
+        failureCount += test.expected.results.contains(FAILED) ? 1 : 0;
+        return test;
+    }
+
+    private TestCase runOnOracle(QueryGenerator generator) {
+        return new TestCase(
+                nextQuerySeed, generator, runQuery(generator.apply(new RandomData(nextQuerySeed, true), reference)));
+    }
+
+    private void compareQuery(TestCase test, GraphTraversalSource source) {
+        GraphTraversal<?, ?> traversal = test.generator.apply(new RandomData(test.querySeed, false), source);
+        String query = traversal.asAdmin().getBytecode().toString();
+        Outcome actual = runQuery(traversal);
+        if (!actual.results.equals(test.expected.results)) {
+            differences.add("querySeed=%d inTransaction=%b query=%s%n  actual=%s%n  expected=%s%n"
+                    .formatted(
+                            test.querySeed,
+                            !List.of(fastPath, generalPath).contains(source),
+                            query,
+                            actual,
+                            test.expected));
         }
     }
 
@@ -185,6 +222,6 @@ class DifferentialTest {
         } catch (RuntimeException e) {
             return new Outcome(List.of(FAILED), e.toString());
         }
-        return new Outcome(new CanonicalForm(!choosesAmongEqualValues).formatResults(results), "none");
+        return new Outcome(new CanonicalForm(!choosesAmongEqualValues, false).formatResults(results), "none");
     }
 }

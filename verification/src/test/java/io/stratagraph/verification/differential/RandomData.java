@@ -1,22 +1,24 @@
 package io.stratagraph.verification.differential;
 
+import io.stratagraph.model.value.CanonicalValues;
 import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.time.Duration;
-import java.time.OffsetDateTime;
+import java.time.Instant;
 import java.time.ZoneOffset;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.Set;
 import java.util.UUID;
+import org.apache.tinkerpop.gremlin.process.traversal.Order;
 import org.apache.tinkerpop.gremlin.process.traversal.P;
 import org.apache.tinkerpop.gremlin.process.traversal.TextP;
 
 /**
  * Draws ids, labels, keys, values and predicates from small domains, so that collisions and matches are frequent.
  *
- * <p>{@link #SCHEMA} covers the vertex label {@code account} and the edge label {@code paid}. The other labels have the
+ * <p>{@link #SCHEMA} covers the vertex label {@code account} and the edge labels {@code paid} and {@code uses}. The other labels have the
  * same keys without an edge order or, but for one, an index, so one run exercises both access paths.
  */
 final class RandomData {
@@ -34,6 +36,7 @@ final class RandomData {
               - {label: guest, property: name, type: string}
             edge_order:
               - {label: paid, property: time}
+              - {label: uses, property: seen}
             """;
 
     static final String SUPPLIED_EDGE_ID_PREFIX = "edge-";
@@ -41,10 +44,19 @@ final class RandomData {
 
     private final Random random;
 
-    RandomData(long seed) {
+    private final boolean isForOracle;
+
+    /** Instances with one {@code seed} make the same choices. */
+    RandomData(long seed, boolean isForOracle) {
+        this.isForOracle = isForOracle;
         this.random = new Random(seed);
         // The first output of java.util.Random is nearly equal for consecutive seeds.
         random.nextLong();
+    }
+
+    /** Returns whether the query must take an equivalent form where TinkerPop's own steps are at fault. */
+    boolean isForOracle() {
+        return isForOracle;
     }
 
     int nextInt(int bound) {
@@ -97,11 +109,19 @@ final class RandomData {
     }
 
     String nextEdgeKey() {
-        return pickOne("time", "time", "amount", "mixed");
+        return pickOne("time", "time", "amount", "mixed", "seen");
     }
 
-    /** Returns a value that fits the index type of {@code key}. */
+    /**
+     * Returns a value that fits the index type of {@code key}. TinkerGraph takes the representations of one date or zero for
+     * different values, so the oracle gets the canonical one.
+     */
     Object nextValue(String key) {
+        Object value = nextRepresentation(key);
+        return isForOracle ? CanonicalValues.canonicalize(value) : value;
+    }
+
+    private Object nextRepresentation(String key) {
         int index = random.nextInt(8);
         return switch (key) {
             case "email" -> "user" + random.nextInt(VERTEX_ID_COUNT) + "@example.com";
@@ -110,17 +130,49 @@ final class RandomData {
             case "age", "time", "amount" -> nextChance(50) ? (Object) (index - 2) : (Object) (index - 2L);
             case "score" -> (index - 3) / 2.0;
             case "flagged" -> index % 2 == 0;
-            case "seen" -> OffsetDateTime.of(2026, 1, 1 + index, 0, 0, 0, 0, ZoneOffset.UTC);
+            case "seen" -> nextDate(index);
             case "ip" -> pickOne("192.0.2." + index * 30, "2001:db8::" + index);
             case "street" -> index + pickOne(" High Street", " Mill Lane");
             default -> nextMixedValue(index % 3);
         };
     }
 
+    private Object nextDate(int dayIndex) {
+        Instant instant = Instant.parse("2026-01-01T00:00:00Z").plus(Duration.ofDays(dayIndex));
+        return instant.atOffset(ZoneOffset.UTC);
+    }
+
     /** GraphBinary sends a collection operand as its items, so sets are compared in {@code within} and in scripts. */
     private Object nextOperand(String key) {
         Object value = nextValue(key);
         return value instanceof Set ? "set" : value;
+    }
+
+    Order nextOrder() {
+        return pickOne(Order.asc, Order.desc);
+    }
+
+    P<Object> nextCountPredicate() {
+        Object operand = nextCountOperand();
+        return switch (random.nextInt(14)) {
+            case 0 -> P.neq(operand);
+            case 1 -> P.gt(operand);
+            case 2 -> P.gte(operand);
+            case 3 -> P.lt(operand);
+            case 4 -> P.lte(operand);
+            case 5 -> P.within(List.of(operand, nextCountOperand()));
+            case 6 -> P.without(nextChance(50) ? List.of(operand) : List.of(operand, nextCountOperand()));
+            case 7 -> P.between(operand, nextCountOperand());
+            case 8 -> P.outside(operand, nextCountOperand());
+            case 9 -> P.not(nextCountPredicate());
+            case 10 -> P.eq(operand).or(nextCountPredicate());
+            default -> P.eq(operand);
+        };
+    }
+
+    private Object nextCountOperand() {
+        int count = random.nextInt(4);
+        return pickOne((Object) count, count, (long) count, 0, 1, count - 0.5, count - 2);
     }
 
     P<Object> nextPredicate(String key) {
@@ -163,14 +215,14 @@ final class RandomData {
                 number / 2.0,
                 BigInteger.valueOf(number),
                 BigDecimal.valueOf(number * 5L, 1),
-                pickOne(Double.NaN, Double.POSITIVE_INFINITY, -0.0),
+                pickOne(Double.NaN, Double.POSITIVE_INFINITY, 0.0),
                 Long.MAX_VALUE - number,
                 String.valueOf(number),
                 (char) ('0' + number),
                 number == 0,
                 new UUID(number, number),
                 Duration.ofSeconds(number),
-                OffsetDateTime.of(2026, 1, 1, number, 0, 0, 0, ZoneOffset.ofHours(number)),
+                nextDate(number),
                 List.of(number, "x"),
                 Set.of(number),
                 Map.of("k", number));

@@ -1,7 +1,8 @@
 package io.stratagraph.verification.differential;
 
+import java.util.List;
 import java.util.stream.Stream;
-import org.apache.tinkerpop.gremlin.process.traversal.Order;
+import org.apache.tinkerpop.gremlin.process.traversal.Operator;
 import org.apache.tinkerpop.gremlin.process.traversal.P;
 import org.apache.tinkerpop.gremlin.process.traversal.dsl.graph.GraphTraversal;
 import org.apache.tinkerpop.gremlin.process.traversal.dsl.graph.GraphTraversalSource;
@@ -37,7 +38,7 @@ final class ReadGenerator {
         return endOnVertices(traversal, 0);
     }
 
-    private GraphTraversal<?, ?> startOnVertices(GraphTraversalSource g) {
+    GraphTraversal<?, ?> startOnVertices(GraphTraversalSource g) {
         String key = data.nextVertexKey();
         return switch (data.nextInt(10)) {
             case 0 -> g.V();
@@ -51,7 +52,7 @@ final class ReadGenerator {
         };
     }
 
-    private GraphTraversal<?, ?> addHas(GraphTraversal<?, ?> traversal) {
+    GraphTraversal<?, ?> addHas(GraphTraversal<?, ?> traversal) {
         String key = data.nextVertexKey();
         return switch (data.nextInt(8)) {
             case 0 -> traversal.has(key);
@@ -63,9 +64,36 @@ final class ReadGenerator {
         };
     }
 
+    /** Appends a filter on vertices. */
+    GraphTraversal<?, ?> addCondition(GraphTraversal<?, ?> traversal, int depth) {
+        String key = data.nextVertexKey();
+        return switch (data.nextInt(depth < MAX_DEPTH ? 9 : 3)) {
+            case 0, 1 -> addHas(traversal);
+            case 2 -> traversal.or(__.has(key, data.nextPredicate(key)), __.has(key, data.nextPredicate(key)));
+            case 3 -> traversal.not(createCondition(depth));
+            case 4 -> traversal.filter(createCondition(depth));
+            case 5 -> traversal.or(createCondition(depth), createCondition(depth));
+            case 6 -> traversal.and(createCondition(depth), createCondition(depth));
+            default -> traversal.where(createCondition(depth));
+        };
+    }
+
+    private GraphTraversal<?, ?> createCondition(int depth) {
+        return switch (data.nextInt(6)) {
+            case 0, 1 -> addCondition(__.start(), depth + 1);
+            case 2 -> addHas(addHas(__.start()));
+            case 3 ->
+                filterEdges(__.toE(data.pickOne(Direction.values()), data.nextEdgeLabels()))
+                        .count()
+                        .is(data.nextCountPredicate());
+            case 4 -> __.outE(data.nextEdgeLabels()).count().is(data.nextCountPredicate());
+            default -> createChild(depth).count().is(data.nextCountPredicate());
+        };
+    }
+
     /** Appends steps that map vertices to vertices. */
     private GraphTraversal<?, ?> addVertexStep(GraphTraversal<?, ?> traversal, int depth) {
-        return switch (data.nextInt(depth < MAX_DEPTH ? 21 : 9)) {
+        return switch (data.nextInt(depth < MAX_DEPTH ? 28 : 9)) {
             case 0, 1 -> traversal.out(data.nextEdgeLabels());
             case 2 -> traversal.in(data.nextEdgeLabels());
             case 3 -> traversal.both(data.nextEdgeLabels());
@@ -80,7 +108,7 @@ final class ReadGenerator {
             case 10 -> traversal.local(addVertexStep(createChild(depth), depth + 1));
             case 11 -> traversal.where(createChild(depth));
             case 12 -> traversal.not(createChild(depth));
-            case 13 -> traversal.filter(createChild(depth).count().is(nextCountPredicate()));
+            case 13 -> traversal.filter(createChild(depth).count().is(data.nextCountPredicate()));
             case 14 -> traversal.union(createStatelessChild(), createStatelessChild());
             case 15 -> traversal.coalesce(createChild(depth), createChild(depth));
             case 16 -> traversal.repeat(createStatelessChild()).times(1 + data.nextInt(2));
@@ -88,6 +116,15 @@ final class ReadGenerator {
                 data.nextChance(50)
                         ? traversal.or(createChild(depth), createChild(depth))
                         : traversal.and(createChild(depth), createChild(depth));
+            case 20, 21, 22 -> addCondition(traversal, depth);
+            case 23 -> traversal.both(data.nextEdgeLabels()).barrier();
+            case 24 -> traversal.optional(createChild(depth));
+            case 25 -> traversal.choose(createCondition(depth), createStatelessChild(), createStatelessChild());
+            case 26 ->
+                traversal
+                        .repeat(createStatelessChild())
+                        .emit(createCondition(depth))
+                        .times(2);
             case 18 ->
                 traversal.local(__.out(data.nextEdgeLabels()).order().by(T.id).limit(data.nextInt(3)));
             case 19 ->
@@ -96,16 +133,11 @@ final class ReadGenerator {
                         : filterEdges(traversal.bothE(data.nextEdgeLabels()))
                                 .where(__.otherV().hasId(data.nextVertexId()))
                                 .otherV();
-            default -> addRanges(traversal.order().by("age", nextOrder()).by(T.id));
+            default -> addRanges(traversal.order().by("age", data.nextOrder()).by(T.id));
         };
     }
 
-    private P<Integer> nextCountPredicate() {
-        int count = data.nextInt(4);
-        return data.pickOne(P.gte(count), P.gt(count), P.lt(count), P.eq(count), P.neq(count));
-    }
-
-    private GraphTraversal<?, ?> addRanges(GraphTraversal<?, ?> traversal) {
+    GraphTraversal<?, ?> addRanges(GraphTraversal<?, ?> traversal) {
         do {
             switch (data.nextInt(4)) {
                 case 0 -> traversal.skip(data.nextInt(3));
@@ -126,10 +158,15 @@ final class ReadGenerator {
         return (GraphTraversal<?, E>) addVertexStep(__.start(), MAX_DEPTH);
     }
 
-    private GraphTraversal<?, ?> filterEdges(GraphTraversal<?, ?> traversal) {
+    GraphTraversal<?, ?> filterEdges(GraphTraversal<?, ?> traversal) {
         for (int filterCount = data.nextInt(3); filterCount > 0; filterCount--) {
             String key = data.nextEdgeKey();
-            traversal.has(key, data.nextPredicate(key));
+            switch (data.nextInt(8)) {
+                case 0 -> traversal.hasLabel(data.nextEdgeLabel());
+                case 1 -> traversal.hasLabel(P.within(List.of(data.nextEdgeLabels())));
+                case 2 -> traversal.where(__.has(key, data.nextPredicate(key)));
+                default -> traversal.has(key, data.nextPredicate(key));
+            }
         }
         return traversal;
     }
@@ -140,7 +177,8 @@ final class ReadGenerator {
             case 0 -> traversal;
             case 1 -> traversal.id();
             case 2 -> traversal.label();
-            case 3 -> traversal.count();
+            case 3 ->
+                data.nextChance(50) ? traversal.count() : traversal.count().is(data.nextCountPredicate());
             case 4 -> traversal.values(data.nextVertexKey());
             case 5 -> traversal.valueMap();
             case 6 -> traversal.valueMap(true, "name", "tag");
@@ -150,7 +188,7 @@ final class ReadGenerator {
             case 10 ->
                 traversal
                         .order()
-                        .by(key, nextOrder())
+                        .by(key, data.nextOrder())
                         .limit(1 + data.nextInt(4))
                         .values(key)
                         .fold();
@@ -207,7 +245,7 @@ final class ReadGenerator {
             default ->
                 traversal
                         .order()
-                        .by("time", nextOrder())
+                        .by("time", data.nextOrder())
                         .limit(1 + data.nextInt(4))
                         .values("time")
                         .fold();
@@ -260,16 +298,13 @@ final class ReadGenerator {
         };
     }
 
-    private GraphTraversal<?, ?> reduceNumbers(GraphTraversal<?, ?> traversal) {
-        return switch (data.nextInt(4)) {
+    private GraphTraversal<?, ?> reduceNumbers(GraphTraversal<?, Object> traversal) {
+        return switch (data.nextInt(5)) {
             case 0 -> traversal.sum();
             case 1 -> traversal.min();
             case 2 -> traversal.max();
+            case 3 -> traversal.fold(0, Operator.sum);
             default -> traversal.mean();
         };
-    }
-
-    private Order nextOrder() {
-        return data.pickOne(Order.asc, Order.desc);
     }
 }

@@ -24,6 +24,9 @@ final class WriteGenerator {
     }
 
     GraphTraversal<?, ?> generateWrite(GraphTraversalSource g) {
+        if (data.nextChance(15)) {
+            return writeRepeatedly(g);
+        }
         int choice = data.nextInt(100);
         if (choice < 15) {
             return readVertexBack(addProperties(g.addV(data.nextVertexLabel()).property(T.id, data.nextVertexId())));
@@ -43,6 +46,59 @@ final class WriteGenerator {
         return dropElement(g);
     }
 
+    /** Brings up to eight traversers to one vertex, so that the order among them cannot matter. */
+    private GraphTraversal<?, ?> repeatVertex(GraphTraversalSource g, Object id) {
+        GraphTraversal<?, ?> traversal = switch (data.nextInt(6)) {
+            case 0 -> g.V(id, id).barrier();
+            case 1 -> g.inject(1, 1, 1).V(id);
+            case 2 -> g.V(id).both().both().hasId(id).order().by(T.id);
+            case 3 -> g.V(id).repeat(__.union(__.identity(), __.identity())).times(2);
+            case 4 -> g.V(id, id).aggregate("seen");
+            default -> g.V(id, id);
+        };
+        return traversal.limit(8);
+    }
+
+    private GraphTraversal<?, ?> writeRepeatedly(GraphTraversalSource g) {
+        Object id = data.nextVertexId();
+        Object target = data.nextVertexId();
+        String label = data.nextEdgeLabel();
+        GraphTraversal<?, ?> traversal = repeatVertex(g, id);
+        switch (data.nextInt(10)) {
+            case 0 -> traversal.addE(label).to(__.V(target));
+            case 1 -> traversal.property(Cardinality.list, "tag", data.nextValue("tag"));
+            case 2 -> incrementTotal(traversal);
+            case 3 -> traversal.sideEffect(incrementTotal(__.start()));
+            case 4 -> traversal.not(__.out(label).hasId(target)).addE(label).to(__.V(target));
+            case 5 -> traversal.union(incrementTotal(__.start()).id(), __.id());
+            case 6 ->
+                traversal.coalesce(
+                        __.has("amount_total", P.gt(3)).id(),
+                        incrementTotal(__.start()).id());
+            case 7 ->
+                traversal
+                        .mergeV(createMap(T.id, id))
+                        .option(Merge.onMatch, incrementTotal(__.start()).constant(createMap()));
+            case 8 ->
+                incrementTotal(traversal.mergeE(createMap(T.label, label, Direction.OUT, id, Direction.IN, target)));
+            default ->
+                traversal
+                        .addV("temporary")
+                        .fold()
+                        .V()
+                        .hasLabel("temporary")
+                        .barrier()
+                        .sideEffect(__.drop());
+        }
+        return traversal.count();
+    }
+
+    private static GraphTraversal<?, ?> incrementTotal(GraphTraversal<?, ?> traversal) {
+        return traversal.property(
+                "amount_total",
+                __.union(__.values("amount_total"), __.constant(1)).sum());
+    }
+
     private GraphTraversal<?, ?> addProperties(GraphTraversal<?, ?> traversal) {
         for (String key : new String[] {"name", "age", "score", "flagged", "seen", "mixed", "ip", "street"}) {
             if (data.nextChance(60)) {
@@ -56,7 +112,7 @@ final class WriteGenerator {
         if (data.nextChance(25)) {
             traversal.property(T.id, data.nextEdgeId());
         }
-        for (String key : new String[] {"time", "amount", "mixed"}) {
+        for (String key : new String[] {"time", "amount", "mixed", "seen"}) {
             if (data.nextChance(80)) {
                 traversal.property(key, data.nextValue(key));
             }
@@ -102,12 +158,7 @@ final class WriteGenerator {
             case 1 -> vertices.property(Cardinality.set, "tag", data.nextValue("tag"));
             case 2 -> vertices.property(Cardinality.single, "tag", data.nextValue("tag"), "origin", data.nextInt(3));
             case 3 -> vertices.out().dedup().property(key, data.nextValue(key));
-            case 4 ->
-                vertices.has("amount_total")
-                        .property(
-                                "amount_total",
-                                __.union(__.values("amount_total"), __.constant(1))
-                                        .sum());
+            case 4 -> incrementTotal(vertices.has("amount_total"));
             case 5 -> vertices.property("amount_total", data.nextInt(5)).property(key, data.nextValue(key));
             default -> vertices.property(key, data.nextValue(key));
         };
@@ -178,7 +229,7 @@ final class WriteGenerator {
                     .fold()
                     .V()
                     .hasLabel(data.nextVertexLabel(), data.nextVertexLabel())
-                    .has(key, data.nextChance(40) ? P.within(List.of(value)) : data.nextPredicate(key))
+                    .has(key, data.nextChance(40) ? P.within(List.of(value, "absent")) : data.nextPredicate(key))
                     .id()
                     .order()
                     .fold();

@@ -304,7 +304,7 @@ class IndexUpgradeTest {
                 PropertyOrder order = new PropertyOrder(KEY, random.nextBoolean());
                 List<Object> expected = values.stream()
                         .filter(filter::testValue)
-                        .sorted(order.createComparator(value -> value))
+                        .sorted(order.createValueComparator())
                         .toList();
 
                 assertThat(front.search(reader -> reader.planSearch(query), Integer.MAX_VALUE))

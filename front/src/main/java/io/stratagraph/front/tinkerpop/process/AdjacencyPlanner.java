@@ -10,14 +10,15 @@ import io.stratagraph.model.query.PropertyFilter;
 import io.stratagraph.model.query.PropertyOrder;
 import io.stratagraph.model.query.VertexQuery;
 import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Iterator;
 import java.util.List;
 import org.apache.tinkerpop.gremlin.process.traversal.Step;
 import org.apache.tinkerpop.gremlin.process.traversal.Traversal;
 import org.apache.tinkerpop.gremlin.process.traversal.step.branch.RepeatStep;
-import org.apache.tinkerpop.gremlin.process.traversal.step.filter.ConnectiveStep;
 import org.apache.tinkerpop.gremlin.process.traversal.step.filter.HasStep;
-import org.apache.tinkerpop.gremlin.process.traversal.step.filter.NotStep;
 import org.apache.tinkerpop.gremlin.process.traversal.step.filter.PathFilterStep;
+import org.apache.tinkerpop.gremlin.process.traversal.step.filter.RangeGlobalStepContract;
 import org.apache.tinkerpop.gremlin.process.traversal.step.filter.TraversalFilterStep;
 import org.apache.tinkerpop.gremlin.process.traversal.step.map.CountGlobalStep;
 import org.apache.tinkerpop.gremlin.process.traversal.step.map.EdgeOtherVertexStep;
@@ -41,6 +42,7 @@ final class AdjacencyPlanner {
     private final VertexStep<?> step;
     private final boolean mayCount;
     private final List<PropertyFilter> filters = new ArrayList<>();
+    private String[] labels;
     private @Nullable ElementId neighbor;
     private @Nullable PropertyOrder order;
     private int limit = NO_LIMIT;
@@ -54,14 +56,14 @@ final class AdjacencyPlanner {
     AdjacencyPlanner(VertexStep<?> step, boolean mayCount) {
         this.step = step;
         this.mayCount = mayCount;
+        this.labels = step.getEdgeLabels();
         this.output = step.returnsEdge() ? Output.EDGES : Output.NEIGHBORS;
         this.next = step.getNextStep();
     }
 
     AdjacencyRequest planRequest() {
         if (step.returnsEdge()) {
-            planEdgeConditions();
-            planOrder();
+            planEdgeSelection();
         }
         if (order == null) {
             planNeighborConditions();
@@ -71,26 +73,50 @@ final class AdjacencyPlanner {
             // One pair has few edges, and unfiltered look-ups of a pair share their cache entry.
             filters.clear();
         }
-        List<AdjacencyQuery> queries =
-                AdjacencyRequest.of(step.getDirection(), step.getEdgeLabels(), output).queries().stream()
-                        .map(base -> new AdjacencyQuery(
-                                base.direction(), base.labels(), neighbor, filters, order, limit, output, null))
-                        .toList();
+        List<AdjacencyQuery> queries = AdjacencyRequest.of(step.getDirection(), labels, output).queries().stream()
+                .map(base -> new AdjacencyQuery(
+                        base.direction(), base.labels(), neighbor, filters, order, limit, output, null))
+                .toList();
         return new AdjacencyRequest(queries, findGuard());
     }
 
-    private void planEdgeConditions() {
-        List<HasContainer> containers = new ArrayList<>();
-        next = StepPatterns.collectConditions(next, containers);
-        if (next instanceof TraversalFilterStep<?> filter) {
-            neighbor = findNeighborTest(filter.getFilterTraversal());
-            next = neighbor == null ? next : StepPatterns.collectConditions(next.getNextStep(), containers);
+    private void planEdgeSelection() {
+        Selection selection = new Selection(next);
+        next = selection.getNextStep();
+        for (Iterator<Step<?, ?>> residual = selection.residualSteps.iterator();
+                neighbor == null && residual.hasNext(); ) {
+            neighbor = residual.next() instanceof TraversalFilterStep<?> filter
+                    ? findNeighborTest(filter.getFilterTraversal())
+                    : null;
+            if (neighbor != null) {
+                residual.remove();
+            }
         }
-        Conditions conditions = Conditions.translate(containers);
+        Conditions conditions = Conditions.translate(selection.containers);
         filters.addAll(conditions.filters());
-        exact = conditions.exact()
-                && conditions.ids() == null
-                && conditions.labels().isEmpty();
+        boolean isExpressed = restrictLabels(conditions.labels()) && conditions.exact() && conditions.ids() == null;
+        exact = isExpressed && selection.isExact();
+        PropertyOrder sortOrder = isExpressed ? StepPatterns.getOrder(selection.getOnlySort()) : null;
+        if (sortOrder != null && StepPatterns.getLimit(next) != NO_LIMIT) {
+            order = sortOrder;
+            limit = StepPatterns.getLimit(next);
+        }
+    }
+
+    /** Narrows the labels to {@code accepted}, unless that is empty. Returns false if none would remain. */
+    private boolean restrictLabels(List<String> accepted) {
+        if (accepted.isEmpty()) {
+            return true;
+        }
+        List<String> common = new ArrayList<>(accepted);
+        if (labels.length > 0) {
+            common.retainAll(Arrays.asList(labels));
+        }
+        if (common.isEmpty()) {
+            return false;
+        }
+        labels = common.toArray(String[]::new);
+        return true;
     }
 
     /** Returns the id in {@code where(inV().hasId(id))} after {@code outE()}, which is also what mergeE runs. */
@@ -98,9 +124,10 @@ final class AdjacencyPlanner {
         if (!movesToNeighbor(test.getStartStep())) {
             return null;
         }
-        List<HasContainer> containers = new ArrayList<>();
-        Step<?, ?> rest = StepPatterns.collectConditions(test.getStartStep().getNextStep(), containers);
-        return rest instanceof EmptyStep ? Conditions.translate(containers).getSoleId() : null;
+        Selection selection = new Selection(test.getStartStep().getNextStep());
+        return selection.isWholeCondition()
+                ? Conditions.translate(selection.containers).getSoleId()
+                : null;
     }
 
     private boolean movesToNeighbor(Step<?, ?> candidate) {
@@ -110,22 +137,15 @@ final class AdjacencyPlanner {
                         && endpoint.getDirection() == step.getDirection().opposite());
     }
 
-    private void planOrder() {
-        PropertyOrder sortOrder = exact ? StepPatterns.getOrder(next) : null;
-        if (sortOrder != null && StepPatterns.getLimit(next.getNextStep()) != NO_LIMIT) {
-            order = sortOrder;
-            limit = StepPatterns.getLimit(next.getNextStep());
-        }
-    }
-
     private void planNeighborConditions() {
         if (step.returnsEdge() && !movesToNeighbor(next)) {
             return;
         }
-        List<HasContainer> containers = new ArrayList<>();
-        next = StepPatterns.collectConditions(step.returnsEdge() ? next.getNextStep() : next, containers);
-        if (!containers.isEmpty()) {
-            Conditions conditions = Conditions.translate(containers);
+        Selection selection = new Selection(step.returnsEdge() ? next.getNextStep() : next);
+        next = selection.getNextStep();
+        exact &= selection.isExact();
+        if (!selection.containers.isEmpty()) {
+            Conditions conditions = Conditions.translate(selection.containers);
             exact &= neighbor == null && conditions.getSoleId() != null;
             neighbor = neighbor == null ? conditions.getRequiredId() : neighbor;
         }
@@ -135,8 +155,11 @@ final class AdjacencyPlanner {
         if (!exact) {
             return;
         }
-        limit = next instanceof EmptyStep && isExistenceTest(step.getTraversal()) ? 1 : StepPatterns.getLimit(next);
-        Step<?, ?> consumer = limit == NO_LIMIT ? next : StepPatterns.skipBarriers(next.getNextStep());
+        limit = next instanceof EmptyStep && StepPatterns.isExistenceTest(step.getTraversal())
+                ? 1
+                : StepPatterns.getLimit(next);
+        Step<?, ?> consumer =
+                next instanceof RangeGlobalStepContract ? StepPatterns.skipBarriers(next.getNextStep()) : next;
         if (mayCount && consumer instanceof CountGlobalStep) {
             output = Output.COUNT;
             while (!step.getNextStep().getId().equals(next.getId())) {
@@ -144,11 +167,6 @@ final class AdjacencyPlanner {
                 step.getTraversal().removeStep(step.getNextStep());
             }
         }
-    }
-
-    private static boolean isExistenceTest(Traversal.Admin<?, ?> traversal) {
-        Step<?, ?> parent = traversal.getParent().asStep();
-        return parent instanceof TraversalFilterStep || parent instanceof NotStep || parent instanceof ConnectiveStep;
     }
 
     /** Returns the conditions just before the step; at the start of a loop, those at the end of its body. */

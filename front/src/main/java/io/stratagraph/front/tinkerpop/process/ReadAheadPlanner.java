@@ -4,8 +4,6 @@ import io.stratagraph.front.tinkerpop.structure.TransactionGraph;
 import org.apache.tinkerpop.gremlin.process.traversal.Step;
 import org.apache.tinkerpop.gremlin.process.traversal.Traversal;
 import org.apache.tinkerpop.gremlin.process.traversal.step.Barrier;
-import org.apache.tinkerpop.gremlin.process.traversal.step.Mutating;
-import org.apache.tinkerpop.gremlin.process.traversal.step.SideEffectCapable;
 import org.apache.tinkerpop.gremlin.process.traversal.step.TraversalParent;
 import org.apache.tinkerpop.gremlin.process.traversal.step.branch.RepeatStep;
 import org.apache.tinkerpop.gremlin.process.traversal.step.filter.HasStep;
@@ -15,8 +13,6 @@ import org.apache.tinkerpop.gremlin.process.traversal.step.map.ElementMapStep;
 import org.apache.tinkerpop.gremlin.process.traversal.step.map.LabelStep;
 import org.apache.tinkerpop.gremlin.process.traversal.step.map.NoOpBarrierStep;
 import org.apache.tinkerpop.gremlin.process.traversal.step.map.PropertiesStep;
-import org.apache.tinkerpop.gremlin.process.traversal.step.sideEffect.FailStep;
-import org.apache.tinkerpop.gremlin.process.traversal.step.sideEffect.ProfileSideEffectStep;
 import org.apache.tinkerpop.gremlin.process.traversal.util.TraversalHelper;
 
 /** Forms the cohorts that reads alone do not: of the ids that a query names, and of the survivors of filters. */
@@ -45,9 +41,7 @@ final class ReadAheadPlanner {
     }
 
     private void inspectStep(Step<?, ?> step) {
-        hasSideEffects |= step instanceof Mutating
-                || step instanceof FailStep
-                || (step instanceof SideEffectCapable && !(step instanceof ProfileSideEffectStep));
+        hasSideEffects |= StepEffects.isEffect(step);
         literals.inspectStep(step);
     }
 

@@ -4,14 +4,15 @@ import io.stratagraph.front.tinkerpop.structure.ElementSearch;
 import io.stratagraph.front.tinkerpop.structure.TransactionGraph;
 import io.stratagraph.model.query.PropertyOrder;
 import io.stratagraph.model.query.VertexQuery;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Objects;
 import org.apache.tinkerpop.gremlin.process.traversal.Step;
+import org.apache.tinkerpop.gremlin.process.traversal.lambda.ValueTraversal;
 import org.apache.tinkerpop.gremlin.process.traversal.step.map.GraphStep;
+import org.apache.tinkerpop.gremlin.process.traversal.step.map.OrderGlobalStep;
 import org.apache.tinkerpop.gremlin.process.traversal.step.util.HasContainer;
 import org.apache.tinkerpop.gremlin.structure.Element;
 import org.apache.tinkerpop.gremlin.structure.util.StringFactory;
@@ -26,7 +27,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class SearchStep<S, E extends Element> extends GraphStep<S, E> {
     private final TransactionGraph graph;
-    private final List<HasContainer> containers = new ArrayList<>();
+    private final List<HasContainer> containers;
     private final Conditions conditions;
     private final @Nullable PropertyOrder order;
     private final int limit;
@@ -35,13 +36,32 @@ final class SearchStep<S, E extends Element> extends GraphStep<S, E> {
         super(original.getTraversal(), original.getReturnClass(), original.isStartStep());
         this.ids = original.getIds();
         this.graph = graph;
-        Step<?, ?> following = StepPatterns.collectConditions(original.getNextStep(), containers);
+        Selection selection = new Selection(original.getNextStep());
+        if (original.isStartStep()) {
+            selection.addMatchConditions();
+        }
+        this.containers = selection.containers;
         this.conditions = Conditions.translate(containers);
-        PropertyOrder sortOrder = returnsVertex() ? StepPatterns.getOrder(following) : null;
-        this.limit = StepPatterns.getLimit(sortOrder == null ? following : following.getNextStep());
+        PropertyOrder sortOrder = returnsVertex() ? findIndexOrder(selection.getOnlySort(), conditions) : null;
+        this.limit = sortOrder != null || selection.isExact()
+                ? StepPatterns.getLimit(selection.getNextStep())
+                : StepPatterns.NO_LIMIT;
         // The sort step stays, so an index's order pays only if it ends the search early.
         this.order = limit == StepPatterns.NO_LIMIT ? null : sortOrder;
         setIteratorSupplier(this::findElements);
+    }
+
+    /**
+     * Returns the order of {@code step} if an index may supply it. With a filter on the key, an index lists a vertex at a
+     * value that passes, while {@code by(values(key))} sorts it by its first value, which may come earlier.
+     */
+    private static @Nullable PropertyOrder findIndexOrder(@Nullable Step<?, ?> step, Conditions conditions) {
+        PropertyOrder order = StepPatterns.getOrder(step);
+        boolean mayListLate = order != null
+                && step instanceof OrderGlobalStep<?, ?> sort
+                && !(sort.getLocalChildren().getFirst() instanceof ValueTraversal)
+                && conditions.filters().stream().anyMatch(filter -> filter.key().equals(order.key()));
+        return mayListLate ? null : order;
     }
 
     @SuppressWarnings("unchecked")
@@ -77,8 +97,12 @@ final class SearchStep<S, E extends Element> extends GraphStep<S, E> {
 
             @Override
             public E next() {
-                remainingCount--;
-                return source.next();
+                E element = source.next();
+                // An index may list a vertex with several values before its position in the sort.
+                if (order == null || IteratorUtils.count(element.properties(order.key())) == 1) {
+                    remainingCount--;
+                }
+                return element;
             }
         };
     }

@@ -1,19 +1,33 @@
 package io.stratagraph.front.tinkerpop.process;
 
+import io.stratagraph.front.query.TieBreaker;
 import io.stratagraph.front.tinkerpop.structure.TransactionGraph;
 import io.stratagraph.model.query.AdjacencyQuery;
 import io.stratagraph.model.query.PropertyOrder;
-import java.util.List;
-import org.apache.tinkerpop.gremlin.process.traversal.Order;
 import org.apache.tinkerpop.gremlin.process.traversal.Step;
 import org.apache.tinkerpop.gremlin.process.traversal.Traversal;
 import org.apache.tinkerpop.gremlin.process.traversal.lambda.ValueTraversal;
-import org.apache.tinkerpop.gremlin.process.traversal.step.filter.HasStep;
+import org.apache.tinkerpop.gremlin.process.traversal.step.branch.RepeatStep;
+import org.apache.tinkerpop.gremlin.process.traversal.step.filter.ConnectiveStep;
+import org.apache.tinkerpop.gremlin.process.traversal.step.filter.DedupGlobalStep;
+import org.apache.tinkerpop.gremlin.process.traversal.step.filter.NotStep;
 import org.apache.tinkerpop.gremlin.process.traversal.step.filter.RangeGlobalStepContract;
+import org.apache.tinkerpop.gremlin.process.traversal.step.filter.TraversalFilterStep;
+import org.apache.tinkerpop.gremlin.process.traversal.step.map.ConstantStep;
+import org.apache.tinkerpop.gremlin.process.traversal.step.map.EdgeOtherVertexStep;
+import org.apache.tinkerpop.gremlin.process.traversal.step.map.EdgeVertexStep;
+import org.apache.tinkerpop.gremlin.process.traversal.step.map.ElementMapStep;
+import org.apache.tinkerpop.gremlin.process.traversal.step.map.IdStep;
+import org.apache.tinkerpop.gremlin.process.traversal.step.map.LabelStep;
 import org.apache.tinkerpop.gremlin.process.traversal.step.map.NoOpBarrierStep;
 import org.apache.tinkerpop.gremlin.process.traversal.step.map.OrderGlobalStep;
-import org.apache.tinkerpop.gremlin.process.traversal.step.util.HasContainer;
+import org.apache.tinkerpop.gremlin.process.traversal.step.map.PathStep;
+import org.apache.tinkerpop.gremlin.process.traversal.step.map.ProjectStep;
+import org.apache.tinkerpop.gremlin.process.traversal.step.map.PropertiesStep;
+import org.apache.tinkerpop.gremlin.process.traversal.step.map.PropertyMapStep;
+import org.apache.tinkerpop.gremlin.process.traversal.step.sideEffect.IdentityStep;
 import org.apache.tinkerpop.gremlin.process.traversal.util.TraversalHelper;
+import org.apache.tinkerpop.gremlin.structure.Direction;
 import org.apache.tinkerpop.gremlin.structure.Graph;
 import org.jspecify.annotations.Nullable;
 
@@ -26,40 +40,65 @@ final class StepPatterns {
     /** Returns the first step from {@code step} on that does more than merge equal traversers. */
     static Step<?, ?> skipBarriers(Step<?, ?> step) {
         Step<?, ?> current = step;
-        while (current instanceof NoOpBarrierStep) {
+        while (current instanceof NoOpBarrierStep || current instanceof IdentityStep) {
             current = current.getNextStep();
         }
         return current;
     }
 
-    /** Adds the conditions of the {@code has()} steps from {@code step} on, and returns the step after them. */
-    static Step<?, ?> collectConditions(Step<?, ?> step, List<HasContainer> containers) {
-        Step<?, ?> current = skipBarriers(step);
-        while (current instanceof HasStep<?> has) {
-            containers.addAll(has.getHasContainers());
-            current = skipBarriers(current.getNextStep());
+    /** Returns how many traversers the steps from {@code first} on pass or skip at most, or else no limit. */
+    static int getLimit(Step<?, ?> first) {
+        Step<?, ?> step = skipBarriers(first);
+        while (isOneToOne(step)) {
+            step = skipBarriers(step.getNextStep());
         }
-        return current;
-    }
-
-    /** Returns how many traversers {@code step} passes or skips at most, if it is a range, or else no limit. */
-    static int getLimit(Step<?, ?> step) {
-        long high = skipBarriers(step) instanceof RangeGlobalStepContract<?> range ? range.getHighRange() : -1;
+        long high = step instanceof RangeGlobalStepContract<?> range ? range.getHighRange() : -1;
         return high < 0 || high > NO_LIMIT ? NO_LIMIT : Math.max(1, (int) high);
     }
 
-    /** Returns the order if {@code step} sorts by one property, or else null. */
-    static @Nullable PropertyOrder getOrder(Step<?, ?> step) {
-        if (step instanceof OrderGlobalStep<?, ?> sort
-                && sort.getComparators().size() == 1
-                && sort.getComparators().getFirst().getValue0() instanceof ValueTraversal<?, ?> value
-                && value.getBypassTraversal() == null
-                && (Object) sort.getComparators().getFirst().getValue1() instanceof Order order
-                && order != Order.shuffle
-                && !Graph.Hidden.isHidden(value.getPropertyKey())) {
-            return new PropertyOrder(value.getPropertyKey(), order == Order.desc);
+    /** Returns whether {@code step} emits exactly one traverser for each input, and has no effect. */
+    private static boolean isOneToOne(Step<?, ?> step) {
+        return switch (step) {
+            case IdStep<?> _, LabelStep<?> _, ElementMapStep<?, ?> _, ConstantStep<?, ?> _, EdgeOtherVertexStep _ ->
+                true;
+            case PropertyMapStep<?, ?> _, ProjectStep<?, ?> _ -> !StepEffects.hasEffects(step);
+            case PathStep<?> path -> path.getLocalChildren().isEmpty();
+            case EdgeVertexStep endpoint -> endpoint.getDirection() != Direction.BOTH;
+            default -> false;
+        };
+    }
+
+    /** Returns the order if {@code step} sorts by one property and breaks ties as storage does, or else null. */
+    static @Nullable PropertyOrder getOrder(@Nullable Step<?, ?> step) {
+        if (!(step instanceof OrderGlobalStep<?, ?> sort)
+                || sort.getComparators().size() != 2
+                || !((Object) sort.getComparators().getLast().getValue1() instanceof TieBreaker(PropertyOrder order))
+                || order.key().isEmpty()
+                || Graph.Hidden.isHidden(order.key())) {
+            return null;
         }
-        return null;
+        // A strategy of the client may have changed what the modulator reads.
+        Traversal.Admin<?, ?> modulator = sort.getComparators().getFirst().getValue0();
+        boolean readsKey = modulator instanceof ValueTraversal<?, ?> value
+                ? value.getBypassTraversal() == null
+                : modulator.getSteps().size() == 1 && modulator.getStartStep() instanceof PropertiesStep;
+        return readsKey ? order : null;
+    }
+
+    /** Returns whether {@code step} is {@code dedup()} without step labels or a modulator. */
+    static boolean isPlainDedup(Step<?, ?> step) {
+        return step instanceof DedupGlobalStep<?> dedup
+                && dedup.getScopeKeys().isEmpty()
+                && dedup.getLocalChildren().isEmpty();
+    }
+
+    /** Returns whether the parent of {@code traversal} asks only if it has a result. */
+    static boolean isExistenceTest(Traversal.Admin<?, ?> traversal) {
+        Step<?, ?> parent = traversal.getParent().asStep();
+        return parent instanceof TraversalFilterStep
+                || parent instanceof NotStep
+                || parent instanceof ConnectiveStep
+                || (parent instanceof RepeatStep && !(traversal.getEndStep() instanceof RepeatStep.RepeatEndStep));
     }
 
     static TransactionGraph getGraph(Traversal.Admin<?, ?> traversal) {

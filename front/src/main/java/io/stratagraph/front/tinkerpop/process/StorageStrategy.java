@@ -2,9 +2,7 @@ package io.stratagraph.front.tinkerpop.process;
 
 import io.stratagraph.front.tinkerpop.structure.AdjacencyRequest;
 import io.stratagraph.front.tinkerpop.structure.TransactionGraph;
-import java.util.EnumSet;
 import java.util.List;
-import java.util.Set;
 import org.apache.tinkerpop.gremlin.process.traversal.Step;
 import org.apache.tinkerpop.gremlin.process.traversal.Traversal;
 import org.apache.tinkerpop.gremlin.process.traversal.TraversalStrategies;
@@ -15,22 +13,29 @@ import org.apache.tinkerpop.gremlin.process.traversal.step.map.GraphStep;
 import org.apache.tinkerpop.gremlin.process.traversal.step.map.VertexStep;
 import org.apache.tinkerpop.gremlin.process.traversal.step.util.HasContainer;
 import org.apache.tinkerpop.gremlin.process.traversal.strategy.AbstractTraversalStrategy;
+import org.apache.tinkerpop.gremlin.process.traversal.strategy.decoration.ConnectiveStrategy;
+import org.apache.tinkerpop.gremlin.process.traversal.strategy.finalization.ProfileStrategy;
+import org.apache.tinkerpop.gremlin.process.traversal.strategy.optimization.GValueReductionStrategy;
+import org.apache.tinkerpop.gremlin.process.traversal.strategy.verification.StandardVerificationStrategy;
 import org.apache.tinkerpop.gremlin.process.traversal.traverser.TraverserRequirement;
 import org.apache.tinkerpop.gremlin.process.traversal.util.DefaultTraversalStrategies;
 import org.apache.tinkerpop.gremlin.process.traversal.util.TraversalHelper;
 import org.apache.tinkerpop.gremlin.structure.Element;
-import org.apache.tinkerpop.gremlin.structure.Graph;
 import org.apache.tinkerpop.gremlin.structure.T;
 
-/** Replaces the steps that read the graph by ones with pushdown, then adds read-ahead and work accounting. */
+/** Replaces the steps that read the graph by ones with pushdown, then adds read-ahead, corrections and work accounting. */
 public final class StorageStrategy extends AbstractTraversalStrategy<TraversalStrategy.ProviderOptimizationStrategy>
         implements TraversalStrategy.ProviderOptimizationStrategy {
 
-    /** For the traversals of clients: TinkerPop's defaults and this one. */
-    public static final TraversalStrategies QUERY_STRATEGIES = TraversalStrategies.GlobalCache.getStrategies(
-                    Graph.class)
-            .clone()
-            .addStrategies(new RangeSeparationStrategy(), new StorageStrategy());
+    /** For the traversals of clients. Of TinkerPop's defaults, it has only those that are not optimizations. */
+    public static final TraversalStrategies QUERY_STRATEGIES = new DefaultTraversalStrategies()
+            .addStrategies(
+                    ConnectiveStrategy.instance(),
+                    new BulkingStrategy(),
+                    GValueReductionStrategy.instance(),
+                    new StorageStrategy(),
+                    ProfileStrategy.instance(),
+                    StandardVerificationStrategy.instance());
 
     /** For the fixed shapes that {@code mergeV} and {@code mergeE} run per input, which need no other strategy. */
     public static final TraversalStrategies LOOKUP_STRATEGIES =
@@ -45,12 +50,15 @@ public final class StorageStrategy extends AbstractTraversalStrategy<TraversalSt
         }
         TransactionGraph graph = (TransactionGraph) root.getGraph().orElseThrow();
         TraversalHelper.applyTraversalRecursively(StorageStrategy::prepareSteps, root);
-        Set<TraverserRequirement> requirements = EnumSet.noneOf(TraverserRequirement.class);
-        root.getSteps().forEach(step -> requirements.addAll(step.getRequirements()));
-        boolean hasBulk = requirements.contains(TraverserRequirement.BULK)
-                && !requirements.contains(TraverserRequirement.ONE_BULK);
+        TraversalHelper.applyTraversalRecursively(CountLimiter::limitFinalCount, root);
+        boolean hasBulk = BulkingStrategy.hasRequirement(root, TraverserRequirement.BULK)
+                && !BulkingStrategy.hasRequirement(root, TraverserRequirement.ONE_BULK);
         TraversalHelper.applyTraversalRecursively(traversal -> replaceReadSteps(traversal, graph, hasBulk), root);
         new ReadAheadPlanner(root, graph).plan();
+        TraversalHelper.applyTraversalRecursively(GroupRewriter::rewriteGroups, root);
+        TraversalHelper.applyTraversalRecursively(WriteLimitStep::insertInto, root);
+        TraversalHelper.applyTraversalRecursively(
+                traversal -> UnbulkStep.insertInto(traversal, graph.getBudget()), root);
         TraversalHelper.applyTraversalRecursively(
                 traversal -> BudgetStep.insertInto(traversal, graph.getBudget()), root);
     }

@@ -1,5 +1,6 @@
 package io.stratagraph.front.tinkerpop.structure;
 
+import io.stratagraph.front.query.TieBreaker;
 import io.stratagraph.model.graph.Direction;
 import io.stratagraph.model.graph.EdgeKey;
 import io.stratagraph.model.graph.EdgeRecord;
@@ -15,7 +16,7 @@ import org.apache.tinkerpop.gremlin.structure.util.StringFactory;
 import org.jspecify.annotations.Nullable;
 
 /** An edge of a transaction, with all of its properties. */
-public final class StoredEdge implements Edge {
+public final class StoredEdge implements Edge, TieBreaker.SortableEdge {
     private final TransactionGraph graph;
     private EdgeRecord record;
     private @Nullable Object clientId;
@@ -52,6 +53,11 @@ public final class StoredEdge implements Edge {
 
     boolean isRemoved() {
         return removed || outVertex().isRemoved() || inVertex().isRemoved();
+    }
+
+    @Override
+    public EdgeRecord getRecord() {
+        return record;
     }
 
     @Override

@@ -1,5 +1,6 @@
 package io.stratagraph.front.tinkerpop.structure;
 
+import io.stratagraph.front.query.TieBreaker;
 import io.stratagraph.model.ElementId;
 import io.stratagraph.model.graph.PropertyValue;
 import io.stratagraph.model.graph.ReadCondition;
@@ -31,7 +32,7 @@ import org.jspecify.annotations.Nullable;
  * <p>Loading registers no read condition; each accessor registers exactly what it returns. Setting a single-valued
  * property therefore stays a blind write, also on a vertex that was loaded.
  */
-public final class StoredVertex implements Vertex {
+public final class StoredVertex implements Vertex, TieBreaker.SortableVertex {
     private final TransactionGraph graph;
     private final ElementId id;
     private @Nullable Object clientId;
@@ -58,7 +59,8 @@ public final class StoredVertex implements Vertex {
         this.untracked = graph.getBridge().isReadOnly();
     }
 
-    ElementId getId() {
+    @Override
+    public ElementId getId() {
         return id;
     }
 

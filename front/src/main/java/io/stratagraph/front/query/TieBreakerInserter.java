@@ -1,0 +1,94 @@
+package io.stratagraph.front.query;
+
+import io.stratagraph.model.query.PropertyOrder;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import org.apache.tinkerpop.gremlin.process.traversal.Bytecode;
+import org.apache.tinkerpop.gremlin.process.traversal.Order;
+import org.apache.tinkerpop.gremlin.process.traversal.Scope;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Appends a {@link TieBreaker} to each {@code order()} whose input comes from the graph in no defined sequence. A sort of
+ * a sequence, such as the result of another sort, stays stable instead; no such sort is pushed down.
+ */
+final class TieBreakerInserter {
+    private boolean hasSorted;
+
+    private TieBreakerInserter() {}
+
+    static void insertInto(Bytecode root) {
+        new TieBreakerInserter().visitSteps(root.getStepInstructions(), false);
+    }
+
+    /** Returns whether the output of {@code steps} is a sequence. */
+    private boolean visitSteps(List<Bytecode.Instruction> steps, boolean isInputSequence) {
+        boolean isSequence = isInputSequence;
+        for (int index = 0; index < steps.size(); index++) {
+            Object[] arguments = steps.get(index).getArguments();
+            switch (steps.get(index).getOperator()) {
+                case "V", "E" -> isSequence = arguments.length > 0;
+                case "outE", "inE", "bothE", "toE" -> isSequence = false;
+                case "out", "in", "both" -> isSequence &= hasSorted;
+                case "inject", "unfold" -> isSequence = true;
+                case "order" -> {
+                    if (!isSequence && (arguments.length == 0 || arguments[0] == Scope.global)) {
+                        appendTieBreaker(steps, index + 1);
+                    }
+                    isSequence = true;
+                    hasSorted = true;
+                }
+                default -> isSequence = visitChildren(arguments, isSequence);
+            }
+        }
+        return isSequence;
+    }
+
+    private boolean visitChildren(Object[] arguments, boolean isInputSequence) {
+        boolean isSequence = isInputSequence;
+        for (Object argument : arguments) {
+            if (argument instanceof Bytecode child) {
+                isSequence |= visitSteps(child.getStepInstructions(), isInputSequence);
+            }
+        }
+        return isSequence;
+    }
+
+    private static void appendTieBreaker(List<Bytecode.Instruction> steps, int firstModulatorIndex) {
+        int endIndex = firstModulatorIndex;
+        for (; endIndex < steps.size() && isModulator(steps.get(endIndex)); endIndex++) {
+            if (Arrays.asList(steps.get(endIndex).getArguments()).contains(Order.shuffle)) {
+                return;
+            }
+        }
+        List<Bytecode.Instruction> modulators = new ArrayList<>(steps.subList(firstModulatorIndex, endIndex));
+        modulators.removeIf(step -> step.getOperator().equals("as"));
+        if (modulators.isEmpty()) {
+            return;
+        }
+        while (steps.get(endIndex - 1).getOperator().equals("as")) {
+            endIndex--;
+        }
+        List<Object> arguments = Arrays.asList(modulators.getFirst().getArguments());
+        String key = modulators.size() == 1 && !arguments.isEmpty() ? findKey(arguments.getFirst()) : "";
+        Bytecode modulator = new Bytecode();
+        modulator.addStep("by", new TieBreaker(new PropertyOrder(key, arguments.contains(Order.desc))));
+        steps.addAll(endIndex, modulator.getStepInstructions());
+    }
+
+    private static boolean isModulator(Bytecode.Instruction step) {
+        return step.getOperator().equals("by") || step.getOperator().equals("as");
+    }
+
+    /** Returns the key in {@code by(key)} or {@code by(values(key))}, or else an empty string. */
+    private static String findKey(@Nullable Object modulator) {
+        if (modulator instanceof Bytecode child && child.getStepInstructions().size() == 1) {
+            Bytecode.Instruction step = child.getStepInstructions().getFirst();
+            return step.getOperator().equals("values") && step.getArguments().length == 1
+                    ? findKey(step.getArguments()[0])
+                    : "";
+        }
+        return modulator instanceof String key ? key : "";
+    }
+}

@@ -1,0 +1,89 @@
+package io.stratagraph.verification.gremlin;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.stratagraph.verification.cluster.TestCluster;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.UUID;
+import org.apache.tinkerpop.gremlin.driver.Client;
+import org.apache.tinkerpop.gremlin.driver.Cluster;
+import org.apache.tinkerpop.gremlin.driver.Result;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvFileSource;
+
+/** Queries that TinkerPop's strategies or steps answer wrongly, and the pushdowns that must work without its strategies. */
+class QuerySemanticsTest {
+    private static final String CREATE_GRAPH = """
+            g.V().drop().iterate();
+            g.addV('account').property(id,'a1').property('region','eu').property('risk',10).property(list,'tag','z').property(list,'tag','a')
+             .addV('account').property(id,'a2').property('region','eu').property('risk',30).property('tag','m')
+             .addV('account').property(id,'a3').property('region','us').property('risk',20)
+             .addV('account').property(id,'a4').property('region','us')
+             .V('a1').addE('paid').to(V('a2')).V('a1').addE('paid').to(V('a2'))
+             .V('a1').addE('knows').to(V('a3')).V('a2').addE('paid').to(V('a3')).iterate()
+            """;
+
+    /** The fast path, the general path, and the general path with a client's request for the faulty strategies. */
+    private static final List<String> SOURCES = List.of(
+            "g",
+            "g.withSideEffect('unused',0)",
+            "g.withSideEffect('unused',0).withStrategies(CountStrategy,FilterRankingStrategy,InlineFilterStrategy,EarlyLimitStrategy,"
+                    + "MatchPredicateStrategy,LazyBarrierStrategy,PathRetractionStrategy,ByModulatorOptimizationStrategy)");
+
+    private static TestCluster cluster;
+    private static Cluster driver;
+    private static Client client;
+
+    @BeforeAll
+    static void startCluster(@TempDir Path directory) throws Exception {
+        cluster = TestCluster.start(directory);
+        cluster.applySchema("""
+                indexes:
+                  - {label: account, property: risk, type: long}
+                  - {label: account, property: tag, type: string}
+                """);
+        driver = cluster.openDriver(0);
+        client = driver.connect();
+    }
+
+    @AfterAll
+    static void stopCluster() throws Exception {
+        cluster.close();
+    }
+
+    @ParameterizedTest
+    @CsvFileSource(resources = "query-results.txt", delimiter = '|')
+    void returnsWhatTheStepsDefine(String steps, String expected) {
+        for (String source : SOURCES) {
+            runScript(client, CREATE_GRAPH);
+            assertThat(runScript(client, source + "." + steps)).as(source).isEqualTo(expected);
+        }
+        runScript(client, CREATE_GRAPH);
+        Client session = driver.connect(UUID.randomUUID().toString());
+        try {
+            runScript(session, "g.tx().begin()");
+            assertThat(runScript(session, "g." + steps)).as("g.tx()").isEqualTo(expected);
+        } finally {
+            session.close();
+        }
+    }
+
+    @ParameterizedTest
+    @CsvFileSource(resources = "query-pushdowns.txt", delimiter = '|')
+    void pushesDown(String steps, String expectedStep) {
+        String explanation = runScript(client, "g." + steps + ".explain()");
+
+        assertThat(explanation.lines().toList().getLast()).containsPattern(expectedStep);
+    }
+
+    private static String runScript(Client target, String script) {
+        return target.submit(script).all().join().stream()
+                .map(Result::getObject)
+                .toList()
+                .toString();
+    }
+}

@@ -1,0 +1,126 @@
+package io.stratagraph.verification.gremlin;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.stratagraph.verification.cluster.TestCluster;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.function.Function;
+import java.util.stream.IntStream;
+import org.apache.tinkerpop.gremlin.process.traversal.Order;
+import org.apache.tinkerpop.gremlin.process.traversal.P;
+import org.apache.tinkerpop.gremlin.process.traversal.dsl.graph.GraphTraversal;
+import org.apache.tinkerpop.gremlin.process.traversal.dsl.graph.GraphTraversalSource;
+import org.apache.tinkerpop.gremlin.process.traversal.dsl.graph.__;
+import org.apache.tinkerpop.gremlin.structure.T;
+import org.apache.tinkerpop.gremlin.structure.Transaction;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** A sort gives one sequence, whatever range follows it and whichever path runs it. */
+class TieOrderTest {
+    /** Above the limit up to which storage sorts edges without an edge order. */
+    private static final int EDGE_COUNT = 2_500;
+
+    private static final int VERTEX_COUNT = 1_250;
+    private static final int PAGE_COUNT = 10;
+
+    /** Under an edge order, these equal values are in different lists, or in different parts of one. */
+    private static final List<Object> AMOUNTS = List.of(0, 0L, 0.0, 2);
+
+    private static TestCluster cluster;
+    private static GraphTraversalSource g;
+
+    @BeforeAll
+    static void loadGraph(@TempDir Path directory) throws Exception {
+        cluster = TestCluster.start(directory);
+        cluster.applySchema("""
+                indexes:
+                  - {label: account, property: risk, type: long}
+                  - {label: account, property: zone, type: long}
+                edge_order:
+                  - {label: paid, property: amount}
+                """);
+        g = cluster.connect(0);
+        Random random = new Random(1);
+        g.addV("hub").property(T.id, "hub").iterate();
+        List<Map<Object, Object>> vertices = IntStream.range(0, VERTEX_COUNT)
+                .mapToObj(id -> Map.<Object, Object>of(
+                        T.id, id, T.label, "account", "risk", random.nextInt(3), "zone", random.nextInt(10)))
+                .toList();
+        g.inject(vertices).unfold().mergeV().iterate();
+        for (String label : List.of("sent", "paid")) {
+
+            for (Object amount : AMOUNTS) {
+                g.V().hasLabel("account")
+                        .limit(EDGE_COUNT / AMOUNTS.size())
+                        .addE(label)
+                        .to(__.V("hub"))
+                        .property("amount", amount)
+                        .iterate();
+            }
+        }
+    }
+
+    @AfterAll
+    static void stopCluster() throws Exception {
+        cluster.close();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"sent, asc", "sent, desc", "paid, asc", "paid, desc", "paid sent, asc", "paid sent, desc"})
+    void pagesThroughEdges(String labels, Order order) {
+        assertOneSequence(
+                source -> source.V("hub").inE(labels.split(" ")).order().by("amount", order));
+    }
+
+    /** A narrow filter selects the index on {@code zone}, and a wide one the index on {@code risk}. */
+    @ParameterizedTest
+    @CsvSource({"1, asc", "1, desc", "10, asc", "10, desc"})
+    void pagesThroughVertices(int zoneCount, Order order) {
+        assertOneSequence(source ->
+                source.V().has("account", "zone", P.lt(zoneCount)).order().by("risk", order));
+    }
+
+    private static void assertOneSequence(Function<GraphTraversalSource, GraphTraversal<?, ?>> sort) {
+        List<Object> expected = sort.apply(g).id().toList();
+        assertThat(expected).hasSizeGreaterThan(100);
+        assertPages(sort, g, expected);
+        assertPages(sort, g.withSideEffect("unused", 0), expected);
+
+        Transaction transaction = g.tx();
+        GraphTraversalSource inTransaction = transaction.begin();
+        try {
+            // These writes change no value, but the transaction now merges the elements from its write set.
+            inTransaction
+                    .V("hub")
+                    .inE()
+                    .limit(20)
+                    .property("amount", __.values("amount"))
+                    .outV()
+                    .property("risk", __.values("risk"))
+                    .iterate();
+            assertPages(sort, inTransaction, expected);
+        } finally {
+            transaction.rollback();
+        }
+    }
+
+    private static void assertPages(
+            Function<GraphTraversalSource, GraphTraversal<?, ?>> sort,
+            GraphTraversalSource source,
+            List<Object> expected) {
+        int pageSize = expected.size() / PAGE_COUNT;
+        for (int low = 0; low < expected.size(); low += pageSize) {
+            int high = Math.min(low + pageSize, expected.size());
+            assertThat(sort.apply(source).range(low, high).id().toList())
+                    .as("range(%d, %d)", low, high)
+                    .isEqualTo(expected.subList(low, high));
+        }
+    }
+}
