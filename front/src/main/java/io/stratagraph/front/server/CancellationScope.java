@@ -20,6 +20,10 @@ final class CancellationScope {
         completion.whenComplete((_, _) -> cancellers.remove(canceller));
     }
 
+    boolean isCancelled() {
+        return cancelled;
+    }
+
     void cancelAll() {
         cancelled = true;
         List.copyOf(cancellers).forEach(Runnable::run);

@@ -1,5 +1,8 @@
 package io.stratagraph.front.server;
 
+import io.stratagraph.runtime.Cancellable;
+import io.netty.channel.ChannelFutureListener;
+import io.stratagraph.runtime.EventLoop;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelPromise;
 import java.util.HashMap;
@@ -9,7 +12,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 
 /**
- * One client socket and its sessions. Confined to its lane's loop. Messages written during one iteration of the loop
+ * One client socket. Confined to its lane's loop. Messages written during one iteration of the loop
  * share one flush, and on a busy lane those of a millisecond do: a flush costs a system call and wakes the client.
  */
 final class ClientConnection {
@@ -20,13 +23,15 @@ final class ClientConnection {
 
     private final Channel channel;
     private final ServerLane lane;
-    private final Map<String, Session> sessions = new HashMap<>();
+    private final List<ServerLane> allLanes;
+    private final CommitFailureGuard commitGuard = new CommitFailureGuard();
     private final CancellationScope cancellations = new CancellationScope();
     private final Runnable flushTask = this::flush;
     private boolean flushScheduled;
     private long nextFlushNanos;
 
-    ClientConnection(Channel channel, ServerLane lane) {
+    ClientConnection(Channel channel, ServerLane lane, List<ServerLane> allLanes) {
+        this.allLanes = allLanes;
         this.channel = channel;
         this.lane = lane;
         this.nextFlushNanos = lane.loop().getNanos();
@@ -36,8 +41,20 @@ final class ClientConnection {
         return lane;
     }
 
-    Map<String, Session> getSessions() {
-        return sessions;
+    /** Returns the table of the lane that runs the session {@code key}, which is the same for every connection. */
+    SessionTable getSessionTable(SessionKey key) {
+        return allLanes.get(Math.floorMod(key.hashCode(), allLanes.size())).dispatcher().getSessions();
+    }
+
+    CommitFailureGuard getCommitGuard() {
+        return commitGuard;
+    }
+
+    /** Runs {@code listener} on {@code loop} once the connection has closed. Thread-safe. */
+    Cancellable addCloseListener(EventLoop loop, Runnable listener) {
+        ChannelFutureListener forwarder = _ -> loop.execute(listener);
+        channel.closeFuture().addListener(forwarder);
+        return () -> channel.closeFuture().removeListener(forwarder);
     }
 
     /** Returns the work that stops when the connection closes. */
@@ -54,6 +71,10 @@ final class ClientConnection {
         CompletableFuture<Void> written = new CompletableFuture<>();
         write(message, channel.newPromise().addListener(_ -> written.complete(null)));
         return written;
+    }
+
+    void close() {
+        channel.flush().close();
     }
 
     private void write(Object message, ChannelPromise promise) {
@@ -77,9 +98,8 @@ final class ClientConnection {
         channel.flush();
     }
 
-    /** Cancels the running requests and rolls back the open transactions. */
+    /** Cancels the running requests outside sessions. */
     void handleClose() {
         cancellations.cancelAll();
-        List.copyOf(sessions.values()).forEach(Session::close);
     }
 }

@@ -128,7 +128,7 @@ public final class GremlinServer implements AutoCloseable {
             if (tlsContext != null) {
                 channel.pipeline().addLast(tlsContext.newHandler(channel.alloc()));
             }
-            ClientConnection connection = new ClientConnection(channel, lane);
+            ClientConnection connection = new ClientConnection(channel, lane, lanes);
             channel.pipeline().addLast(new HttpServerCodec());
             if (excess >= 0) {
                 channel.pipeline().addLast(new ConnectionRefusalHandler(options.maxConnections()));

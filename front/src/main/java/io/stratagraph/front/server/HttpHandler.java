@@ -136,7 +136,7 @@ final class HttpHandler extends ChannelInboundHandlerAdapter {
                         HttpResponseStatus.METHOD_NOT_ALLOWED,
                         "method " + request.method() + " is not supported; use POST"));
             } else if (gremlinPath) {
-                runQuery(login.role());
+                runQuery(login);
             } else {
                 runAdminOperation(login.role(), path.substring(ADMIN_PREFIX.length()));
             }
@@ -167,7 +167,7 @@ final class HttpHandler extends ChannelInboundHandlerAdapter {
             }
         }
 
-        private void runQuery(Role role) {
+        private void runQuery(Login login) {
             if (request.content().readableBytes() > QueryLimits.MAX_REQUEST_BYTES) {
                 throw QueryLimits.newLimitError("bytes", QueryLimits.MAX_REQUEST_BYTES);
             }
@@ -183,7 +183,7 @@ final class HttpHandler extends ChannelInboundHandlerAdapter {
             connection
                     .getLane()
                     .dispatcher()
-                    .dispatch(connection, role, query, new HttpResponder(format, query.id(), bytecode));
+                    .dispatch(connection, login, query, new HttpResponder(format, query.id(), bytecode));
         }
 
         /** The body is a JSON object, or a request message as the Java driver's HTTP channelizer sends it. */

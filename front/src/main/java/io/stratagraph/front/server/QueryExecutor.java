@@ -129,8 +129,7 @@ final class QueryExecutor {
                 () -> task.cancel(
                         StratagraphException.retryable("the request did not finish within evaluationTimeout=%d ms"
                                 .formatted(request.options().timeoutMillis()))));
-        request.connection()
-                .getCancellations()
+        request.cancellations()
                 .register(
                         () -> task.cancel(StratagraphException.retryable("the connection was closed")),
                         task.getCompletion());

@@ -1,11 +1,19 @@
 package io.stratagraph.front.server;
 
+import io.stratagraph.runtime.EventLoop;
 import io.stratagraph.front.query.Query;
 
 /**
  * An admitted request.
  *
- * @param deadlineNanos on the clock of the connection's loop
+ * @param loop the loop that runs the request, to which {@code cancellations} and {@code responder} are confined
+ * @param cancellations cancelled when the client's connection closes
  */
 record QueryRequest(
-        Query query, RequestOptions options, long deadlineNanos, ClientConnection connection, Responder responder) {}
+        Query query, RequestOptions options, long deadlineNanos, EventLoop loop, CancellationScope cancellations, Responder responder) {
+
+    /** Returns this request for another lane to run. All lanes have the same clock. */
+    QueryRequest moveToLoop(EventLoop newLoop, CancellationScope newCancellations) {
+        return new QueryRequest(query, options, deadlineNanos, newLoop, newCancellations, new ForwardingResponder(responder, loop));
+    }
+}

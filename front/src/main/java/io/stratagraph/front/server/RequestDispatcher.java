@@ -1,5 +1,9 @@
 package io.stratagraph.front.server;
 
+import io.stratagraph.front.server.wire.DriverProfile;
+import java.util.function.Consumer;
+import io.stratagraph.front.server.access.Login;
+import io.stratagraph.front.query.QueryLimits;
 import io.stratagraph.front.query.Query;
 import io.stratagraph.front.server.access.Role;
 import io.stratagraph.front.server.wire.WireRequest;
@@ -21,8 +25,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Checks, admits and starts the requests of one lane, and reports their failures. Confined to the lane's loop. */
 public final class RequestDispatcher {
-    private static final int MAX_SESSIONS_PER_CONNECTION = 64;
-    private static final int MAX_SESSION_ID_LENGTH = 256;
     /** Lets the last responses reach their sockets. */
     private static final long FLUSH_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
 
@@ -32,46 +34,61 @@ public final class RequestDispatcher {
             ClientError.of(StratagraphException.retryable("the front server is stopping"));
 
     private final EventLoop loop;
-    private final TransactionManager transactions;
     private final long defaultTimeoutMillis;
     private final RequestMetrics metrics;
     private final QueryExecutor executor;
+    private final SessionTable sessions;
     private final AdmissionControl admission;
     private @Nullable CompletableFuture<Void> drained;
 
     public RequestDispatcher(NodeRuntime runtime, TransactionManager transactions, ServerOptions options) {
         this.loop = runtime.getLoop();
-        this.transactions = transactions;
         this.admission = new AdmissionControl(transactions::getSlowReadCount);
         this.defaultTimeoutMillis = options.defaultTimeout().toMillis();
         this.metrics = new RequestMetrics(runtime.getMeterRegistry(), options.slowQueryThreshold());
         this.executor = new QueryExecutor(transactions, metrics);
+        this.sessions = new SessionTable(transactions, executor);
+    }
+
+    SessionTable getSessions() {
+        return sessions;
     }
 
     /** Answers {@code message} through {@code responder}, exactly once. */
-    void dispatch(ClientConnection connection, Role role, WireRequest message, Responder responder) {
+    void dispatch(ClientConnection connection, Login login, WireRequest message, Responder responder) {
+        if (message.operation().equals(Tokens.OPS_CLOSE)) {
+            closeSession(connection, login, message, responder);
+            return;
+        }
+        Consumer<ClientError> errorSender = error -> {
+            metrics.recordError(error.code());
+            connection.getCommitGuard().recordResponse(message, error);
+            responder.sendError(error);
+        };
         long startNanos = loop.getNanos();
         int byteCount = message.byteCount();
         if (drained != null) {
-            sendError(responder, STOPPING);
+            errorSender.accept(STOPPING);
             return;
         }
         if (!admission.tryAdmit(startNanos, byteCount)) {
             metrics.recordOverload();
-            sendError(responder, OVERLOADED);
+            errorSender.accept(OVERLOADED);
             return;
         }
-        QueryRequest request = tryPrepareRequest(connection, role, message, responder, startNanos);
+        QueryRequest request = tryPrepareRequest(connection, login.role(), message, responder, errorSender, startNanos);
         if (request == null) {
             releaseAdmission(byteCount);
             return;
         }
         Object sessionId = message.arguments().get(Tokens.ARGS_SESSION);
-        Futures.callSafely(() -> startRequest(request, sessionId)).whenComplete((_, failure) -> {
+        Futures.callSafely(() -> startRequest(connection, login, request, sessionId)).whenComplete((_, failure) -> {
             releaseAdmission(byteCount);
             ClientError error = failure == null ? null : ClientError.of(failure);
             if (error != null) {
-                sendError(responder, error);
+                errorSender.accept(error);
+            } else if (sessionId != null) {
+                connection.getCommitGuard().recordResponse(message, null);
             }
             metrics.recordCompletion(
                     request.query(),
@@ -105,40 +122,48 @@ public final class RequestDispatcher {
 
     /** Returns null if it has answered the message itself. */
     private @Nullable QueryRequest tryPrepareRequest(
-            ClientConnection connection, Role role, WireRequest message, Responder responder, long startNanos) {
+            ClientConnection connection, Role role, WireRequest message, Responder responder, Consumer<ClientError> errorSender, long startNanos) {
         try {
-            if (message.operation().equals(Tokens.OPS_CLOSE)) {
-                closeSession(connection, message, responder);
-                return null;
-            }
             Query query = parseQuery(message);
             if (query.isMutating() && !role.includes(Role.WRITE)) {
-                sendError(responder, ClientError.missingRole(role, Role.WRITE));
+                errorSender.accept(ClientError.missingRole(role, Role.WRITE));
                 return null;
             }
             RequestOptions options = RequestOptions.parse(
                     message.arguments(), query.getOptions(), query.allowsCustomOptions(), defaultTimeoutMillis);
             long deadlineNanos = startNanos + TimeUnit.MILLISECONDS.toNanos(options.timeoutMillis());
-            return new QueryRequest(query, options, deadlineNanos, connection, responder);
+            return new QueryRequest(query, options, deadlineNanos, loop, connection.getCancellations(), responder);
         } catch (StratagraphException e) {
-            sendError(responder, ClientError.of(e));
+            errorSender.accept(ClientError.of(e));
         } catch (RuntimeException | OutOfMemoryError | StackOverflowError e) {
-            sendError(
-                    responder,
-                    ClientError.of(
+            errorSender.accept(ClientError.of(
                             new StratagraphException(ErrorCode.INVALID_REQUEST, "cannot read the query: " + e, e)));
         }
         return null;
     }
 
-    private static void closeSession(ClientConnection connection, WireRequest message, Responder responder) {
-        Session session = connection
-                .getSessions()
-                .remove(String.valueOf(message.arguments().get(Tokens.ARGS_SESSION)));
-        if (session != null) {
-            session.close();
-        }
-        responder.send(responder.encodeResults(List.of(), true));
+    /** Bypasses admission, because an error response to a close terminates a process that uses the JavaScript driver. */
+    private void closeSession(ClientConnection connection, Login login, WireRequest message, Responder responder) {
+        SessionKey key = new SessionKey(login.userName(), String.valueOf(message.arguments().get(Tokens.ARGS_SESSION)));
+        boolean isGuarded = responder.getDriver().mayIgnoreCommitResponse();
+        // An HTTP client may have sent its commit over another connection.
+        boolean checksCluster = isGuarded && !responder.isStreaming();
+        long deadlineNanos = loop.getNanos() + TimeUnit.MILLISECONDS.toNanos(defaultTimeoutMillis);
+        CompletableFuture<Void> closed = connection.getSessionTable(key).callSession(key, loop, session -> {
+            CompletableFuture<Void> aborted = session.abort("its session was closed");
+            return checksCluster ? session.closeInCluster(deadlineNanos) : aborted;
+        });
+        closed.whenComplete((_, failure) -> {
+            ClientError commitError = connection.getCommitGuard().takeFailure(message);
+            ClientError error = commitError == null && failure != null ? ClientError.of(failure) : commitError;
+            if (!isGuarded || error == null) {
+                responder.send(responder.encodeResults(List.of(), true));
+            } else if (responder.getDriver().language() == DriverProfile.Language.PYTHON) {
+                CommitFailureGuard.raiseInPython(connection, responder, error);
+            } else {
+                connection.close();
+            }
+        });
     }
 
     private static Query parseQuery(WireRequest message) {
@@ -174,24 +199,15 @@ public final class RequestDispatcher {
         return copy;
     }
 
-    private CompletableFuture<Void> startRequest(QueryRequest request, @Nullable Object sessionId) {
+    private CompletableFuture<Void> startRequest(
+            ClientConnection connection, Login login, QueryRequest request, @Nullable Object sessionId) {
         if (sessionId == null) {
             return executor.runAlone(request);
         }
-        String id = Objects.toString(sessionId);
-        Map<String, Session> sessions = request.connection().getSessions();
-        if (id.length() > MAX_SESSION_ID_LENGTH
-                || (sessions.size() >= MAX_SESSIONS_PER_CONNECTION && !sessions.containsKey(id))) {
-            throw StratagraphException.invalidRequest(
-                    "a connection has at most %d sessions, with ids of at most %d characters"
-                            .formatted(MAX_SESSIONS_PER_CONNECTION, MAX_SESSION_ID_LENGTH));
+        SessionKey key = new SessionKey(login.userName(), sessionId.toString());
+        if (key.sessionId().length() > SessionKey.MAX_ID_LENGTH) {
+            throw QueryLimits.newLimitError("characters in a session id", SessionKey.MAX_ID_LENGTH);
         }
-        return sessions.computeIfAbsent(id, _ -> new Session(id, transactions, executor))
-                .submit(request);
-    }
-
-    private void sendError(Responder responder, ClientError error) {
-        metrics.recordError(error.code());
-        responder.sendError(error);
+        return connection.getSessionTable(key).callSession(key, loop, session -> session.submit(request, connection));
     }
 }

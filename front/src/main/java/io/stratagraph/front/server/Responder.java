@@ -1,5 +1,6 @@
 package io.stratagraph.front.server;
 
+import io.stratagraph.front.server.wire.UnreadableValue;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.UnpooledByteBufAllocator;
 import io.netty.buffer.UnpooledHeapByteBuf;
@@ -36,6 +37,11 @@ abstract class Responder {
         this.asTraversers = asTraversers;
     }
 
+    /** Creates a responder that encodes as {@code original} does. */
+    Responder(Responder original) {
+        this(original.format, original.driver, original.requestId, original.asTraversers);
+    }
+
     /** Returns whether the protocol has partial messages. */
     abstract boolean isStreaming();
 
@@ -46,6 +52,10 @@ abstract class Responder {
     abstract void send(ByteBuf message);
 
     abstract void sendError(ClientError error);
+
+    final DriverProfile getDriver() {
+        return driver;
+    }
 
     final CompletableFuture<Void> sendPartial(ByteBuf message) {
         sentPartial = true;
@@ -81,6 +91,12 @@ abstract class Responder {
 
     final ByteBuf encodeError(ClientError error) {
         return encodeResponse(error.toResponse(requestId));
+    }
+
+    /** Encodes an {@link UnreadableValue} under an id of no request, so that no reader can take it for a success. */
+    final ByteBuf encodeUnreadable(ClientError error) {
+        List<?> results = List.of(new UnreadableValue(error.message()));
+        return encodeResponse(new WireResponse(new UUID(0, 0), error.status(), error.message(), Map.of(), results, false, driver));
     }
 
     final ByteBuf encodeStatus(ResponseStatusCode status) {

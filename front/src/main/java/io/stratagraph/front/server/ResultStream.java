@@ -75,7 +75,7 @@ final class ResultStream implements ResultConsumer {
             heldMessages = new ArrayList<>();
             heldByteCount = 0;
             previousBatchWritten =
-                    Futures.callOnLoop(request.connection().getLane().loop(), () -> sendPartials(messages));
+                    Futures.callOnLoop(request.loop(), () -> sendPartials(messages));
         }
     }
 

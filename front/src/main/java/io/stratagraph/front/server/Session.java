@@ -1,155 +1,265 @@
 package io.stratagraph.front.server;
 
-import io.stratagraph.front.query.Query;
-import io.stratagraph.front.query.TransactionControl;
-import io.stratagraph.front.transaction.GraphTransaction;
-import io.stratagraph.front.transaction.IdempotencyKey;
-import io.stratagraph.front.transaction.TransactionManager;
-import io.stratagraph.model.ErrorCode;
-import io.stratagraph.model.StratagraphException;
-import io.stratagraph.model.codec.Codecs;
-import io.stratagraph.runtime.Futures;
-import java.util.List;
+import io.stratagraph.runtime.Cancellable;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import io.stratagraph.model.ErrorCode;
+import io.stratagraph.runtime.EventLoop;
+import io.stratagraph.runtime.Futures;
+import io.stratagraph.front.transaction.GraphTransaction;
+import java.util.HashMap;
+import java.util.List;
+import java.util.function.LongUnaryOperator;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
+import io.stratagraph.front.query.Query;
+import io.stratagraph.front.transaction.SessionClaim;
+import io.stratagraph.model.StratagraphException;
+import java.util.function.Supplier;
+import java.util.concurrent.TimeUnit;
+import io.stratagraph.front.query.TransactionControl;
+import io.stratagraph.front.transaction.TransactionManager;
 
 /**
- * The requests with one session id on one connection, which run in order, and their {@code g.tx()} transaction.
+ * The requests that one user sends with one session id, which run in order, and their {@code g.tx()} transaction. They
+ * may arrive over any connections of this front server. Confined to the loop of its {@link SessionTable}.
  *
  * <p>Bytecode opens a transaction implicitly; a script opens one with {@code g.tx().begin()} and otherwise commits by
  * itself. A request that fails while it runs ends the transaction, and every later one fails until a rollback or a
  * begin, so its partial writes cannot be committed. A request that is refused before it runs changes nothing.
  *
- * <p>Drivers reconnect silently and keep the session id, which would split a transaction in two. So the first
- * transaction of a session stores its id in the cluster, and a session that finds its id stored starts out failed.
+ * <p>Drivers reconnect silently and pool connections, so other front servers can get requests of the same session. The
+ * {@link SessionClaim} keeps that from splitting a transaction: it is stored before the transaction begins, checked
+ * before each request, and removed by the commit or a rollback. A request that finds a token that is not this session's
+ * marks the claim as aborted and fails.
  */
 final class Session {
-    /** Keeps session ids apart from the idempotency keys of clients. */
-    private static final String CLAIM_PREFIX = "\0session:";
+    private static final long IDLE_TIMEOUT_MINUTES = 10;
 
-    /** Ends an attempt to store the session id that only had to look for it. */
-    private static final class IdNotStoredException extends RuntimeException {
-        IdNotStoredException() {
-            super(null, null, false, false);
-        }
-    }
-
-    private final String id;
     private final TransactionManager transactions;
+    private final EventLoop loop;
     private final QueryExecutor executor;
-    private CompletableFuture<?> lastRequest = CompletableFuture.completedFuture(null);
-    private boolean idChecked;
-    private boolean idStored;
+    private final SessionClaim claim;
+    private final Consumer<Session> idleListener;
+
+    /** Has each connection that carried a request in progress or of the open transaction. */
+    private final Map<ClientConnection, Cancellable> closeListeners = new HashMap<>();
+
+    private CancellationScope cancellations = new CancellationScope();
+    private CompletableFuture<?> lastTask = CompletableFuture.completedFuture(null);
+    private int pendingTaskCount;
+    private Cancellable idleTimeout = () -> {};
     private @Nullable GraphTransaction transaction;
+
+    /** What the claim holds while {@link #transaction} may commit. */
+    private long token;
+
     private @Nullable StratagraphException failure;
-    private boolean closed;
 
     /** Whether a script has committed a write by itself since the client last ended or began a transaction. */
     private boolean hasCommittedAlone;
 
-    Session(String id, TransactionManager transactions, QueryExecutor executor) {
-        this.id = id;
+    /** Calls {@code idleListener} whenever its last pending task has finished. */
+    Session(SessionKey key, TransactionManager transactions, QueryExecutor executor, Consumer<Session> idleListener) {
         this.transactions = transactions;
+        this.loop = transactions.getLoop();
         this.executor = executor;
+        this.claim = new SessionClaim(transactions, key.userName(), key.sessionId());
+        this.idleListener = idleListener;
     }
 
-    CompletableFuture<Void> submit(QueryRequest request) {
-        CompletableFuture<Void> result = new CompletableFuture<>();
-        // The hop through the loop keeps a long queue of requests from recursing.
-        lastRequest.whenComplete((_, _) -> transactions
-                .getLoop()
-                .execute(() -> Futures.forward(
-                        Futures.callSafely(() -> checkId(request).thenCompose(_ -> runRequest(request))), result)));
-        lastRequest = result;
+    boolean hasTransaction() {
+        return transaction != null;
+    }
+
+    /** Returns whether a later request must learn of a failure, or of a write that it cannot roll back. */
+    boolean hasUnreportedState() {
+        return failure != null || hasCommittedAlone;
+    }
+
+    CompletableFuture<Void> submit(QueryRequest received, ClientConnection connection) {
+        boolean isNewConnection = !closeListeners.containsKey(connection);
+        if (isNewConnection) {
+            closeListeners.put(connection, connection.addCloseListener(loop, () -> handleConnectionClose(connection)));
+        }
+        QueryRequest request = received.moveToLoop(loop, cancellations);
+        return enqueueTask(() -> {
+            // The client has reconnected and starts over, or repeats begin() within its transaction.
+            if (isNewConnection && transaction != null && request.query().beginsTransaction()) {
+                throw failTransaction(ErrorCode.RETRYABLE, "another connection began it again");
+            }
+            return runRequest(request);
+        });
+    }
+
+    /** Ends the open transaction, if there is one after the requests in progress. */
+    CompletableFuture<Void> abort(String reason) {
+        return enqueueTask(() -> {
+            if (transaction != null) {
+                failTransaction(ErrorCode.RETRYABLE, reason);
+            }
+            return CompletableFuture.completedFuture(null);
+        });
+    }
+
+    /** Aborts the session's transaction on any front server. The first call fails if there was one. */
+    CompletableFuture<Void> closeInCluster(long deadlineNanos) {
+        LongUnaryOperator update = stored -> stored == SessionClaim.NONE ? stored : SessionClaim.CLOSED;
+        return enqueueTask(() -> claim.getAndUpdate(deadlineNanos, update).handle((stored, error) -> {
+            if (error != null) {
+                throw StratagraphException.unknownOutcome(describeClaimError(error));
+            }
+            if (stored != SessionClaim.NONE && stored != SessionClaim.CLOSED) {
+                throw StratagraphException.retryable("the session's transaction was not committed");
+            }
+            return null;
+        }));
+    }
+
+    private static String describeClaimError(Throwable error) {
+        return "cannot update the session's state: " + Futures.unwrap(error).getMessage();
+    }
+
+    private CompletableFuture<Void> enqueueTask(Supplier<CompletableFuture<Void>> task) {
+        pendingTaskCount++;
+        idleTimeout.cancel();
+        // The hop through the loop keeps a long queue of tasks from recursing.
+        CompletableFuture<Void> result = lastTask.handle((_, _) -> task)
+                .thenCompose(next -> Futures.callOnLoop(loop, next))
+                .whenComplete((_, _) -> finishTask());
+        lastTask = result;
         return result;
     }
 
-    void close() {
-        closed = true;
-        discardTransaction();
-    }
-
-    private boolean usesTransaction(Query query) {
-        return transaction != null || query.beginsTransaction() || (!query.isScript() && query.hasStatements());
-    }
-
-    private CompletableFuture<?> checkId(QueryRequest request) {
-        Query query = request.query();
-        boolean stores = !idStored && usesTransaction(query);
-        boolean irrelevant = !query.hasStatements()
-                && !query.beginsTransaction()
-                && query.getTransactionEnd() != TransactionControl.COMMIT;
-        if (irrelevant || (idChecked && !stores)) {
-            return CompletableFuture.completedFuture(null);
+    private void finishTask() {
+        if (--pendingTaskCount > 0) {
+            return;
         }
-        long token = transactions.getLoop().getRandom().nextLong();
-        return transactions
-                .runWriteOnce(
-                        request.deadlineNanos(),
-                        new IdempotencyKey(CLAIM_PREFIX + id, List.of()),
-                        Codecs.forType(Long.class),
-                        _ -> stores
-                                ? CompletableFuture.completedFuture(token)
-                                : CompletableFuture.failedFuture(new IdNotStoredException()))
-                .handle((storedToken, error) -> {
-                    if (error != null && !(Futures.unwrap(error) instanceof IdNotStoredException)) {
-                        failure = StratagraphException.retryable("cannot open the session: "
-                                + Futures.unwrap(error).getMessage());
-                        return null;
-                    }
-                    if (error == null && storedToken != token && !idChecked) {
-                        failure = StratagraphException.retryable(
-                                "the session's connection was lost, which ends its transaction; roll back and run it again");
-                    }
-                    idChecked = true;
-                    idStored = error == null;
-                    return null;
-                });
+        if (transaction == null) {
+            closeListeners.values().forEach(Cancellable::cancel);
+            closeListeners.clear();
+        } else {
+            idleTimeout = loop.schedule(
+                    TimeUnit.MINUTES.toNanos(IDLE_TIMEOUT_MINUTES),
+                    () -> abort("it was idle for " + IDLE_TIMEOUT_MINUTES + " minutes"));
+        }
+        idleListener.accept(this);
+    }
+
+    private void handleConnectionClose(ClientConnection connection) {
+        if (closeListeners.remove(connection) != null) {
+            CancellationScope affected = cancellations;
+            cancellations = new CancellationScope();
+            abort("its connection was lost");
+            affected.cancelAll();
+        }
     }
 
     private CompletableFuture<Void> runRequest(QueryRequest request) {
         Query query = request.query();
-        boolean onlyRollsBack = !query.hasStatements() && query.getTransactionEnd() == TransactionControl.ROLLBACK;
-        if (closed) {
-            throw StratagraphException.retryable("the session is closed");
+        boolean onlyEnds = !query.hasStatements() && !query.beginsTransaction();
+        if (request.cancellations().isCancelled()) {
+            throw StratagraphException.retryable("a connection of the session was lost");
         }
-        if (onlyRollsBack || (query.beginsTransaction() && idChecked)) {
-            failure = null;
-        }
-        if (!query.hasStatements() && !query.beginsTransaction() && query.getTransactionEnd() == null) {
+        if (onlyEnds && query.getTransactionEnd() == null) {
             return executor.runAlone(request);
         }
-        if (failure != null) {
-            throw failure;
+        if (onlyEnds && query.getTransactionEnd() == TransactionControl.ROLLBACK) {
+            return rollBack(request);
         }
-        boolean followsCommittedWrite = hasCommittedAlone;
-        hasCommittedAlone = (hasCommittedAlone || query.isMutating())
-                && !usesTransaction(query)
-                && query.getTransactionEnd() == null;
-        if (usesTransaction(query)) {
-            return Futures.callSafely(() -> runInTransaction(request)).whenComplete((_, error) -> {
-                if (error != null) {
-                    abortTransaction(
-                            Futures.unwrap(error) instanceof StratagraphException known
-                                    ? known.getCode()
-                                    : ErrorCode.UNKNOWN_OUTCOME);
-                }
-            });
+        if (failure != null && !query.beginsTransaction()) {
+            return repeatFailure(request, failure);
         }
-        if (onlyRollsBack) {
+        boolean usesTransaction = transaction != null || opensTransaction(query);
+        return checkClaim(request)
+                .thenCompose(_ -> runStatements(request))
+                .whenComplete((_, error) -> {
+                    if (error != null && failure == null && usesTransaction) {
+                        ErrorCode code = Futures.unwrap(error) instanceof StratagraphException known
+                                ? known.getCode()
+                                : ErrorCode.UNKNOWN_OUTCOME;
+                        failTransaction(code, "an earlier request failed");
+                    }
+                });
+    }
+
+    /** Also aborts the claim: the client may have gone on at another front server, where this request is now missing. */
+    private CompletableFuture<Void> repeatFailure(QueryRequest request, StratagraphException error) {
+        boolean hasStatements = request.query().hasStatements();
+        return updateClaim(request, stored -> hasStatements || stored != SessionClaim.NONE ? SessionClaim.ABORTED : stored)
+                .handle((_, _) -> {
+                    throw error;
+                });
+    }
+
+    private static boolean opensTransaction(Query query) {
+        return query.beginsTransaction() || (!query.isScript() && query.hasStatements());
+    }
+
+    /** Verifies that {@code request} belongs to no transaction elsewhere, and stores a token if it opens one. */
+    private CompletableFuture<Void> checkClaim(QueryRequest request) {
+        Query query = request.query();
+        long newToken = opensTransaction(query) ? loop.getRandom().nextLong(1, Long.MAX_VALUE) : SessionClaim.NONE;
+        LongUnaryOperator update = stored -> {
+            if (isOpenTransaction(stored)) {
+                return stored;
+            }
+            return isReplaceable(stored, query) ? newToken : SessionClaim.ABORTED;
+        };
+        return updateClaim(request, update).thenAccept(stored -> {
+            if (isOpenTransaction(stored)) {
+                return;
+            }
+            boolean isReplaced = isReplaceable(stored, query);
+            discardTransaction();
+            failure = null;
+            token = newToken;
+            if (!isReplaced) {
+                throw StratagraphException.retryable(
+                        "the transaction has ended because its connection was lost, or its requests reached several "
+                                + "front servers, which a load balancer must prevent; roll back and run it again");
+            }
+        });
+    }
+
+    private boolean isOpenTransaction(long storedToken) {
+        return transaction != null && storedToken == token;
+    }
+
+    /** An open transaction never ends without an error, even if its claim is gone. A begin replaces a failed one. */
+    private boolean isReplaceable(long storedToken, Query query) {
+        return (storedToken == SessionClaim.NONE && transaction == null)
+                || (query.beginsTransaction() && (storedToken < 0 || storedToken == token));
+    }
+
+    /** Whatever the outcome of the update, the request has applied nothing to the graph. */
+    private CompletableFuture<Long> updateClaim(QueryRequest request, LongUnaryOperator update) {
+        return claim.getAndUpdate(request.deadlineNanos(), update).exceptionally(error -> {
+            throw StratagraphException.retryable(describeClaimError(error));
+        });
+    }
+
+    private CompletableFuture<Void> rollBack(QueryRequest request) {
+        failTransaction(ErrorCode.RETRYABLE, "its rollback did not finish");
+        return updateClaim(request, _ -> SessionClaim.NONE).thenAccept(_ -> {
+            failure = null;
             // A server that opens a transaction for every script would undo those writes, so success would mislead.
-            if (followsCommittedWrite) {
+            if (hasCommittedAlone) {
+                hasCommittedAlone = false;
                 throw StratagraphException.invalidRequest(
                         "nothing was rolled back: each script of a session commits by itself unless it follows g.tx().begin()");
             }
             executor.sendResults(request, List.of());
-            return CompletableFuture.completedFuture(null);
-        }
-        return executor.runAlone(request);
+        });
     }
 
-    private CompletableFuture<Void> runInTransaction(QueryRequest request) {
+    private CompletableFuture<Void> runStatements(QueryRequest request) {
         Query query = request.query();
+        if (transaction == null && !opensTransaction(query)) {
+            hasCommittedAlone = (hasCommittedAlone || query.isMutating()) && query.getTransactionEnd() == null;
+            return executor.runAlone(request);
+        }
+        hasCommittedAlone = false;
         if (request.options().idempotencyKey() != null) {
             throw StratagraphException.invalidRequest("idempotencyKey is not supported inside g.tx()");
         }
@@ -159,33 +269,32 @@ final class Session {
         return opened.thenCompose(current -> {
             transaction = current;
             current.setDeadlineNanos(request.deadlineNanos());
-            TransactionControl end = query.getTransactionEnd();
             if (!query.hasStatements()) {
-                return endTransaction(current, end).thenRun(() -> executor.sendResults(request, List.of()));
+                return endTransaction(current, request).thenRun(() -> executor.sendResults(request, List.of()));
             }
-            return executor.runInTransaction(request, current, end == null)
-                    .thenCompose(results -> endTransaction(current, end).thenRun(results::sendHeldMessages));
+            return executor.runInTransaction(request, current, query.getTransactionEnd() == null)
+                    .thenCompose(results -> endTransaction(current, request).thenRun(results::sendHeldMessages));
         });
     }
 
-    private CompletableFuture<Void> endTransaction(GraphTransaction current, @Nullable TransactionControl end) {
-        if (closed) {
-            throw StratagraphException.retryable("the session is closed");
-        }
+    private CompletableFuture<?> endTransaction(GraphTransaction current, QueryRequest request) {
+        TransactionControl end = request.query().getTransactionEnd();
         if (end == TransactionControl.COMMIT) {
             transaction = null;
-            return transactions.commit(current);
+            return claim.commitAndRelease(current, token);
         }
         if (end == TransactionControl.ROLLBACK) {
-            discardTransaction();
+            return claim.release(token, request.deadlineNanos()).thenRun(this::discardTransaction);
         }
         return CompletableFuture.completedFuture(null);
     }
 
-    private void abortTransaction(ErrorCode code) {
+    /** Makes every request fail until a rollback or a begin, and returns that failure. */
+    private StratagraphException failTransaction(ErrorCode code, String reason) {
         discardTransaction();
         failure = new StratagraphException(
-                code, "an earlier request of this transaction failed, which ended it; call rollback() before going on");
+                code, "the transaction has ended because " + reason + "; call rollback() before going on");
+        return failure;
     }
 
     private void discardTransaction() {

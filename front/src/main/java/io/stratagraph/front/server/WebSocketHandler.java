@@ -1,6 +1,7 @@
 package io.stratagraph.front.server;
 
 import io.netty.buffer.ByteBuf;
+import io.stratagraph.model.ErrorCode;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.ChannelFutureListener;
@@ -150,7 +151,7 @@ final class WebSocketHandler extends SimpleChannelInboundHandler<WebSocketFrame>
             responder.sendError(ClientError.UNAUTHENTICATED);
             closeWithStatus(context, WebSocketCloseStatus.POLICY_VIOLATION, "the user was changed or removed");
         } else {
-            connection.getLane().dispatcher().dispatch(connection, login.role(), request, responder);
+            connection.getLane().dispatcher().dispatch(connection, login, request, responder);
         }
     }
 

@@ -27,6 +27,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import javax.net.ssl.SSLException;
+import org.apache.tinkerpop.gremlin.driver.Channelizer;
 import org.apache.tinkerpop.gremlin.driver.Client;
 import org.apache.tinkerpop.gremlin.driver.Cluster;
 import org.apache.tinkerpop.gremlin.driver.ResultSet;
@@ -167,6 +168,57 @@ class AccessTest {
                         .statusCode()
                 != expectedStatus) {
             Thread.sleep(100);
+        }
+    }
+
+    @Test
+    void keepsTheSessionsOfUsersApart() {
+        Cluster ownerDriver = openDriver("write", PASSWORD);
+        Cluster otherDriver = openDriver("admin", PASSWORD);
+        try {
+            Client owner = ownerDriver.connect("same-id");
+            Client other = otherDriver.connect("same-id");
+            owner.submit("g.tx().begin(); g.addV().property(id, 'private')").all().join();
+            other.submit("g.tx().commit()").all().join();
+            assertThat(other.submit("g.V('private')").all().join()).isEmpty();
+            other.submit("g.tx().rollback()").all().join();
+            other.close();
+            owner.submit("g.tx().commit()").all().join();
+            assertThat(owner.submit("g.V('private')").all().join()).hasSize(1);
+        } finally {
+            ownerDriver.close();
+            otherDriver.close();
+        }
+    }
+
+    @Test
+    void acceptsAVeryLargeRequestOnlyAfterAuthentication() {
+        Cluster driver = openDriver("read", PASSWORD);
+        try {
+            Client client = driver.connect("one-connection");
+            Map<String, Object> bindings = Map.of("text", "x".repeat(5 << 20));
+            assertRefused(596, () -> client.submit("g.inject(1)", bindings).all().join()).contains("send it again");
+            assertThat(client.submit("g.inject(1)", bindings).all().join()).hasSize(1);
+        } finally {
+            driver.close();
+        }
+    }
+
+    @Test
+    @Timeout(60)
+    void refusesTheHttpDriverWithAnErrorThatItReads() {
+        Cluster driver = Cluster.build("localhost")
+                .port(cluster.getEndpoint(0).port())
+                .enableSsl(true)
+                .sslContext(trustingContext)
+                .channelizer(Channelizer.HttpChannelizer.class)
+                .create();
+        try {
+            // This driver gives every HTTP error the status 500.
+            assertRefused(500, () -> driver.connect().submit("g.V()").all().join())
+                    .startsWith("INVALID_REQUEST: the user name or password");
+        } finally {
+            driver.close();
         }
     }
 

@@ -1,5 +1,6 @@
 package io.stratagraph.verification.gremlin;
 
+import org.junit.jupiter.api.Timeout;
 import static io.stratagraph.verification.gremlin.DriverErrors.assertRefused;
 import static org.apache.tinkerpop.gremlin.process.traversal.AnonymousTraversalSource.traversal;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -17,6 +18,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.UUID;
 import java.util.function.Function;
+import org.apache.tinkerpop.gremlin.driver.Channelizer;
 import org.apache.tinkerpop.gremlin.driver.Channelizer;
 import org.apache.tinkerpop.gremlin.driver.Client;
 import org.apache.tinkerpop.gremlin.driver.Cluster;
@@ -327,6 +329,21 @@ class ProtocolTest {
     void namesTheLimitOfAnOversizedHttpBody(String expectHeader) throws Exception {
         assertThat(sendRaw("POST /gremlin", expectHeader + "Content-Length: 100000000\r\n"))
                 .contains(" 413 ", "INVALID_REQUEST: the body is too large");
+    }
+
+    @Test
+    @Timeout(60)
+    void sendsTheHttpDriverAnErrorThatItReads() {
+        Cluster driver = Cluster.build(cluster.getEndpoint(0).host())
+                .port(cluster.getEndpoint(0).port())
+                .channelizer(Channelizer.HttpChannelizer.class)
+                .create();
+        try {
+            assertRefused(500, () -> driver.connect().submit("g.inject(1).fail('expected')").all().join())
+                    .isEqualTo("INVALID_REQUEST: expected");
+        } finally {
+            driver.close();
+        }
     }
 
     /** Returns the start of the response. */

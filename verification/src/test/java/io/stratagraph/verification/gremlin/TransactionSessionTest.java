@@ -1,5 +1,25 @@
 package io.stratagraph.verification.gremlin;
 
+import java.nio.charset.StandardCharsets;
+import io.netty.buffer.Unpooled;
+import org.junit.jupiter.api.AfterEach;
+import java.util.ArrayList;
+import org.apache.tinkerpop.gremlin.process.traversal.Bytecode;
+import io.stratagraph.cli.cluster.ClusterLayout;
+import io.stratagraph.protocol.cluster.ClusterShape;
+import org.junit.jupiter.params.provider.CsvSource;
+import java.net.http.HttpClient;
+import java.io.IOException;
+import java.util.List;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.api.Timeout;
+import java.net.URI;
+import java.util.UUID;
+import java.util.Random;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import static io.stratagraph.verification.gremlin.WebSocketProbe.OK;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static io.stratagraph.verification.gremlin.DriverErrors.assertRefused;
 import static org.apache.tinkerpop.gremlin.process.traversal.AnonymousTraversalSource.traversal;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -17,15 +37,23 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/** {@code g.tx()} through the stock driver. {@code observer} is connected to another front server. */
+/** {@code g.tx()} through the Java driver, and in the request sequences of the other stock drivers. {@code observer} is connected to another front server. */
 class TransactionSessionTest {
+    private static final String PYTHON = "NotAvailable Gremlin-Python.3.8.3 3.11.14 Linux.6.1 x86_64";
+    private static final String DOTNET = "app gremlin-dotnet.3.8.3 10.0.12 Unix.6.1 X64";
+    private static final Bytecode COMMIT = GraphOp.TX_COMMIT.getBytecode();
+    private static final Bytecode ROLLBACK = GraphOp.TX_ROLLBACK.getBytecode();
+
     private static TestCluster cluster;
     private static GraphTraversalSource g;
     private static GraphTraversalSource observer;
 
+    private final String sessionId = UUID.randomUUID().toString();
+    private final List<WebSocketProbe> probes = new ArrayList<>();
+
     @BeforeAll
     static void startCluster(@TempDir Path directory) throws Exception {
-        cluster = TestCluster.start(directory);
+        cluster = TestCluster.start(directory, new ClusterLayout(2, ClusterShape.of(3, 2, 3), TestCluster.findFreeBasePort(), 4_000L << 20, List.of("--lanes=3")));
         cluster.applySchema("indexes: [{label: card, property: status, type: string}]");
         g = cluster.connect(0);
         observer = cluster.connect(1);
@@ -34,6 +62,24 @@ class TransactionSessionTest {
     @AfterAll
     static void stopCluster() throws Exception {
         cluster.close();
+    }
+
+    @AfterEach
+    void closeProbes() {
+        probes.forEach(WebSocketProbe::close);
+    }
+
+    private WebSocketProbe openProbe(int frontIndex, String userAgent) {
+        probes.add(new WebSocketProbe(cluster.getEndpoint(frontIndex), userAgent));
+        return probes.getLast();
+    }
+
+    private Bytecode createWrite(int number) {
+        return g.addV(sessionId).property("number", number).asAdmin().getBytecode();
+    }
+
+    private List<Object> readWrittenNumbers() {
+        return observer.V().hasLabel(sessionId).values("number").toList();
     }
 
     @Test
@@ -150,5 +196,136 @@ class TransactionSessionTest {
         assertRefused(499, () -> session.submit("g.tx().rollback()").all().join())
                 .contains("g.tx().begin()");
         assertThat(session.submit("g.tx().rollback()").all().join()).isEmpty();
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        PYTHON + ", unreadable: .*RETRYABLE: .*",
+        "Python/3.11 aiohttp/3.13.2, closed",
+        "app Gremlin-Go.3.7.4 go1.26.3 linux.NotAvailable amd64, OK",
+        "Node.js/22, OK"
+    })
+    void failsTheCloseOfADriverThatMayIgnoreAFailedCommit(String userAgent, String expected) throws Exception {
+        Object counter = g.addV().property("n", 0).id().next();
+        WebSocketProbe probe = openProbe(0, userAgent);
+        assertThat(probe.submit(sessionId, g.V(counter).has("n", 0).property("n", 1).asAdmin().getBytecode())).isEqualTo(OK);
+        observer.V(counter).property("n", 2).iterate();
+        assertThat(probe.submit(sessionId, COMMIT)).startsWith("RETRYABLE: ");
+        assertThat(probe.closeSession(sessionId)).matches(expected);
+        assertThat(openProbe(1, userAgent).submit(sessionId, COMMIT)).startsWith("RETRYABLE: ");
+    }
+
+    @Test
+    void answersPythonsCloseAfterACommitARollbackOrNeither() throws Exception {
+        List<Bytecode> endings = List.of(COMMIT, ROLLBACK, createWrite(-1));
+        for (int index = 0; index < endings.size(); index++) {
+            WebSocketProbe probe = openProbe(0, PYTHON);
+            assertThat(probe.submit(sessionId + index, createWrite(index))).isEqualTo(OK);
+            assertThat(probe.submit(sessionId + index, endings.get(index))).isEqualTo(OK);
+            assertThat(probe.closeSession(sessionId + index)).isEqualTo(OK);
+        }
+        assertThat(readWrittenNumbers()).containsExactly(0);
+    }
+
+    @Test
+    void failsOneHttpCloseAfterACommitThatFailedOnAnotherConnection() throws Exception {
+        assertThat(postMessage(0, createWrite(1))).isEqualTo(OK);
+        assertThat(postMessage(0, COMMIT)).isEqualTo(OK);
+        assertThat(postMessage(0, null)).isEqualTo(OK);
+        assertThat(postMessage(0, createWrite(2))).isEqualTo(OK);
+        assertThat(postMessage(1, COMMIT)).contains("RETRYABLE: ");
+        assertThat(postMessage(0, null)).matches("unreadable: .*RETRYABLE: .*");
+        assertThat(postMessage(0, null)).isEqualTo(OK);
+        assertThat(readWrittenNumbers()).containsExactly(1);
+    }
+
+    private String postMessage(int frontIndex, Bytecode bytecode) throws Exception {
+        String mimeType = "application/vnd.graphbinary-v1.0";
+        HttpRequest request = HttpRequest.newBuilder(URI.create("http://" + cluster.getEndpoint(frontIndex)))
+                .version(HttpClient.Version.HTTP_1_1)
+                .headers("Content-Type", mimeType, "Accept", mimeType, "User-Agent", PYTHON)
+                .POST(HttpRequest.BodyPublishers.ofByteArray(WebSocketProbe.encodeRequest(sessionId, bytecode)))
+                .build();
+        HttpResponse<byte[]> response = WebSocketProbe.CLIENT.send(request, HttpResponse.BodyHandlers.ofByteArray());
+        return response.statusCode() == 200
+                ? WebSocketProbe.describeResponse(Unpooled.wrappedBuffer(response.body()))
+                : new String(response.body(), StandardCharsets.UTF_8);
+    }
+
+    /** The .NET driver rotates through its pool for each request, and closes no session. */
+    @Test
+    void commitsManyOpenTransactionsThatShareAPoolOfConnections() throws Exception {
+        List<WebSocketProbe> pool = List.of(openProbe(0, DOTNET), openProbe(0, DOTNET));
+        int transactionCount = 150;
+        for (int step = 0; step < 3; step++) {
+            for (int index = 0; index < transactionCount; index++) {
+                WebSocketProbe probe = pool.get((index + step) % pool.size());
+                assertThat(probe.submit(sessionId + index, step < 2 ? createWrite(index) : COMMIT)).isEqualTo(OK);
+            }
+        }
+        assertThat(readWrittenNumbers()).hasSize(2 * transactionCount);
+    }
+
+    /** The client goes on after errors, and reuses its session after each commit and rollback. */
+    @Test
+    void appliesExactlyTheAcknowledgedTransactionsOfASessionAcrossFrontServers() throws Exception {
+        List<WebSocketProbe> pool = List.of(openProbe(0, DOTNET), openProbe(0, DOTNET), openProbe(1, DOTNET));
+        Random random = new Random(1);
+        List<Integer> expected = new ArrayList<>();
+        List<Integer> uncommitted = new ArrayList<>();
+        for (int number = 0; number < 400; number++) {
+            WebSocketProbe probe = pool.get(random.nextInt(pool.size()));
+            switch (random.nextInt(4)) {
+                case 0 -> {
+                    assertThat(probe.submit(sessionId, ROLLBACK)).isEqualTo(OK);
+                    uncommitted.clear();
+                }
+                case 1 -> {
+                    if (probe.submit(sessionId, COMMIT).equals(OK)) {
+                        expected.addAll(uncommitted);
+                        uncommitted.clear();
+                    }
+                }
+                default -> {
+                    assertThat(probe.submit(sessionId, createWrite(number))).matches("OK|RETRYABLE: .*");
+                    uncommitted.add(number);
+                }
+            }
+        }
+        assertThat(readWrittenNumbers()).isNotEmpty().containsExactlyInAnyOrderElementsOf(expected);
+    }
+
+    @Test
+    void neverContinuesATransactionThatIsBegunAgainAfterAReconnect() throws Exception {
+        String script = "g.tx().begin(); g.addV('%s').property('number', 1)".formatted(sessionId);
+        assertThat(openProbe(0, DOTNET).submit(sessionId, script)).isEqualTo(OK);
+        WebSocketProbe reconnected = openProbe(0, DOTNET);
+        assertThat(reconnected.submit(sessionId, script)).startsWith("RETRYABLE: ");
+        assertThat(reconnected.submit(sessionId, script)).isEqualTo(OK);
+        assertThat(reconnected.submit(sessionId, "g.tx().commit()")).isEqualTo(OK);
+        assertThat(readWrittenNumbers()).containsExactly(1);
+    }
+
+    @Test
+    @Timeout(60)
+    void endsATransactionWithAnyOfItsConnections() throws Exception {
+        WebSocketProbe first = openProbe(0, DOTNET);
+        WebSocketProbe second = openProbe(0, DOTNET);
+        assertThat(first.submit(sessionId, createWrite(1))).isEqualTo(OK);
+        first.close();
+        while (second.submit(sessionId, createWrite(2)).equals(OK)) {
+            Thread.sleep(10);
+        }
+        assertThat(second.submit(sessionId, COMMIT)).startsWith("RETRYABLE: ");
+        assertThat(readWrittenNumbers()).isEmpty();
+    }
+
+    @Test
+    void commitsAReadOnlyTransactionWhoseReadsHaveChanged() {
+        Object vertex = g.addV().property("n", 0).id().next();
+        Transaction transaction = g.tx();
+        assertThat(transaction.begin(GraphTraversalSource.class).V(vertex).values("n").next()).isEqualTo(0);
+        observer.V(vertex).property("n", 1).iterate();
+        transaction.commit();
     }
 }

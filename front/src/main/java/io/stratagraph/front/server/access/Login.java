@@ -7,9 +7,9 @@ import java.util.function.BooleanSupplier;
  *
  * @param validity false once the user is removed or has another role or password; cheap enough for every request
  */
-public record Login(Role role, BooleanSupplier validity) {
+public record Login(String userName, Role role, BooleanSupplier validity) {
     /** The login of every client of a server without a user file. */
-    public static final Login UNRESTRICTED = new Login(Role.ADMIN, () -> true);
+    public static final Login UNRESTRICTED = new Login("", Role.ADMIN, () -> true);
 
     public boolean isValid() {
         return validity.getAsBoolean();

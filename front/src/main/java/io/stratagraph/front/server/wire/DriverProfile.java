@@ -49,6 +49,11 @@ public record DriverProfile(Language language, boolean readsOffsetDateTime) {
 
     /** Returns whether the driver reads a 64-bit integer as a double, and {@code value} has over 53 bits. */
     boolean roundsLong(long value) {
-        return language == Language.JAVASCRIPT && (value >= 1L << 53 || value <= -(1L << 53));
+        return language == Language.JAVASCRIPT && !isSafeInteger(value);
+    }
+
+    /** Returns whether no other integer has the same nearest double as {@code integer}. */
+    static boolean isSafeInteger(Number integer) {
+        return Math.abs(integer.doubleValue()) < 0x1p53;
     }
 }

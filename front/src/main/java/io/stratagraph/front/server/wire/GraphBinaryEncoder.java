@@ -93,6 +93,10 @@ final class GraphBinaryEncoder extends GraphBinaryWriter {
                 }
             }
             case OffsetDateTime date when !driver.readsOffsetDateTime() -> writeQualifiedValue(WireDates.toDate(date));
+            case UnreadableValue unreadable -> {
+                writeHeader(DataType.DIRECTION);
+                writeQualifiedValue(unreadable.text());
+            }
             default -> super.write(value, BUFFER_FACTORY.create(output));
         }
     }

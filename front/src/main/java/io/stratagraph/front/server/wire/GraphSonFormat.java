@@ -50,6 +50,8 @@ public final class GraphSonFormat implements WireFormat {
 
     private static final ObjectMapper DATE_ONLY_MAPPER =
             createMapper(TypeInfo.PARTIAL_TYPES).registerModule(GraphSonModules.createDateOnlyModule());
+    private static final ObjectMapper JAVASCRIPT_MAPPER = createMapper(TypeInfo.PARTIAL_TYPES)
+            .registerModules(GraphSonModules.createDateOnlyModule(), GraphSonModules.createJavaScriptModule());
 
     private final String mimeType;
     private final ObjectMapper mapper;
@@ -127,7 +129,7 @@ public final class GraphSonFormat implements WireFormat {
         } else {
             MapKeyCheck.checkForPlainJson(response);
         }
-        ObjectMapper writer = isTyped && !response.driver().readsOffsetDateTime() ? DATE_ONLY_MAPPER : mapper;
+        ObjectMapper writer = isTyped ? selectTypedMapper(response.driver()) : mapper;
         List<?> results = response.results();
         ResponseMessage message = ResponseMessage.build(response.requestId())
                 .code(response.status())
@@ -138,6 +140,13 @@ public final class GraphSonFormat implements WireFormat {
         try (OutputStream stream = new ByteBufOutputStream(output)) {
             writer.writeValue(stream, message);
         }
+    }
+
+    private static ObjectMapper selectTypedMapper(DriverProfile driver) {
+        if (driver.language() == DriverProfile.Language.JAVASCRIPT) {
+            return JAVASCRIPT_MAPPER;
+        }
+        return driver.readsOffsetDateTime() ? TYPED.mapper : DATE_ONLY_MAPPER;
     }
 
     private static List<Traverser<?>> toTraversers(List<?> results) {

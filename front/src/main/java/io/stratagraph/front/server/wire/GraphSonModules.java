@@ -1,5 +1,6 @@
 package io.stratagraph.front.server.wire;
 
+import java.math.BigInteger;
 import io.stratagraph.model.value.Dates;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -49,6 +50,13 @@ final class GraphSonModules {
                 .addSerializer(OffsetDateTime.class, new ConvertingSerializer<>(WireDates::toDate));
     }
 
+    /** Writes an integer that JavaScript would round as a string of its digits. */
+    static SimpleModule createJavaScriptModule() {
+        return new SimpleModule("stratagraph-javascript")
+                .addSerializer(Long.class, new JavaScriptIntegerSerializer())
+                .addSerializer(BigInteger.class, new JavaScriptIntegerSerializer());
+    }
+
     /**
      * Corrects plain JSON, in which TinkerPop writes a {@link Date} as a number, a binary key as its length, and a
      * {@link BulkSet} as a list of alternating items and counts.
@@ -89,7 +97,17 @@ final class GraphSonModules {
         };
     }
 
-    private static final class ConvertingSerializer<T> extends JsonSerializer<T> {
+    /** Writes no type tag for {@code T}. */
+    private abstract static class UntaggedSerializer<T> extends JsonSerializer<T> {
+        @Override
+        public void serializeWithType(
+                T value, JsonGenerator generator, SerializerProvider provider, TypeSerializer typeSerializer)
+                throws IOException {
+            serialize(value, generator, provider);
+        }
+    }
+
+    private static final class ConvertingSerializer<T> extends UntaggedSerializer<T> {
         private final Function<T, Object> conversion;
 
         ConvertingSerializer(Function<T, Object> conversion) {
@@ -100,13 +118,17 @@ final class GraphSonModules {
         public void serialize(T value, JsonGenerator generator, SerializerProvider provider) throws IOException {
             provider.defaultSerializeValue(conversion.apply(value), generator);
         }
+    }
 
-        /** The serializer of the converted value writes the type tag. */
+    /** Omits the type tag, since JavaScript has one number type. */
+    private static final class JavaScriptIntegerSerializer extends UntaggedSerializer<Number> {
         @Override
-        public void serializeWithType(
-                T value, JsonGenerator generator, SerializerProvider provider, TypeSerializer typeSerializer)
-                throws IOException {
-            serialize(value, generator, provider);
+        public void serialize(Number value, JsonGenerator generator, SerializerProvider provider) throws IOException {
+            if (DriverProfile.isSafeInteger(value)) {
+                generator.writeNumber(value.longValue());
+            } else {
+                generator.writeString(value.toString());
+            }
         }
     }
 

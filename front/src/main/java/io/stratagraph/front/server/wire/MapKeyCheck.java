@@ -58,8 +58,9 @@ final class MapKeyCheck {
 
     private static Object toJavaScriptKey(Object key, DriverProfile driver, boolean isBinary) {
         return switch (key) {
-            case Long number when isBinary && driver.roundsLong(number) -> BigInteger.valueOf(number);
+            case Long number when driver.roundsLong(number) -> isBinary ? BigInteger.valueOf(number) : key.toString();
             case BigInteger number when isBinary -> number;
+            case BigInteger number when !DriverProfile.isSafeInteger(number) -> key.toString();
             case Number number -> toDouble(number, isBinary) + 0.0; // The sum turns -0.0 into 0.0.
             case UUID _, Character _ -> key.toString();
             default -> key;

@@ -190,7 +190,7 @@ class DriverValuesTest {
     @MethodSource("listCollidingKeys")
     void refusesKeysThatTheDriverWouldMerge(String userAgent, Object first, Object second) throws IOException {
         Map<Object, Integer> colliding = Map.of(first, 1, second, 2);
-        Map<Object, Integer> distinct = Map.of(first, 1, "1", 2, 2L, 3);
+        Map<Object, Integer> distinct = Map.of(first, 1, "1", 2, 2, 3);
         for (Format format : Format.values()) {
             for (Object result : List.of(colliding, Map.of("a", List.of(colliding)), createVertex(colliding))) {
                 assertThatThrownBy(() -> transferResult(format, userAgent, result))
@@ -203,8 +203,10 @@ class DriverValuesTest {
     }
 
     @Test
-    void sendsJavaScriptABigIntegerForALongThatItWouldRound() throws IOException {
+    void sendsJavaScriptNoLongThatItWouldRound() throws IOException {
         long limit = 1L << 53;
+        assertThat(transferResult(Format.GRAPH_SON, JAVASCRIPT, List.of(limit - 1, limit + 1)))
+                .isEqualTo(List.of(limit - 1, "9007199254740993"));
         assertThat(transferResult(Format.GRAPH_BINARY, JAVASCRIPT, List.of(limit - 1, limit + 1, Long.MIN_VALUE)))
                 .isEqualTo(List.of(limit - 1, BigInteger.valueOf(limit + 1), BigInteger.valueOf(Long.MIN_VALUE)));
     }

@@ -1,0 +1,38 @@
+package io.stratagraph.front.server;
+
+import io.netty.buffer.ByteBuf;
+import java.util.concurrent.CompletableFuture;
+import io.stratagraph.runtime.EventLoop;
+import io.stratagraph.runtime.Futures;
+
+/** Passes the messages of a request that runs on another lane to the responder on its connection's loop, in order. */
+final class ForwardingResponder extends Responder {
+    private final Responder target;
+    private final EventLoop targetLoop;
+
+    ForwardingResponder(Responder target, EventLoop targetLoop) {
+        super(target);
+        this.target = target;
+        this.targetLoop = targetLoop;
+    }
+
+    @Override
+    boolean isStreaming() {
+        return target.isStreaming();
+    }
+
+    @Override
+    CompletableFuture<Void> sendAndTrack(ByteBuf message) {
+        return Futures.callOnLoop(targetLoop, () -> target.sendAndTrack(message));
+    }
+
+    @Override
+    void send(ByteBuf message) {
+        targetLoop.execute(() -> target.send(message));
+    }
+
+    @Override
+    void sendError(ClientError error) {
+        targetLoop.execute(() -> target.sendError(error));
+    }
+}

@@ -1,0 +1,72 @@
+package io.stratagraph.front.server;
+
+import java.util.concurrent.CompletableFuture;
+import io.stratagraph.runtime.EventLoop;
+import java.util.function.Function;
+import io.stratagraph.runtime.Futures;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.Map;
+import java.util.Objects;
+import java.util.SequencedSet;
+import io.stratagraph.front.transaction.TransactionManager;
+import io.stratagraph.front.transaction.SessionClaim;
+
+/**
+ * The sessions whose keys hash to one lane, whichever connections carry their requests. Confined to that lane's loop.
+ *
+ * <p>A session is kept only while it has requests in progress, an open transaction or something to report. Evicting one
+ * is safe, because its {@link SessionClaim} makes later requests of an unfinished transaction fail.
+ */
+final class SessionTable {
+    private static final int MAX_IDLE_SESSIONS = 4_096;
+
+    private final TransactionManager transactions;
+    private final QueryExecutor executor;
+    private final Map<SessionKey, Session> sessions = new HashMap<>();
+
+    /** The sessions without a request in progress, least recently used first. */
+    private final SequencedSet<SessionKey> idleWithTransaction = new LinkedHashSet<>();
+
+    private final SequencedSet<SessionKey> idleWithoutTransaction = new LinkedHashSet<>();
+
+    SessionTable(TransactionManager transactions, QueryExecutor executor) {
+        this.transactions = transactions;
+        this.executor = executor;
+    }
+
+    /**
+     * Calls {@code operation}, which must submit a task to the session, on this table's loop. The result completes on
+     * {@code callerLoop}. Thread-safe.
+     */
+    <T> CompletableFuture<T> callSession(
+            SessionKey key, EventLoop callerLoop, Function<Session, CompletableFuture<T>> operation) {
+        return Futures.callOnLoop(transactions.getLoop(), () -> operation.apply(activateSession(key)))
+                .whenCompleteAsync((_, _) -> {}, callerLoop);
+    }
+
+    private Session activateSession(SessionKey key) {
+        idleWithTransaction.remove(key);
+        idleWithoutTransaction.remove(key);
+        return sessions.computeIfAbsent(
+                key, _ -> new Session(key, transactions, executor, session -> handleIdleSession(key, session)));
+    }
+
+    private void handleIdleSession(SessionKey key, Session session) {
+        idleWithTransaction.remove(key);
+        if (session.hasTransaction()) {
+            idleWithTransaction.add(key);
+            if (idleWithTransaction.size() > MAX_IDLE_SESSIONS) {
+                Objects.requireNonNull(sessions.get(idleWithTransaction.removeFirst()))
+                        .abort("it was the least recently used of over " + MAX_IDLE_SESSIONS + " open transactions");
+            }
+        } else if (session.hasUnreportedState()) {
+            idleWithoutTransaction.add(key);
+            if (idleWithoutTransaction.size() > MAX_IDLE_SESSIONS) {
+                sessions.remove(idleWithoutTransaction.removeFirst());
+            }
+        } else {
+            sessions.remove(key);
+        }
+    }
+}

@@ -1,0 +1,92 @@
+package io.stratagraph.verification.gremlin;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
+import java.nio.ByteBuffer;
+import java.net.http.HttpClient;
+import java.io.IOException;
+import java.util.Map;
+import io.stratagraph.runtime.NodeAddress;
+import org.apache.tinkerpop.gremlin.util.message.RequestMessage;
+import java.util.concurrent.TimeUnit;
+import java.net.URI;
+import io.netty.buffer.Unpooled;
+import io.netty.buffer.UnpooledByteBufAllocator;
+import java.net.http.WebSocket;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.CompletionStage;
+import org.apache.tinkerpop.gremlin.util.message.ResponseStatus;
+import org.apache.tinkerpop.gremlin.util.ser.GraphBinaryMessageSerializerV1;
+
+/** One WebSocket that sends single session requests, to replay the sequences of drivers that the tests cannot install. */
+final class WebSocketProbe implements WebSocket.Listener, AutoCloseable {
+    static final String OK = "OK";
+
+    private static final long TIMEOUT_SECONDS = 60;
+    static final HttpClient CLIENT = HttpClient.newHttpClient();
+    private static final GraphBinaryMessageSerializerV1 SERIALIZER = new GraphBinaryMessageSerializerV1();
+
+    private final BlockingQueue<String> outcomes = new LinkedBlockingQueue<>();
+    private final ByteBuf partialMessage = Unpooled.buffer();
+    private final WebSocket socket;
+
+    WebSocketProbe(NodeAddress endpoint, String userAgent) {
+        socket = CLIENT.newWebSocketBuilder()
+                .header("User-Agent", userAgent)
+                .buildAsync(URI.create("ws://" + endpoint + "/gremlin"), this)
+                .join();
+    }
+
+    /** Encodes a script, bytecode or, if {@code gremlin} is null, the close of the session. */
+    static byte[] encodeRequest(String sessionId, Object gremlin) throws IOException {
+        String operation = gremlin == null ? "close" : gremlin instanceof String ? "eval" : "bytecode";
+        RequestMessage.Builder request = RequestMessage.build(operation).processor("session").addArg("session", sessionId);
+        if (gremlin != null) {
+            request.addArg("gremlin", gremlin).addArg("aliases", Map.of("g", "g"));
+        }
+        return ByteBufUtil.getBytes(SERIALIZER.serializeRequestAsBinary(request.create(), new UnpooledByteBufAllocator(false)));
+    }
+
+    /** Returns {@link #OK}, the message of an error response, or "unreadable" and the reader's message. */
+    static String describeResponse(ByteBuf message) {
+        try {
+            ResponseStatus status = SERIALIZER.deserializeResponse(message).getStatus();
+            return status.getCode().isSuccess() ? OK : status.getMessage();
+        } catch (IOException | IllegalArgumentException e) {
+            return "unreadable: " + e.getMessage();
+        }
+    }
+
+    /** Returns what {@link #describeResponse} does, or "closed". */
+    String submit(String sessionId, Object gremlin) throws IOException, InterruptedException {
+        socket.sendBinary(ByteBuffer.wrap(encodeRequest(sessionId, gremlin)), true).join();
+        return outcomes.poll(TIMEOUT_SECONDS, TimeUnit.SECONDS);
+    }
+
+    String closeSession(String sessionId) throws IOException, InterruptedException {
+        return submit(sessionId, null);
+    }
+
+    @Override
+    public CompletionStage<?> onBinary(WebSocket source, ByteBuffer data, boolean last) {
+        partialMessage.writeBytes(data);
+        if (last) {
+            outcomes.add(describeResponse(partialMessage));
+            partialMessage.clear();
+        }
+        source.request(1);
+        return null;
+    }
+
+    @Override
+    public CompletionStage<?> onClose(WebSocket source, int status, String reason) {
+        outcomes.add("closed");
+        return null;
+    }
+
+    @Override
+    public void close() {
+        socket.abort();
+    }
+}
