@@ -1,13 +1,11 @@
 package io.stratagraph.front.server;
 
-import io.stratagraph.runtime.Cancellable;
-import io.netty.channel.ChannelFutureListener;
-import io.stratagraph.runtime.EventLoop;
 import io.netty.channel.Channel;
+import io.netty.channel.ChannelFutureListener;
 import io.netty.channel.ChannelPromise;
-import java.util.HashMap;
+import io.stratagraph.runtime.Cancellable;
+import io.stratagraph.runtime.EventLoop;
 import java.util.List;
-import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 
@@ -43,7 +41,9 @@ final class ClientConnection {
 
     /** Returns the table of the lane that runs the session {@code key}, which is the same for every connection. */
     SessionTable getSessionTable(SessionKey key) {
-        return allLanes.get(Math.floorMod(key.hashCode(), allLanes.size())).dispatcher().getSessions();
+        return allLanes.get(Math.floorMod(key.hashCode(), allLanes.size()))
+                .dispatcher()
+                .getSessions();
     }
 
     CommitFailureGuard getCommitGuard() {

@@ -1,14 +1,12 @@
 package io.stratagraph.front.server;
 
-import java.util.List;
+import io.stratagraph.front.server.wire.WireRequest;
+import java.util.Objects;
 import java.util.concurrent.TimeUnit;
-import io.stratagraph.front.server.wire.UnreadableValue;
 import org.apache.tinkerpop.gremlin.process.traversal.Bytecode;
 import org.apache.tinkerpop.gremlin.process.traversal.GraphOp;
-import org.jspecify.annotations.Nullable;
-import java.util.Objects;
 import org.apache.tinkerpop.gremlin.util.Tokens;
-import io.stratagraph.front.server.wire.WireRequest;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Remembers that the last session request of a connection was a commit that failed. Confined to the connection's loop.
@@ -35,7 +33,8 @@ final class CommitFailureGuard {
     }
 
     /** Returns the error of the commit that directly precedes {@code close}, if any, once. */
-    @Nullable ClientError takeFailure(WireRequest close) {
+    @Nullable
+    ClientError takeFailure(WireRequest close) {
         ClientError error = Objects.equals(sessionId, close.arguments().get(Tokens.ARGS_SESSION)) ? failure : null;
         recordResponse(close, null);
         return error;

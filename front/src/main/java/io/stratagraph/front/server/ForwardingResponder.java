@@ -1,9 +1,9 @@
 package io.stratagraph.front.server;
 
 import io.netty.buffer.ByteBuf;
-import java.util.concurrent.CompletableFuture;
 import io.stratagraph.runtime.EventLoop;
 import io.stratagraph.runtime.Futures;
+import java.util.concurrent.CompletableFuture;
 
 /** Passes the messages of a request that runs on another lane to the responder on its connection's loop, in order. */
 final class ForwardingResponder extends Responder {

@@ -1,7 +1,7 @@
 package io.stratagraph.front.server;
 
-import io.stratagraph.runtime.EventLoop;
 import io.stratagraph.front.query.Query;
+import io.stratagraph.runtime.EventLoop;
 
 /**
  * An admitted request.
@@ -10,10 +10,16 @@ import io.stratagraph.front.query.Query;
  * @param cancellations cancelled when the client's connection closes
  */
 record QueryRequest(
-        Query query, RequestOptions options, long deadlineNanos, EventLoop loop, CancellationScope cancellations, Responder responder) {
+        Query query,
+        RequestOptions options,
+        long deadlineNanos,
+        EventLoop loop,
+        CancellationScope cancellations,
+        Responder responder) {
 
     /** Returns this request for another lane to run. All lanes have the same clock. */
     QueryRequest moveToLoop(EventLoop newLoop, CancellationScope newCancellations) {
-        return new QueryRequest(query, options, deadlineNanos, newLoop, newCancellations, new ForwardingResponder(responder, loop));
+        return new QueryRequest(
+                query, options, deadlineNanos, newLoop, newCancellations, new ForwardingResponder(responder, loop));
     }
 }

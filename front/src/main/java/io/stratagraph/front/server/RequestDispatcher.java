@@ -1,11 +1,10 @@
 package io.stratagraph.front.server;
 
-import io.stratagraph.front.server.wire.DriverProfile;
-import java.util.function.Consumer;
-import io.stratagraph.front.server.access.Login;
-import io.stratagraph.front.query.QueryLimits;
 import io.stratagraph.front.query.Query;
+import io.stratagraph.front.query.QueryLimits;
+import io.stratagraph.front.server.access.Login;
 import io.stratagraph.front.server.access.Role;
+import io.stratagraph.front.server.wire.DriverProfile;
 import io.stratagraph.front.server.wire.WireRequest;
 import io.stratagraph.front.transaction.TransactionManager;
 import io.stratagraph.model.ErrorCode;
@@ -16,9 +15,9 @@ import io.stratagraph.runtime.NodeRuntime;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import org.apache.tinkerpop.gremlin.process.traversal.Bytecode;
 import org.apache.tinkerpop.gremlin.util.Tokens;
 import org.jspecify.annotations.Nullable;
@@ -82,20 +81,21 @@ public final class RequestDispatcher {
             return;
         }
         Object sessionId = message.arguments().get(Tokens.ARGS_SESSION);
-        Futures.callSafely(() -> startRequest(connection, login, request, sessionId)).whenComplete((_, failure) -> {
-            releaseAdmission(byteCount);
-            ClientError error = failure == null ? null : ClientError.of(failure);
-            if (error != null) {
-                errorSender.accept(error);
-            } else if (sessionId != null) {
-                connection.getCommitGuard().recordResponse(message, null);
-            }
-            metrics.recordCompletion(
-                    request.query(),
-                    startNanos,
-                    loop.getNanos(),
-                    error == null ? "OK" : error.code().name());
-        });
+        Futures.callSafely(() -> startRequest(connection, login, request, sessionId))
+                .whenComplete((_, failure) -> {
+                    releaseAdmission(byteCount);
+                    ClientError error = failure == null ? null : ClientError.of(failure);
+                    if (error != null) {
+                        errorSender.accept(error);
+                    } else if (sessionId != null) {
+                        connection.getCommitGuard().recordResponse(message, null);
+                    }
+                    metrics.recordCompletion(
+                            request.query(),
+                            startNanos,
+                            loop.getNanos(),
+                            error == null ? "OK" : error.code().name());
+                });
     }
 
     /** Refuses new requests. The future completes, in a later iteration, after the last admitted one has ended. */
@@ -122,7 +122,12 @@ public final class RequestDispatcher {
 
     /** Returns null if it has answered the message itself. */
     private @Nullable QueryRequest tryPrepareRequest(
-            ClientConnection connection, Role role, WireRequest message, Responder responder, Consumer<ClientError> errorSender, long startNanos) {
+            ClientConnection connection,
+            Role role,
+            WireRequest message,
+            Responder responder,
+            Consumer<ClientError> errorSender,
+            long startNanos) {
         try {
             Query query = parseQuery(message);
             if (query.isMutating() && !role.includes(Role.WRITE)) {
@@ -137,14 +142,15 @@ public final class RequestDispatcher {
             errorSender.accept(ClientError.of(e));
         } catch (RuntimeException | OutOfMemoryError | StackOverflowError e) {
             errorSender.accept(ClientError.of(
-                            new StratagraphException(ErrorCode.INVALID_REQUEST, "cannot read the query: " + e, e)));
+                    new StratagraphException(ErrorCode.INVALID_REQUEST, "cannot read the query: " + e, e)));
         }
         return null;
     }
 
     /** Bypasses admission, because an error response to a close terminates a process that uses the JavaScript driver. */
     private void closeSession(ClientConnection connection, Login login, WireRequest message, Responder responder) {
-        SessionKey key = new SessionKey(login.userName(), String.valueOf(message.arguments().get(Tokens.ARGS_SESSION)));
+        SessionKey key = new SessionKey(
+                login.userName(), String.valueOf(message.arguments().get(Tokens.ARGS_SESSION)));
         boolean isGuarded = responder.getDriver().mayIgnoreCommitResponse();
         // An HTTP client may have sent its commit over another connection.
         boolean checksCluster = isGuarded && !responder.isStreaming();

@@ -1,10 +1,10 @@
 package io.stratagraph.front.server;
 
-import io.stratagraph.front.server.wire.UnreadableValue;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.UnpooledByteBufAllocator;
 import io.netty.buffer.UnpooledHeapByteBuf;
 import io.stratagraph.front.server.wire.DriverProfile;
+import io.stratagraph.front.server.wire.UnreadableValue;
 import io.stratagraph.front.server.wire.WireFormat;
 import io.stratagraph.front.server.wire.WireResponse;
 import io.stratagraph.model.StratagraphException;
@@ -96,7 +96,8 @@ abstract class Responder {
     /** Encodes an {@link UnreadableValue} under an id of no request, so that no reader can take it for a success. */
     final ByteBuf encodeUnreadable(ClientError error) {
         List<?> results = List.of(new UnreadableValue(error.message()));
-        return encodeResponse(new WireResponse(new UUID(0, 0), error.status(), error.message(), Map.of(), results, false, driver));
+        return encodeResponse(
+                new WireResponse(new UUID(0, 0), error.status(), error.message(), Map.of(), results, false, driver));
     }
 
     final ByteBuf encodeStatus(ResponseStatusCode status) {

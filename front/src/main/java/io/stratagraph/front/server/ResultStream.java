@@ -74,8 +74,7 @@ final class ResultStream implements ResultConsumer {
             List<ByteBuf> messages = heldMessages;
             heldMessages = new ArrayList<>();
             heldByteCount = 0;
-            previousBatchWritten =
-                    Futures.callOnLoop(request.loop(), () -> sendPartials(messages));
+            previousBatchWritten = Futures.callOnLoop(request.loop(), () -> sendPartials(messages));
         }
     }
 

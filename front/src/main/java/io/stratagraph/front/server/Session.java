@@ -1,24 +1,24 @@
 package io.stratagraph.front.server;
 
-import io.stratagraph.runtime.Cancellable;
-import java.util.concurrent.CompletableFuture;
-import java.util.function.Consumer;
+import io.stratagraph.front.query.Query;
+import io.stratagraph.front.query.TransactionControl;
+import io.stratagraph.front.transaction.GraphTransaction;
+import io.stratagraph.front.transaction.SessionClaim;
+import io.stratagraph.front.transaction.TransactionManager;
 import io.stratagraph.model.ErrorCode;
+import io.stratagraph.model.StratagraphException;
+import io.stratagraph.runtime.Cancellable;
 import io.stratagraph.runtime.EventLoop;
 import io.stratagraph.runtime.Futures;
-import io.stratagraph.front.transaction.GraphTransaction;
 import java.util.HashMap;
 import java.util.List;
-import java.util.function.LongUnaryOperator;
 import java.util.Map;
-import org.jspecify.annotations.Nullable;
-import io.stratagraph.front.query.Query;
-import io.stratagraph.front.transaction.SessionClaim;
-import io.stratagraph.model.StratagraphException;
-import java.util.function.Supplier;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
-import io.stratagraph.front.query.TransactionControl;
-import io.stratagraph.front.transaction.TransactionManager;
+import java.util.function.Consumer;
+import java.util.function.LongUnaryOperator;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The requests that one user sends with one session id, which run in order, and their {@code g.tx()} transaction. They
@@ -171,22 +171,21 @@ final class Session {
             return repeatFailure(request, failure);
         }
         boolean usesTransaction = transaction != null || opensTransaction(query);
-        return checkClaim(request)
-                .thenCompose(_ -> runStatements(request))
-                .whenComplete((_, error) -> {
-                    if (error != null && failure == null && usesTransaction) {
-                        ErrorCode code = Futures.unwrap(error) instanceof StratagraphException known
-                                ? known.getCode()
-                                : ErrorCode.UNKNOWN_OUTCOME;
-                        failTransaction(code, "an earlier request failed");
-                    }
-                });
+        return checkClaim(request).thenCompose(_ -> runStatements(request)).whenComplete((_, error) -> {
+            if (error != null && failure == null && usesTransaction) {
+                ErrorCode code = Futures.unwrap(error) instanceof StratagraphException known
+                        ? known.getCode()
+                        : ErrorCode.UNKNOWN_OUTCOME;
+                failTransaction(code, "an earlier request failed");
+            }
+        });
     }
 
     /** Also aborts the claim: the client may have gone on at another front server, where this request is now missing. */
     private CompletableFuture<Void> repeatFailure(QueryRequest request, StratagraphException error) {
         boolean hasStatements = request.query().hasStatements();
-        return updateClaim(request, stored -> hasStatements || stored != SessionClaim.NONE ? SessionClaim.ABORTED : stored)
+        return updateClaim(
+                        request, stored -> hasStatements || stored != SessionClaim.NONE ? SessionClaim.ABORTED : stored)
                 .handle((_, _) -> {
                     throw error;
                 });

@@ -1,16 +1,16 @@
 package io.stratagraph.front.server;
 
-import java.util.concurrent.CompletableFuture;
+import io.stratagraph.front.transaction.SessionClaim;
+import io.stratagraph.front.transaction.TransactionManager;
 import io.stratagraph.runtime.EventLoop;
-import java.util.function.Function;
 import io.stratagraph.runtime.Futures;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.Map;
 import java.util.Objects;
 import java.util.SequencedSet;
-import io.stratagraph.front.transaction.TransactionManager;
-import io.stratagraph.front.transaction.SessionClaim;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 
 /**
  * The sessions whose keys hash to one lane, whichever connections carry their requests. Confined to that lane's loop.

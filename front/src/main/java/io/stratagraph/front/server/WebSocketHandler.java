@@ -1,7 +1,6 @@
 package io.stratagraph.front.server;
 
 import io.netty.buffer.ByteBuf;
-import io.stratagraph.model.ErrorCode;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.ChannelFutureListener;

@@ -1,15 +1,15 @@
 package io.stratagraph.front.transaction;
 
-import io.stratagraph.model.graph.ClaimKey;
-import io.stratagraph.model.codec.Codec;
-import io.stratagraph.model.codec.Codecs;
-import java.util.concurrent.CompletableFuture;
-import java.time.Duration;
-import java.util.List;
-import java.util.function.LongUnaryOperator;
-import io.stratagraph.model.graph.Mutation;
 import io.stratagraph.model.StratagraphException;
 import io.stratagraph.model.Timestamps;
+import io.stratagraph.model.codec.Codec;
+import io.stratagraph.model.codec.Codecs;
+import io.stratagraph.model.graph.ClaimKey;
+import io.stratagraph.model.graph.Mutation;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.LongUnaryOperator;
 
 /**
  * The cluster's record that a client session has a transaction that was neither committed nor rolled back. It is an
@@ -26,7 +26,8 @@ public final class SessionClaim {
     public static final long CLOSED = -2;
 
     private static final Codec<Long> TOKEN_CODEC = Codecs.forType(Long.class).withFormatVersion("session claim", 1);
-    private static final long RETENTION = Timestamps.fromMillis(Duration.ofDays(2).toMillis());
+    private static final long RETENTION =
+            Timestamps.fromMillis(Duration.ofDays(2).toMillis());
 
     private final TransactionManager transactions;
     private final ClaimKey key;
@@ -70,10 +71,11 @@ public final class SessionClaim {
             long updated = update.applyAsLong(stored);
             if (updated != stored) {
                 long expiryTimestamp = transaction.getTimestamp() + RETENTION;
-                state.writes().addExplicitClaim(
-                        updated == NONE
-                                ? new Mutation.RemoveClaim(key)
-                                : new Mutation.PutClaim(key, TOKEN_CODEC.toBytes(updated), expiryTimestamp));
+                state.writes()
+                        .addExplicitClaim(
+                                updated == NONE
+                                        ? new Mutation.RemoveClaim(key)
+                                        : new Mutation.PutClaim(key, TOKEN_CODEC.toBytes(updated), expiryTimestamp));
             }
             return stored;
         });

@@ -178,7 +178,9 @@ class AccessTest {
         try {
             Client owner = ownerDriver.connect("same-id");
             Client other = otherDriver.connect("same-id");
-            owner.submit("g.tx().begin(); g.addV().property(id, 'private')").all().join();
+            owner.submit("g.tx().begin(); g.addV().property(id, 'private')")
+                    .all()
+                    .join();
             other.submit("g.tx().commit()").all().join();
             assertThat(other.submit("g.V('private')").all().join()).isEmpty();
             other.submit("g.tx().rollback()").all().join();
@@ -197,7 +199,10 @@ class AccessTest {
         try {
             Client client = driver.connect("one-connection");
             Map<String, Object> bindings = Map.of("text", "x".repeat(5 << 20));
-            assertRefused(596, () -> client.submit("g.inject(1)", bindings).all().join()).contains("send it again");
+            assertRefused(
+                            596,
+                            () -> client.submit("g.inject(1)", bindings).all().join())
+                    .contains("send it again");
             assertThat(client.submit("g.inject(1)", bindings).all().join()).hasSize(1);
         } finally {
             driver.close();

@@ -1,6 +1,5 @@
 package io.stratagraph.verification.gremlin;
 
-import org.junit.jupiter.api.Timeout;
 import static io.stratagraph.verification.gremlin.DriverErrors.assertRefused;
 import static org.apache.tinkerpop.gremlin.process.traversal.AnonymousTraversalSource.traversal;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -18,7 +17,6 @@ import java.util.Map;
 import java.util.Set;
 import java.util.UUID;
 import java.util.function.Function;
-import org.apache.tinkerpop.gremlin.driver.Channelizer;
 import org.apache.tinkerpop.gremlin.driver.Channelizer;
 import org.apache.tinkerpop.gremlin.driver.Client;
 import org.apache.tinkerpop.gremlin.driver.Cluster;
@@ -38,6 +36,7 @@ import org.apache.tinkerpop.gremlin.util.ser.Serializers;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -339,7 +338,12 @@ class ProtocolTest {
                 .channelizer(Channelizer.HttpChannelizer.class)
                 .create();
         try {
-            assertRefused(500, () -> driver.connect().submit("g.inject(1).fail('expected')").all().join())
+            assertRefused(
+                            500,
+                            () -> driver.connect()
+                                    .submit("g.inject(1).fail('expected')")
+                                    .all()
+                                    .join())
                     .isEqualTo("INVALID_REQUEST: expected");
         } finally {
             driver.close();

@@ -1,41 +1,39 @@
 package io.stratagraph.verification.gremlin;
 
-import java.nio.charset.StandardCharsets;
-import io.netty.buffer.Unpooled;
-import org.junit.jupiter.api.AfterEach;
-import java.util.ArrayList;
-import org.apache.tinkerpop.gremlin.process.traversal.Bytecode;
-import io.stratagraph.cli.cluster.ClusterLayout;
-import io.stratagraph.protocol.cluster.ClusterShape;
-import org.junit.jupiter.params.provider.CsvSource;
-import java.net.http.HttpClient;
-import java.io.IOException;
-import java.util.List;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.api.Timeout;
-import java.net.URI;
-import java.util.UUID;
-import java.util.Random;
-import java.net.http.HttpRequest;
-import java.net.http.HttpResponse;
-import static io.stratagraph.verification.gremlin.WebSocketProbe.OK;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static io.stratagraph.verification.gremlin.DriverErrors.assertRefused;
+import static io.stratagraph.verification.gremlin.WebSocketProbe.OK;
 import static org.apache.tinkerpop.gremlin.process.traversal.AnonymousTraversalSource.traversal;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.netty.buffer.Unpooled;
+import io.stratagraph.cli.cluster.ClusterLayout;
+import io.stratagraph.protocol.cluster.ClusterShape;
 import io.stratagraph.verification.cluster.TestCluster;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Random;
+import java.util.UUID;
 import org.apache.tinkerpop.gremlin.driver.Client;
 import org.apache.tinkerpop.gremlin.driver.remote.DriverRemoteConnection;
+import org.apache.tinkerpop.gremlin.process.traversal.Bytecode;
 import org.apache.tinkerpop.gremlin.process.traversal.GraphOp;
 import org.apache.tinkerpop.gremlin.process.traversal.dsl.graph.GraphTraversalSource;
 import org.apache.tinkerpop.gremlin.structure.T;
 import org.apache.tinkerpop.gremlin.structure.Transaction;
 import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** {@code g.tx()} through the Java driver, and in the request sequences of the other stock drivers. {@code observer} is connected to another front server. */
 class TransactionSessionTest {
@@ -53,7 +51,14 @@ class TransactionSessionTest {
 
     @BeforeAll
     static void startCluster(@TempDir Path directory) throws Exception {
-        cluster = TestCluster.start(directory, new ClusterLayout(2, ClusterShape.of(3, 2, 3), TestCluster.findFreeBasePort(), 4_000L << 20, List.of("--lanes=3")));
+        cluster = TestCluster.start(
+                directory,
+                new ClusterLayout(
+                        2,
+                        ClusterShape.of(3, 2, 3),
+                        TestCluster.findFreeBasePort(),
+                        4_000L << 20,
+                        List.of("--lanes=3")));
         cluster.applySchema("indexes: [{label: card, property: status, type: string}]");
         g = cluster.connect(0);
         observer = cluster.connect(1);
@@ -208,7 +213,10 @@ class TransactionSessionTest {
     void failsTheCloseOfADriverThatMayIgnoreAFailedCommit(String userAgent, String expected) throws Exception {
         Object counter = g.addV().property("n", 0).id().next();
         WebSocketProbe probe = openProbe(0, userAgent);
-        assertThat(probe.submit(sessionId, g.V(counter).has("n", 0).property("n", 1).asAdmin().getBytecode())).isEqualTo(OK);
+        assertThat(probe.submit(
+                        sessionId,
+                        g.V(counter).has("n", 0).property("n", 1).asAdmin().getBytecode()))
+                .isEqualTo(OK);
         observer.V(counter).property("n", 2).iterate();
         assertThat(probe.submit(sessionId, COMMIT)).startsWith("RETRYABLE: ");
         assertThat(probe.closeSession(sessionId)).matches(expected);
@@ -260,7 +268,8 @@ class TransactionSessionTest {
         for (int step = 0; step < 3; step++) {
             for (int index = 0; index < transactionCount; index++) {
                 WebSocketProbe probe = pool.get((index + step) % pool.size());
-                assertThat(probe.submit(sessionId + index, step < 2 ? createWrite(index) : COMMIT)).isEqualTo(OK);
+                assertThat(probe.submit(sessionId + index, step < 2 ? createWrite(index) : COMMIT))
+                        .isEqualTo(OK);
             }
         }
         assertThat(readWrittenNumbers()).hasSize(2 * transactionCount);
@@ -324,7 +333,12 @@ class TransactionSessionTest {
     void commitsAReadOnlyTransactionWhoseReadsHaveChanged() {
         Object vertex = g.addV().property("n", 0).id().next();
         Transaction transaction = g.tx();
-        assertThat(transaction.begin(GraphTraversalSource.class).V(vertex).values("n").next()).isEqualTo(0);
+        assertThat(transaction
+                        .begin(GraphTraversalSource.class)
+                        .V(vertex)
+                        .values("n")
+                        .next())
+                .isEqualTo(0);
         observer.V(vertex).property("n", 1).iterate();
         transaction.commit();
     }

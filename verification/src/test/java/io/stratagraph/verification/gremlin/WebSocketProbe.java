@@ -2,20 +2,20 @@ package io.stratagraph.verification.gremlin;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
-import java.nio.ByteBuffer;
-import java.net.http.HttpClient;
-import java.io.IOException;
-import java.util.Map;
-import io.stratagraph.runtime.NodeAddress;
-import org.apache.tinkerpop.gremlin.util.message.RequestMessage;
-import java.util.concurrent.TimeUnit;
-import java.net.URI;
 import io.netty.buffer.Unpooled;
 import io.netty.buffer.UnpooledByteBufAllocator;
+import io.stratagraph.runtime.NodeAddress;
+import java.io.IOException;
+import java.net.URI;
+import java.net.http.HttpClient;
 import java.net.http.WebSocket;
+import java.nio.ByteBuffer;
+import java.util.Map;
 import java.util.concurrent.BlockingQueue;
-import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.CompletionStage;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.TimeUnit;
+import org.apache.tinkerpop.gremlin.util.message.RequestMessage;
 import org.apache.tinkerpop.gremlin.util.message.ResponseStatus;
 import org.apache.tinkerpop.gremlin.util.ser.GraphBinaryMessageSerializerV1;
 
@@ -41,11 +41,13 @@ final class WebSocketProbe implements WebSocket.Listener, AutoCloseable {
     /** Encodes a script, bytecode or, if {@code gremlin} is null, the close of the session. */
     static byte[] encodeRequest(String sessionId, Object gremlin) throws IOException {
         String operation = gremlin == null ? "close" : gremlin instanceof String ? "eval" : "bytecode";
-        RequestMessage.Builder request = RequestMessage.build(operation).processor("session").addArg("session", sessionId);
+        RequestMessage.Builder request =
+                RequestMessage.build(operation).processor("session").addArg("session", sessionId);
         if (gremlin != null) {
             request.addArg("gremlin", gremlin).addArg("aliases", Map.of("g", "g"));
         }
-        return ByteBufUtil.getBytes(SERIALIZER.serializeRequestAsBinary(request.create(), new UnpooledByteBufAllocator(false)));
+        return ByteBufUtil.getBytes(
+                SERIALIZER.serializeRequestAsBinary(request.create(), new UnpooledByteBufAllocator(false)));
     }
 
     /** Returns {@link #OK}, the message of an error response, or "unreadable" and the reader's message. */
@@ -60,7 +62,8 @@ final class WebSocketProbe implements WebSocket.Listener, AutoCloseable {
 
     /** Returns what {@link #describeResponse} does, or "closed". */
     String submit(String sessionId, Object gremlin) throws IOException, InterruptedException {
-        socket.sendBinary(ByteBuffer.wrap(encodeRequest(sessionId, gremlin)), true).join();
+        socket.sendBinary(ByteBuffer.wrap(encodeRequest(sessionId, gremlin)), true)
+                .join();
         return outcomes.poll(TIMEOUT_SECONDS, TimeUnit.SECONDS);
     }
 

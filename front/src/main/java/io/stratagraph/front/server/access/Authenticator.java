@@ -87,7 +87,8 @@ public final class Authenticator implements AutoCloseable {
                     PasswordHash hash = user == null ? PasswordHash.UNMATCHABLE : user.passwordHash();
                     return hash.matches(credentials.password())
                             ? Optional.ofNullable(user)
-                                    .map(verified -> new Login(verified.name(), verified.role(), () -> isCurrent(verified)))
+                                    .map(verified ->
+                                            new Login(verified.name(), verified.role(), () -> isCurrent(verified)))
                             : Optional.empty();
                 },
                 hasher);

@@ -1,8 +1,8 @@
 package io.stratagraph.front.server.wire;
 
-import java.math.BigInteger;
 import io.stratagraph.model.value.Dates;
 import java.io.IOException;
+import java.math.BigInteger;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.sql.Timestamp;
