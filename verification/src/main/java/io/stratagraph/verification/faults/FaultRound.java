@@ -17,6 +17,16 @@ final class FaultRound extends Round {
         this.cluster = cluster;
     }
 
+    /** Expects running clients, and stops them. Their history, in which acknowledged writes vanish, is not checked. */
+    void runWithDataLoss(Scenario scenario) throws Exception {
+        try {
+            scenario.injectFaults(clients, Duration.ZERO);
+            checkProgress();
+        } finally {
+            clients.stop();
+        }
+    }
+
     /** Expects running clients; stops them, and returns the hash of the round's final state. */
     long run(Scenario scenario, Duration duration, boolean verifiesIndex) throws Exception {
         List<String> lastFront = List.of(cluster.getNames(NodeRole.FRONT).getLast());

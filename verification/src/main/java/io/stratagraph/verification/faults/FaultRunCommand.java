@@ -163,6 +163,11 @@ public final class FaultRunCommand implements Callable<Integer> {
             log.printEvent("round " + number);
             Clients clients = clientOptions.startClients(connections, keyPrefix, scenario.getMix(), random.nextLong());
             FaultRound round = new FaultRound(cluster, clients, log);
+            if (scenario.losesData()) {
+                round.runWithDataLoss(scenario);
+                stateHashes.clear();
+                continue;
+            }
             Path historyFile = outputDirectory.resolve("history-" + number + ".jsonl.gz");
             int violationCount = log.getViolationCount();
             try {

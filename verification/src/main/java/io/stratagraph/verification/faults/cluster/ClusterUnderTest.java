@@ -29,6 +29,7 @@ public final class ClusterUnderTest implements Deployment, AutoCloseable {
     private static final Duration POLL_INTERVAL = Duration.ofMillis(50);
     private static final int HTTP_TIMEOUT_MILLIS = 2000;
     private static final int SPARE_NODE_COUNT = 8;
+    private static final int EMPTY_CLUSTER_MEBIBYTES = 2000;
     private static final String BIND_OPTION = "--bind=" + ProxyNetwork.NODE_HOST;
 
     private final LocalCluster launcher;
@@ -69,6 +70,20 @@ public final class ClusterUnderTest implements Deployment, AutoCloseable {
         }
         Commands.runStratagraph(arguments.toArray(String[]::new)).requireSuccess();
         return new ClusterUnderTest(LocalCluster.open(options.directory), network, isNew || network != null);
+    }
+
+    /** Starts another cluster with one node per role, on ports above those that this one can use. */
+    public ClusterUnderTest startEmptyCluster(Path directory) throws IOException, InterruptedException {
+        ClusterOptions options = new ClusterOptions();
+        options.directory = directory;
+        options.frontCount = 1;
+        options.storageCount = 1;
+        options.indexCount = 1;
+        options.replicaCount = 1;
+        options.basePort = launcher.getNodes().getLast().adminPort() + 2 * SPARE_NODE_COUNT + 1;
+        options.memoryMebibytes = EMPTY_CLUSTER_MEBIBYTES;
+        options.isDirect = true;
+        return start(options);
     }
 
     public LocalCluster getLauncher() {

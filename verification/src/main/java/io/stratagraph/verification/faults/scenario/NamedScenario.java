@@ -21,6 +21,9 @@ public enum NamedScenario {
     NODE_PARTITIONS,
     REBUILD,
     OPERATIONS,
+    EMPTY_MAJORITY,
+    OLD_MAJORITY,
+    DEAD_MAJORITY,
     CORRUPT_DISK,
     /** Mounts a tmpfs, and so needs root. */
     FULL_DISK;
@@ -53,6 +56,9 @@ public enum NamedScenario {
                         (_, _) -> operator.loseStorageNode(),
                         (_, _) -> operator.addUniqueIndex(),
                         (_, _) -> operator.restartAllNodes());
+            case EMPTY_MAJORITY -> MajorityLoss.createSteps(cluster, log, random, MajorityLoss.Mode.EMPTY_DISKS);
+            case OLD_MAJORITY -> MajorityLoss.createSteps(cluster, log, random, MajorityLoss.Mode.OLD_DISKS);
+            case DEAD_MAJORITY -> MajorityLoss.createSteps(cluster, log, random, MajorityLoss.Mode.DECOMMISSION);
             case CORRUPT_DISK ->
                 List.of((_, _) -> disks.corruptDisks(NodeRole.STORAGE), (_, _) -> disks.corruptDisks(NodeRole.INDEX));
             case FULL_DISK ->

@@ -8,6 +8,11 @@ public interface Scenario {
     /** A scenario that repeats its faults does so for {@code duration}. */
     void injectFaults(Clients clients, Duration duration) throws Exception;
 
+    /** Returns true if the faults exceed the limit of P1, so that only the rounds after this one can be checked. */
+    default boolean losesData() {
+        return false;
+    }
+
     default Clients.Mix getMix() {
         return Clients.Mix.ALL;
     }

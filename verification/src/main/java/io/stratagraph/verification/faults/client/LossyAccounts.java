@@ -1,0 +1,177 @@
+package io.stratagraph.verification.faults.client;
+
+import java.util.concurrent.Future;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Callable;
+import io.stratagraph.verification.faults.history.Promise;
+import io.stratagraph.verification.faults.history.Violation;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.TimeoutException;
+import java.util.stream.IntStream;
+import org.apache.tinkerpop.gremlin.process.traversal.P;
+import org.apache.tinkerpop.gremlin.process.traversal.TextP;
+import org.apache.tinkerpop.gremlin.process.traversal.dsl.graph.GraphTraversal;
+import org.apache.tinkerpop.gremlin.process.traversal.dsl.graph.GraphTraversalSource;
+import org.apache.tinkerpop.gremlin.process.traversal.dsl.graph.__;
+import org.apache.tinkerpop.gremlin.structure.T;
+import org.apache.tinkerpop.gremlin.structure.util.empty.EmptyGraph;
+
+/**
+ * Accounts with unique emails and edges, of whose writes any part may be lost. No history can predict what remains, so
+ * the checks compare the ways in which a client can read it: by id, by claim, by index and from both ends of an edge.
+ */
+public final class LossyAccounts {
+    private static final int ACCOUNT_COUNT = 200;
+    private static final int EMAIL_COUNT = 300;
+    private static final int WRITER_COUNT = 8;
+private static final String LABEL = "fault_owner";
+    private static final String LINK = "fault_link";
+    private static final GraphTraversalSource G = EmptyGraph.instance().traversal();
+
+    private final FrontConnections connections;
+    private final String prefix;
+    private final List<String> ids;
+    private final List<String> emails;
+
+    /** All ids and emails start with {@code prefix}. */
+    public LossyAccounts(FrontConnections connections, String prefix) {
+        this.connections = connections;
+        this.prefix = prefix;
+        this.ids = IntStream.range(0, ACCOUNT_COUNT)
+                .mapToObj(number -> prefix + "/account" + number)
+                .toList();
+        this.emails = IntStream.range(0, EMAIL_COUNT)
+                .mapToObj(number -> prefix + "/email" + number)
+                .toList();
+    }
+
+    /** Creates, changes, links and drops random accounts, and returns how many requests were acknowledged. */
+    public long writeRandomly(Random random, int requestCount) throws InterruptedException {
+        List<Callable<List<Object>>> requests = new ArrayList<>();
+        for (int request = 0; request < requestCount; request++) {
+            String id = ids.get(random.nextInt(ACCOUNT_COUNT));
+            String email = emails.get(random.nextInt(EMAIL_COUNT));
+            GraphTraversal<?, ?> write = switch (random.nextInt(12)) {
+                case 0, 1, 2 -> G.addV(LABEL).property(T.id, id).property("email", email);
+                case 3, 4 -> G.V(id).property("email", email);
+                case 5 -> G.V(id).drop();
+                case 6 -> G.V(id).outE(LINK).limit(1).drop();
+                default ->
+                    G.V(id)
+                            .as("source")
+                            .V(ids.get(random.nextInt(ACCOUNT_COUNT)))
+                            .addE(LINK)
+                            .from("source");
+            };
+            int frontIndex = request % connections.getFrontCount();
+ requests.add(() -> connections.submit(frontIndex, write.discard()));
+ }
+ try (ExecutorService writers = Executors.newFixedThreadPool(WRITER_COUNT)) {
+   return writers.invokeAll(requests).stream().filter(result -> result.state() == Future.State.SUCCESS).count();
+ } }
+
+ /** Returns every account and every edge. */
+    public List<List<String>> readState() throws InterruptedException, ExecutionException, TimeoutException {
+        List<List<String>> rows = new ArrayList<>(readAccounts(G.V(ids.toArray())));
+        rows.addAll(readEdges(G.V(ids.toArray()).outE(LINK)));
+        return rows;
+    }
+
+    /** Expects a cluster without faults, and no concurrent writes of these accounts. */
+    public List<Violation> findViolations() throws InterruptedException, ExecutionException, TimeoutException {
+        List<Violation> violations = new ArrayList<>();
+        List<List<String>> accounts = readAccounts(G.V(ids.toArray()));
+        List<List<String>> claimed = readAccounts(G.V().has(LABEL, "email", P.within(emails)));
+        List<List<String>> indexed = readAccounts(G.V().has(LABEL, "email", TextP.startingWith(prefix + "/")));
+        List<List<String>> outgoing = readEdges(G.V(ids.toArray()).outE(LINK));
+        List<String> existingIds = accounts.stream().map(List::getFirst).toList();
+        compareRows(Promise.UNIQUENESS, "accounts by id and by claim", accounts, claimed, violations);
+        compareRows(Promise.INDEX_CONVERGENCE, "accounts by id and by index", accounts, indexed, violations);
+        compareRows(
+                Promise.ATOMICITY,
+                "outgoing and incoming edges",
+                outgoing,
+                readEdges(G.V(ids.toArray()).inE(LINK)),
+                violations);
+        compareRows(
+                Promise.ATOMICITY,
+                "edges and edges with both vertices",
+                outgoing,
+                outgoing.stream().filter(existingIds::containsAll).toList(),
+                violations);
+        for (String email : emails) {
+            long ownerCount = accounts.stream()
+                    .filter(account -> account.getLast().equals(email))
+                    .count();
+            boolean isRefused = isRefused(email);
+            if (ownerCount != (isRefused ? 1 : 0)) {
+                violations.add(new Violation(
+                        Promise.UNIQUENESS,
+                        "email=%s has ownerCount=%d, and a new owner isRefused=%s"
+                                .formatted(email, ownerCount, isRefused)));
+            }
+        }
+        return violations;
+    }
+
+    private boolean isRefused(String email) throws InterruptedException, ExecutionException, TimeoutException {
+        String id = prefix + "/probe";
+        try {
+            connections.submit(
+                    0, G.addV(LABEL).property(T.id, id).property("email", email).discard());
+        } catch (ExecutionException e) {
+            if (e.toString().contains("CONSTRAINT_VIOLATION:")) {
+                return true;
+            }
+            throw e;
+        }
+        connections.submit(0, G.V(id).drop());
+        return false;
+    }
+
+    private List<List<String>> readAccounts(GraphTraversal<?, ?> vertices)
+            throws InterruptedException, ExecutionException, TimeoutException {
+        return readRows(vertices.project("id", "email").by(T.id).by("email"));
+    }
+
+    private List<List<String>> readEdges(GraphTraversal<?, ?> edges)
+            throws InterruptedException, ExecutionException, TimeoutException {
+        return readRows(
+                edges.project("source", "target").by(__.outV().id()).by(__.inV().id()));
+    }
+
+    private List<List<String>> readRows(GraphTraversal<?, ?> maps)
+            throws InterruptedException, ExecutionException, TimeoutException {
+        return connections.submit(0, maps).stream()
+                .map(row -> ((Map<?, ?>) row)
+                        .values().stream().map(Object::toString).toList())
+                .sorted(Comparator.comparing(Object::toString))
+                .toList();
+    }
+
+    private static void compareRows(
+            Promise promise,
+            String subject,
+            List<List<String>> first,
+            List<List<String>> second,
+            List<Violation> violations) {
+        if (!first.equals(second)) {
+            violations.add(new Violation(
+                    promise,
+                    "The %s differ: onlyFirst=%s, onlySecond=%s"
+                            .formatted(subject, subtractRows(first, second), subtractRows(second, first))));
+        }
+    }
+
+    private static List<List<String>> subtractRows(List<List<String>> rows, List<List<String>> excludedRows) {
+        List<List<String>> remaining = new ArrayList<>(rows);
+        excludedRows.forEach(remaining::remove);
+        return remaining;
+    }
+}
