@@ -1,19 +1,25 @@
 package io.stratagraph.raft;
 
+import io.stratagraph.raft.core.Terms;
 import io.stratagraph.runtime.KeyValueStore;
 import io.stratagraph.runtime.NodeRuntime;
 import io.stratagraph.runtime.WriteBatch;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 
 /** Keeps a hash of all applied entries, and checks it against every other replica of its group. */
 final class HashChainStateMachine implements StateMachine {
     /** What the replicas of one group have done so far, in all their incarnations. */
     static final class History {
+        /** The high half of a key is the epoch of the entry. */
         final Map<Long, Long> hashesByIndex = new TreeMap<>();
+
         final Map<Long, String> leadersByTerm = new TreeMap<>();
+        final Set<Long> reportedEpochs = new TreeSet<>();
         int installCount;
     }
 
@@ -67,7 +73,14 @@ final class HashChainStateMachine implements StateMachine {
         appliedIndex = index;
         hash = (hash * 1_000_003 + term) * 1_000_003 + Arrays.hashCode(command);
         requireInvariant(
-                history.hashesByIndex.computeIfAbsent(index, ignored -> hash) == hash, "diverged at index=" + index);
+                history.hashesByIndex.computeIfAbsent(Terms.getEpoch(term) << Integer.SIZE | index, ignored -> hash)
+                        == hash,
+                "diverged at index=" + index);
+    }
+
+    @Override
+    public void onUnanimousElection(long index, UnanimousElection election) {
+        history.reportedEpochs.add(election.epoch());
     }
 
     @Override

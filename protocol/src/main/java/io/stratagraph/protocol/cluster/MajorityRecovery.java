@@ -129,7 +129,7 @@ public final class MajorityRecovery {
         private void sendWaivers(PartitionSurvey survey, Outage outage, List<String> expelledNodes) {
             Map<String, Waiver> waivers = switch (outage.cause()) {
                 case RESUMING, MINORITY_UNREACHABLE ->
-                    survey.createWaivers(Stream.concat(request.lostNodes().stream(), expelledNodes.stream())
+                    survey.createWaiver(Stream.concat(request.lostNodes().stream(), expelledNodes.stream())
                             .toList());
                 case MAJORITY_LOST ->
                     request.acceptedPartitions().containsAll(outage.partitions())

@@ -94,18 +94,17 @@ final class PartitionSurvey {
         return new Outage(List.of(partition), cause, unreachableNodes, emptyNodes);
     }
 
-    /** Returns, by receiver, the waivers of those {@code lostNodes} that are unreachable voters. */
-    Map<String, Waiver> createWaivers(Collection<String> lostNodes) {
+    /** Returns, by receiver, the waiver of those {@code lostNodes} that are unreachable voters. Only one replica receives it, because a second candidate makes a unanimous election fail. */
+    Map<String, Waiver> createWaiver(Collection<String> lostNodes) {
         List<String> waivedVoters = unreachableNodes.stream()
                 .filter(lostNodes::contains)
                 .filter(voters::contains)
                 .toList();
-        Map<String, Waiver> waivers = new TreeMap<>();
-        if (!waivedVoters.isEmpty()) {
-            replicas.forEach((name, replica) ->
-                    waivers.put(name, new Waiver(partition, replica.term(), getVoterIncarnations(), waivedVoters, 0)));
+        if (candidate == null || waivedVoters.isEmpty()) {
+            return Map.of();
         }
-        return waivers;
+        return Map.of(
+                candidate.nodeName(), new Waiver(partition, candidate.term(), getVoterIncarnations(), waivedVoters, 0));
     }
 
     /** Returns, by receiver, the waiver that starts {@code epoch}; none while a node may still open a longer log. */

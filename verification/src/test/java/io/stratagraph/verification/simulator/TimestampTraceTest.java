@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.stratagraph.protocol.cluster.MetadataProtocol;
 import io.stratagraph.simulation.SimulatedNode;
 import io.stratagraph.simulation.Simulation;
+import io.stratagraph.verification.simulator.cluster.ClusterNode;
 import io.stratagraph.verification.simulator.cluster.FrontProcess;
 import io.stratagraph.verification.simulator.cluster.SimulatedCluster;
 import io.stratagraph.verification.simulator.cluster.SimulatedLayout;
@@ -15,7 +16,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 
-/** The trace that breaks the rule "a recovering replica confirms timestamps". */
+/** The traces that break the rules "a recovering replica confirms timestamps" and "a replaced process does". */
 class TimestampTraceTest {
     private final Simulation simulation = new Simulation(1);
     private final SimulatedCluster cluster = new SimulatedCluster(simulation, SimulatedLayout.SMALL);
@@ -60,6 +61,40 @@ class TimestampTraceTest {
         deposed.adjustClock(Duration.ZERO, 1);
         simulation.getNetwork().heal();
         assertThat(simulation.await(timestamp)).isGreaterThan(latest);
+    }
+
+    @Test
+    void replacedProcessDoesNotConfirmDeposedLeader() {
+        cluster.waitUntilReady(Duration.ofSeconds(10));
+        FrontProcess informedFront = cluster.getReadyFronts().get(0);
+        FrontProcess misledFront = cluster.getReadyFronts().get(1);
+        SimulatedNode misled = cluster.getNode("front2").getMachine();
+        restored.pause();
+        ClusterNode replacement = cluster.startReplacement(cluster.getNode("storage2"));
+        simulation.runUntil(replacement::isReady);
+
+        simulation.getNetwork().routeAddress(List.of(misled), restored);
+        misled.resetConnections();
+        deposed.adjustClock(Duration.ZERO, 1e-6);
+        simulation.getNetwork().partition(List.of(deposed), List.of(restored));
+        simulation
+                .getNetwork()
+                .partition(
+                        List.of(deposed, restored, misled),
+                        List.of(
+                                replacement.getMachine(),
+                                current,
+                                cluster.getNode("front1").getMachine()));
+        long latest = simulation.await(informedFront.call(front -> front.view().getTimestamp()));
+        restored.resume();
+        Map<String, MetadataProtocol.TimestampResponse> answers = recordAnswersTo("front2");
+        CompletableFuture<Long> timestamp =
+                misledFront.call(front -> front.view().getTimestamp());
+        simulation.runFor(Duration.ofSeconds(1));
+
+        assertThat(answers.get("storage1").grant().timestamp()).isLessThan(latest);
+        assertThat(answers.get("storage2").activationIndex()).isPositive();
+        assertThat(timestamp).isNotDone();
     }
 
     private Map<String, MetadataProtocol.TimestampResponse> recordAnswersTo(String frontName) {

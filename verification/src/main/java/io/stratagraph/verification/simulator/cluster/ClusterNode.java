@@ -29,6 +29,10 @@ public final class ClusterNode {
         this.layout = layout;
     }
 
+    ClusterNode copyTo(SimulatedNode otherMachine) {
+        return new ClusterNode(otherMachine, config, layout);
+    }
+
     /** Starts a process unless one is running or the node is retired. */
     public void start() {
         if (machine.isRunning() || isRetired) {

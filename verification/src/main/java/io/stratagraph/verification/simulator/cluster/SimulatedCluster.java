@@ -16,6 +16,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /** The production classes of all three tiers on the machines of one {@link Simulation}. */
 public final class SimulatedCluster {
@@ -55,6 +56,25 @@ public final class SimulatedCluster {
         nodes.add(node);
         node.start();
         return node;
+    }
+
+    /** Starts a second process of {@code node} on a new machine, which takes over its address. */
+    public ClusterNode startReplacement(ClusterNode node) {
+        ClusterNode replacement = node.copyTo(simulation.addReplacement(node.getMachine()));
+        routeAddress(replacement.getMachine());
+        node.getMachine().resetConnections();
+        replacement.start();
+        return replacement;
+    }
+
+    /** Makes new connections to the address of {@code machine} reach it. */
+    public void routeAddress(SimulatedNode machine) {
+        simulation
+                .getNetwork()
+                .routeAddress(
+                        Stream.concat(nodes.stream().map(ClusterNode::getMachine), Stream.of(machine))
+                                .toList(),
+                        machine);
     }
 
     /** Ends the process of a decommissioned node for good. */

@@ -28,11 +28,18 @@ final class DiskFaults {
 
     Map<String, Fault> getFaults() {
         return Map.of(
-                "empty disk", victim -> replaceDisk(victim, SimulatedNode::wipeDisk),
-                "old disk", this::restoreOldDisk,
-                "corrupt disk", this::corruptDisk,
-                "full disk", this::fillDisk,
-                "slow disk", this::slowDown);
+                "empty disk",
+                victim -> replaceDisk(victim, SimulatedNode::wipeDisk),
+                "old disk",
+                this::restoreOldDisk,
+                "corrupt disk",
+                this::corruptDisk,
+                "full disk",
+                this::fillDisk,
+                "failed sync",
+                this::failSyncs,
+                "slow disk",
+                this::slowDown);
     }
 
     /** Saves the disk of every node, for a later "old disk". */
@@ -87,6 +94,14 @@ final class DiskFaults {
         }
         victim.getMachine().setDiskFull(true);
         return breakDisk(victim, () -> victim.getMachine().setDiskFull(false));
+    }
+
+    private @Nullable Runnable failSyncs(ClusterNode victim) {
+        if (victim.getRole() != NodeRole.STORAGE || budget.isReserved(victim)) {
+            return null;
+        }
+        victim.getMachine().setSyncFailing(true);
+        return breakDisk(victim, () -> victim.getMachine().setSyncFailing(false));
     }
 
     private Runnable breakDisk(ClusterNode victim, Runnable repair) {

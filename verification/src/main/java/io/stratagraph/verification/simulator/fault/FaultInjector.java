@@ -59,6 +59,7 @@ public final class FaultInjector implements SimulatedNetwork.Interceptor {
         this.interception = simulation.getNetwork().addInterceptor(this);
         Map<String, Fault> all = new TreeMap<>(diskFaults.getFaults());
         all.putAll(new ProcessFaults(cluster, random).getFaults());
+        all.put("second process", SecondProcess.createFault(cluster, budget));
         all.putAll(new NetworkFaults(cluster, random).getFaults());
         if (random.nextBoolean()) {
             all.putAll(membershipFaults.getFaults());

@@ -64,7 +64,12 @@ final class MembershipFaults {
                         .createMajorityRecovery()
                         .poll(new MajorityRecovery.Request(
                                 leavingNodes.stream().map(ClusterNode::toString).toList(), List.of(), 0))
-                        .thenCompose(_ -> front.view().decommissionNode(victim.toString()))
+                        .thenCompose(recovery -> {
+                            if (!recovery.outages().isEmpty()) {
+                                throw StratagraphException.retryable("Not resumed yet: " + recovery);
+                            }
+                            return front.view().decommissionNode(victim.toString());
+                        })
                         .thenAccept(progress -> {
                             if (progress.state() != Decommission.State.REMOVED) {
                                 throw StratagraphException.retryable("Not removed yet: " + progress);
