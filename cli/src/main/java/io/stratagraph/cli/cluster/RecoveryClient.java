@@ -58,7 +58,9 @@ public final class RecoveryClient {
             if (!waiting.isEmpty() && System.nanoTime() - startNanos > UNREACHABLE_TIMEOUT.toNanos()) {
                 throw StratagraphException.retryable(joinLines(waiting, Outage::describeWithAdvice));
             }
-            losses.stream().filter(loss -> !acceptedPartitions.containsAll(loss.partitions())).forEach(loss -> printOnce(loss.describeProblem() + " Accepting the loss of their writes."));
+            losses.stream()
+                    .filter(loss -> !acceptedPartitions.containsAll(loss.partitions()))
+                    .forEach(loss -> printOnce(loss.describeProblem() + " Accepting the loss of their writes."));
             waiting.forEach(outage -> printOnce("Waiting. " + outage.describeProblem()));
             acceptedPartitions.addAll(progress.listLostPartitions());
             Thread.sleep(POLL_INTERVAL);

@@ -51,7 +51,11 @@ final class Elector {
         this.replica = replica;
         this.log = log;
         this.effects = effects;
-        this.campaignTick = 1L + getSuccessorDelayTicks();
+        // An old disk from before the rebuild that follows data loss may name no other voter that could deny its
+        // election.
+        boolean isSoleSurvivor = Terms.getEpoch(replica.getTerm()) > 0
+                && replica.getConfiguration().voters().size() == 1;
+        this.campaignTick = isSoleSurvivor ? Timing.SILENT_VOTER_TICKS : 1L + getSuccessorDelayTicks();
     }
 
     void tick() {

@@ -1,9 +1,5 @@
 package io.stratagraph.verification.faults.client;
 
-import java.util.concurrent.Future;
-import java.util.concurrent.Executors;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Callable;
 import io.stratagraph.verification.faults.history.Promise;
 import io.stratagraph.verification.faults.history.Violation;
 import java.util.ArrayList;
@@ -11,7 +7,11 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutionException;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
 import java.util.concurrent.TimeoutException;
 import java.util.stream.IntStream;
 import org.apache.tinkerpop.gremlin.process.traversal.P;
@@ -30,7 +30,7 @@ public final class LossyAccounts {
     private static final int ACCOUNT_COUNT = 200;
     private static final int EMAIL_COUNT = 300;
     private static final int WRITER_COUNT = 8;
-private static final String LABEL = "fault_owner";
+    private static final String LABEL = "fault_owner";
     private static final String LINK = "fault_link";
     private static final GraphTraversalSource G = EmptyGraph.instance().traversal();
 
@@ -70,13 +70,16 @@ private static final String LABEL = "fault_owner";
                             .from("source");
             };
             int frontIndex = request % connections.getFrontCount();
- requests.add(() -> connections.submit(frontIndex, write.discard()));
- }
- try (ExecutorService writers = Executors.newFixedThreadPool(WRITER_COUNT)) {
-   return writers.invokeAll(requests).stream().filter(result -> result.state() == Future.State.SUCCESS).count();
- } }
+            requests.add(() -> connections.submit(frontIndex, write.discard()));
+        }
+        try (ExecutorService writers = Executors.newFixedThreadPool(WRITER_COUNT)) {
+            return writers.invokeAll(requests).stream()
+                    .filter(result -> result.state() == Future.State.SUCCESS)
+                    .count();
+        }
+    }
 
- /** Returns every account and every edge. */
+    /** Returns every account and every edge. */
     public List<List<String>> readState() throws InterruptedException, ExecutionException, TimeoutException {
         List<List<String>> rows = new ArrayList<>(readAccounts(G.V(ids.toArray())));
         rows.addAll(readEdges(G.V(ids.toArray()).outE(LINK)));
