@@ -22,6 +22,7 @@ import org.apache.lucene.analysis.tokenattributes.TypeAttribute;
  * stemming. Intent records of {@code text} indexes hold the result, so a change to it requires a new {@link KeyFormat}.
  */
 public final class Words {
+    private static final int MAX_COMBINING_COUNT = 64;
     private static final Analyzer LOWER_CASE_ANALYZER = new StandardAnalyzer();
     private static final Analyzer RULE_ANALYZER = createAnalyzer(StandardTokenizer::new);
 
@@ -85,15 +86,35 @@ public final class Words {
      * vowel AM, which the dictionaries know only in its composed form.
      */
     private static String foldText(String text) {
-        Normalizer2 normalizer = Normalizer2.getNFKCCasefoldInstance();
-        String unified = normalizer
-                .normalize(text)
+        String unified = normalizeText(text)
                 .replace('\u2018', '\'')
                 .replace('\u2019', '\'')
                 .replace('\u02BC', '\'')
                 .replace('\u0131', 'i')
                 .replace("i\u0307", "i");
-        return normalizer.normalize(unified).replace("\u0E4D\u0E32", "\u0E33").replace("\u0ECD\u0EB2", "\u0EB3");
+        return normalizeText(unified).replace("\u0E4D\u0E32", "\u0E33").replace("\u0ECD\u0EB2", "\u0EB3");
+    }
+
+    /** ICU sorts a sequence of combining marks in quadratic time, so a longer one than any language has is cut up. */
+    private static String normalizeText(String text) {
+        Normalizer2 normalizer = Normalizer2.getNFKCCasefoldInstance();
+        if (text.length() <= MAX_COMBINING_COUNT) {
+            return normalizer.normalize(text);
+        }
+        StringBuilder normalized = new StringBuilder(text.length());
+        int startOffset = 0;
+        int combiningCount = 0;
+        for (int offset = 0; offset < text.length(); offset = text.offsetByCodePoints(offset, 1)) {
+            combiningCount = normalizer.hasBoundaryBefore(text.codePointAt(offset)) ? 0 : combiningCount + 1;
+            if (combiningCount > MAX_COMBINING_COUNT) {
+                normalized.append(normalizer.normalize(text.substring(startOffset, offset)));
+                startOffset = offset;
+                combiningCount = 1;
+            }
+        }
+        return normalized
+                .append(normalizer.normalize(text.substring(startOffset)))
+                .toString();
     }
 
     private static List<Token> splitByDictionary(List<Token> tokens) {

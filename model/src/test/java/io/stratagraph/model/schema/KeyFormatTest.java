@@ -58,6 +58,16 @@ class KeyFormatTest {
                 .containsOnly("ssσ", "上海", "上", "海", "işiktm", "işik", "tm", "ถนน", "สุขุมวิท", "ถนนสุขุมวิท");
     }
 
+    @Test
+    void sortsCombiningMarksOnlyWithinBoundedSequence() {
+        for (String mark : List.of("\u0301", "\u0301\u200F")) {
+            assertThat(Words.listTerms("x" + mark.repeat(30) + "\u0323").getFirst())
+                    .startsWith("x\u0323");
+            assertThat(Words.listTerms("x" + mark.repeat(64) + "\u0323").getFirst())
+                    .endsWith("\u0323");
+        }
+    }
+
     @ParameterizedTest
     @CsvSource({
         "2001:db8::a, 2001:DB8:0::000A, 1",

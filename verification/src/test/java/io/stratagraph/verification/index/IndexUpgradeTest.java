@@ -17,6 +17,7 @@ import io.stratagraph.model.schema.Schema;
 import io.stratagraph.model.schema.SchemaSpec;
 import io.stratagraph.model.value.GremlinValues;
 import io.stratagraph.protocol.cluster.MetadataProtocol;
+import io.stratagraph.protocol.storage.StorageMethods;
 import io.stratagraph.runtime.Futures;
 import java.time.Duration;
 import java.time.Instant;
@@ -157,6 +158,18 @@ class IndexUpgradeTest {
         assertRefused(2, spellValue(type, 0, 0));
         front.set(1);
         front.set(2, spellValue(type, 0, 0));
+    }
+
+    @Test
+    void listsNoticesWhileStorageDoesNotAnswer() {
+        front.installLiteralSchema(Front.createIndex(KEY, IndexType.IP, true));
+        front.run(front.view::getTimestamp);
+        cluster.hold(StorageMethods.READ_BATCH, _ -> true);
+        cluster.hold(StorageMethods.READ, _ -> true);
+        long startNanos = cluster.simulation.getNanos();
+
+        assertThat(front.listNotices()).hasSize(2).last().asString().contains("were not checked");
+        assertThat(Duration.ofNanos(cluster.simulation.getNanos() - startNanos)).isLessThan(Duration.ofSeconds(2));
     }
 
     @Test
