@@ -1,5 +1,7 @@
 package io.stratagraph.bench.load;
 
+import java.util.function.Function;
+import io.stratagraph.protocol.load.LoadResult;
 import io.stratagraph.bench.client.RequestFailure;
 import io.stratagraph.bench.client.StockSender;
 import io.stratagraph.bench.data.Dataset;
@@ -50,17 +52,18 @@ public record DatasetLoader(StockSender gremlin, DatasetSpec spec, int concurren
 
     /** Loads the graph into any Gremlin server that already has the schema and accepts supplied ids. */
     public BulkLoader.Summary loadThroughGremlin(int endpointCount) throws InterruptedException {
-        List<Consumer<LoadBatch>> servers = IntStream.range(0, endpointCount)
-                .<Consumer<LoadBatch>>mapToObj(index -> batch -> sendThroughGremlin(index, batch))
+        List<Function<LoadBatch, LoadResult>> servers = IntStream.range(0, endpointCount)
+                .<Function<LoadBatch, LoadResult>>mapToObj(index -> batch -> sendThroughGremlin(index, batch))
                 .toList();
         return loadGraph(new BatchSender(servers), beginLoad(GremlinBatches.BATCH_ROW_COUNT, false));
     }
 
-    private void sendThroughGremlin(int endpointIndex, LoadBatch batch) {
+    private LoadResult sendThroughGremlin(int endpointIndex, LoadBatch batch) {
         try {
             gremlin.execute(
                     endpointIndex,
                     GremlinBatches.buildTraversal(EmptyGraph.instance().traversal(), batch));
+            return LoadResult.EMPTY;
         } catch (RequestFailure failure) {
             throw new CommandException(
                     "A batch failed; empty the graph and load again: " + failure.getMessage(), failure);

@@ -1,5 +1,6 @@
 package io.stratagraph.bench.check;
 
+import io.stratagraph.protocol.load.LoadResult;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.stratagraph.bench.data.Dataset;
@@ -48,7 +49,7 @@ class AnswerCheckerTest {
         graph.createIndex("email", Vertex.class);
         GraphTraversalSource g = graph.traversal();
         BatchSender sender = new BatchSender(
-                List.of(batch -> GremlinBatches.buildTraversal(g, batch).iterate()));
+                List.of(batch -> { GremlinBatches.buildTraversal(g, batch).iterate(); return LoadResult.EMPTY; }));
         try (BulkLoader loader =
                 new BulkLoader(sender, new ProgressBar(new PrintWriter(Writer.nullWriter())), 1, 1, false)) {
             new DatasetBatches(DATASET, GremlinBatches.BATCH_ROW_COUNT).loadGraph(loader);

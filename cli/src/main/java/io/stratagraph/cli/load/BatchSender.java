@@ -1,5 +1,7 @@
 package io.stratagraph.cli.load;
 
+import java.util.function.Function;
+import io.stratagraph.protocol.load.LoadResult;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.stratagraph.cli.AdminClient;
 import io.stratagraph.cli.CommandException;
@@ -18,7 +20,7 @@ import java.util.function.Consumer;
 public final class BatchSender {
     private static final Duration RETRY_TIMEOUT = Duration.ofMinutes(2);
 
-    private final List<Consumer<LoadBatch>> servers;
+    private final List<Function<LoadBatch, LoadResult>> servers;
     private final AtomicInteger nextServer = new AtomicInteger();
     private final AtomicInteger resendCount = new AtomicInteger();
     /** A thread stays with one server until that fails, so an unreachable server delays each thread only once. */
@@ -26,7 +28,7 @@ public final class BatchSender {
     private final ThreadLocal<Integer> serverIndex = ThreadLocal.withInitial(nextServer::getAndIncrement);
 
     /** Each of {@code servers} applies a batch or throws a {@link StratagraphException}. */
-    public BatchSender(List<Consumer<LoadBatch>> servers) {
+    public BatchSender(List<Function<LoadBatch, LoadResult>> servers) {
         this.servers = servers;
     }
 
@@ -42,7 +44,7 @@ public final class BatchSender {
             }
         }
         return new BatchSender(clients.stream()
-                .<Consumer<LoadBatch>>map(server -> batch -> server.call(LoadBatch.OPERATION, batch.toBytes()))
+                .<Function<LoadBatch, LoadResult>>map(server -> batch -> LoadResult.CODEC.fromBytes(server.call(LoadBatch.OPERATION, batch.toBytes())))
                 .toList());
     }
 
@@ -59,12 +61,9 @@ public final class BatchSender {
      *
      * @throws StratagraphException if a row is invalid or violates a constraint; nothing was applied then
      */
-    void send(LoadBatch batch) {
+    LoadResult send(LoadBatch batch) {
         try {
-            Retries.callWithRetries(RETRY_TIMEOUT, _ -> switchServer(), () -> {
-                servers.get(serverIndex.get() % servers.size()).accept(batch);
-                return batch;
-            });
+            return Retries.callWithRetries(RETRY_TIMEOUT, _ -> switchServer(), () -> servers.get(serverIndex.get() % servers.size()).apply(batch));
         } catch (StratagraphException exception) {
             if (!exception.getCode().isTransient()) {
                 throw exception;

@@ -1,5 +1,8 @@
 package io.stratagraph.cli.load;
 
+import java.util.Map;
+import java.util.TreeMap;
+import io.stratagraph.protocol.load.LoadResult;
 import io.stratagraph.cli.TerminalText;
 import io.stratagraph.model.StratagraphException;
 import io.stratagraph.protocol.load.LoadBatch;
@@ -22,10 +25,17 @@ public final class BulkLoader implements AutoCloseable {
     /** A row that was not loaded. */
     public record BadRow(String location, String cause) {}
 
-    /** The totals of a load. {@code stopped} means that too many rows were bad and the rest was not read. */
+    /**
+     * The totals of a load.
+     *
+     * @param multiValuedCountsByKey see {@link LoadResult}; {@code multiValuedPropertyCount} is their sum
+     * @param stopped whether too many rows were bad and the rest was not read
+     */
     public record Summary(
             long vertexRowCount,
             long edgeRowCount,
+            long multiValuedPropertyCount,
+            Map<String, Long> multiValuedCountsByKey,
             double seconds,
             int resendCount,
             boolean stopped,
@@ -43,6 +53,7 @@ public final class BulkLoader implements AutoCloseable {
     private final AtomicReference<Throwable> failure = new AtomicReference<>();
     private final long startNanos = System.nanoTime();
     private final List<BadRow> badRows = new ArrayList<>();
+    private final Map<String, Long> multiValuedCountsByKey = new TreeMap<>();
     private long vertexRowCount;
     private long edgeRowCount;
 
@@ -93,7 +104,7 @@ public final class BulkLoader implements AutoCloseable {
         synchronized (this) {
             double seconds = (System.nanoTime() - startNanos) / 1e9;
             return new Summary(
-                    vertexRowCount, edgeRowCount, seconds, sender.getResendCount(), isStopped(), List.copyOf(badRows));
+                    vertexRowCount, edgeRowCount, multiValuedCountsByKey.values().stream().mapToLong(Long::longValue).sum(), new TreeMap<>(multiValuedCountsByKey), seconds, sender.getResendCount(), isStopped(), List.copyOf(badRows));
         }
     }
 
@@ -118,8 +129,8 @@ public final class BulkLoader implements AutoCloseable {
             return;
         }
         try {
-            sender.send(new LoadBatch(rows.stream().map(IndexedRow::row).toList(), replacesSingleValues));
-            countRows(source, rows);
+            LoadResult result = sender.send(new LoadBatch(rows.stream().map(IndexedRow::row).toList(), replacesSingleValues));
+            countRows(source, rows, result);
         } catch (StratagraphException exception) {
             if (rows.size() == 1) {
                 reportBadRow(source.getLocation(rows.getFirst().index()), exception);
@@ -130,7 +141,8 @@ public final class BulkLoader implements AutoCloseable {
         }
     }
 
-    private synchronized void countRows(BatchSource source, List<IndexedRow> rows) {
+    private synchronized void countRows(BatchSource source, List<IndexedRow> rows, LoadResult result) {
+        result.multiValuedCounts().forEach(count -> multiValuedCountsByKey.merge(count.key(), count.vertexCount(), Long::sum));
         if (rows.getFirst().row() instanceof LoadRow.EdgeRow) {
             edgeRowCount += rows.size();
         } else {

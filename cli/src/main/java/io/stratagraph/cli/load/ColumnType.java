@@ -1,5 +1,6 @@
 package io.stratagraph.cli.load;
 
+import java.math.BigDecimal;
 import java.time.DateTimeException;
 import java.time.LocalDate;
 import java.time.LocalTime;
@@ -26,19 +27,15 @@ enum ColumnType {
     FLOAT("a 32-bit number such as 1234.5 or 1.2e3, with a decimal point and no separators"),
     DOUBLE("a 64-bit number such as 1234.5 or 1.2e3, with a decimal point and no separators"),
     STRING("text"),
-    DATE("an ISO 8601 date such as 2024-01-31, 2024-01-31T08:30 or 2024-01-31T08:30:00Z");
+    DATE("an ISO 8601 date that exists, such as 2024-01-31, 2024-01-31T08:30 or 2024-01-31T08:30:00Z");
 
     private static final Pattern DECIMAL =
             Pattern.compile("[+-]?(NaN|Infinity|(\\d+\\.?\\d*|\\.\\d+)([eE][+-]?\\d+)?)");
-    private static final DateTimeFormatter DATE_FORMAT = new DateTimeFormatterBuilder()
-            .parseCaseInsensitive()
-            .append(DateTimeFormatter.ISO_LOCAL_DATE)
-            .optionalStart()
-            .appendLiteral('T')
-            .append(DateTimeFormatter.ISO_LOCAL_TIME)
-            .appendPattern("[XXX][XX][X]")
-            .toFormatter(Locale.ROOT)
-            .withResolverStyle(ResolverStyle.STRICT);
+    /** The exact decimal expansion of every double is shorter. */
+    private static final int MAX_DECIMAL_LENGTH = 1_100;
+    /** Within their normal range, the types reproduce every decimal number with this many digits. */
+    private static final int FLOAT_DIGIT_COUNT = 6;
+    private static final int DOUBLE_DIGIT_COUNT = 15;
 
     private final String expectedForm;
 
@@ -80,7 +77,7 @@ enum ColumnType {
                 case FLOAT -> tryParseDecimal(text, Float::valueOf);
                 case DOUBLE -> tryParseDecimal(text, Double::valueOf);
                 case STRING -> text;
-                case DATE -> parseDate(text);
+                case DATE -> CsvDates.parseDate(text);
             };
         } catch (NumberFormatException | DateTimeException exception) {
             return null;
@@ -94,20 +91,31 @@ enum ColumnType {
 
     /** Excludes Java's suffixes and hexadecimal forms, and numbers that overflow to infinity. */
     private static @Nullable Number tryParseDecimal(String text, Function<String, Number> parser) {
-        if (!DECIMAL.matcher(text).matches()) {
+        if (text.length() > MAX_DECIMAL_LENGTH || !DECIMAL.matcher(text).matches()) {
             return null;
         }
         Number value = parser.apply(text);
         return Double.isInfinite(value.doubleValue()) && !text.endsWith("Infinity") ? null : value;
     }
 
-    /** A time without an offset is in UTC. As in Neptune, only the instant is kept. */
-    private static OffsetDateTime parseDate(String text) {
-        TemporalAccessor fields = DATE_FORMAT.parse(text.replace(' ', 'T').replace('/', '-'));
-        return OffsetDateTime.of(
-                        LocalDate.from(fields),
-                        Objects.requireNonNullElse(fields.query(TemporalQueries.localTime()), LocalTime.MIDNIGHT),
-                        Objects.requireNonNullElse(fields.query(TemporalQueries.offset()), ZoneOffset.UTC))
-                .withOffsetSameInstant(ZoneOffset.UTC);
+    /**
+     * Returns whether {@code value}, which {@link #tryParse} made of {@code text}, differs from it in a digit that the text
+     * has. So the float nearest to 19.99 is not rounded, but that nearest to 16777217 is.
+     */
+    boolean isRounded(String text, Object value) {
+        if ((this != FLOAT && this != DOUBLE) || !Double.isFinite(((Number) value).doubleValue())) {
+            return false;
+        }
+        int exponentIndex = Math.max(text.indexOf('e'), text.indexOf('E'));
+        if (exponentIndex < 0 && text.length() <= (this == FLOAT ? FLOAT_DIGIT_COUNT : DOUBLE_DIGIT_COUNT)) {
+            return false;
+        }
+        double stored = ((Number) value).doubleValue();
+        if (stored == 0) {
+            return new BigDecimal(exponentIndex < 0 ? text : text.substring(0, exponentIndex)).signum() != 0;
+        }
+        BigDecimal written = new BigDecimal(text).stripTrailingZeros();
+        return written.compareTo(new BigDecimal(value.toString())) != 0
+                && written.subtract(new BigDecimal(stored)).abs().multiply(BigDecimal.TWO).compareTo(written.ulp()) > 0;
     }
 }

@@ -37,8 +37,6 @@ final class CsvFile implements AutoCloseable {
     private static final int MAX_TITLE_LINE_COUNT = 20;
     private static final int BUFFER_SIZE = 1 << 20;
     private static final int SIGNATURE_BYTES = 4;
-    private static final Pattern SYSTEM_COLUMN =
-            Pattern.compile("(?i)(?:^|(?<before>[,;\\t|]))[ \"]*~(?:id|from|to|label)[ \"]*(?:(?<after>[,;\\t|])|$)");
 
     private final Path path;
     private final FileChannel channel;
@@ -64,7 +62,7 @@ final class CsvFile implements AutoCloseable {
                     .missingFieldStrategy(FieldMismatchStrategy.IGNORE)
                     .build(handler, reader)
                     .iterator();
-            this.header = new CsvHeader(rows.next(), options.keepsEmptyStrings());
+            this.header = new CsvHeader(rows.next(), options);
         } catch (IOException | UncheckedIOException | CsvParseException | StratagraphException exception) {
             channel.close();
             throw createError(titleLineCount + 1L, exception);
@@ -109,7 +107,7 @@ final class CsvFile implements AutoCloseable {
     private char skipToHeader(BufferedReader reader) throws IOException {
         for (; titleLineCount <= MAX_TITLE_LINE_COUNT; titleLineCount++) {
             reader.mark(BUFFER_SIZE);
-            Matcher matcher = SYSTEM_COLUMN.matcher(Objects.requireNonNullElse(reader.readLine(), ""));
+            Matcher matcher = CsvRow.SYSTEM_COLUMN.matcher(Objects.requireNonNullElse(reader.readLine(), ""));
             if (matcher.find()) {
                 reader.reset();
                 String before = Objects.requireNonNullElse(matcher.group("before"), ",");
@@ -143,7 +141,12 @@ final class CsvFile implements AutoCloseable {
         try {
             while (rows.hasNext()) {
                 CsvRow row = rows.next();
-                if (!row.isEmpty() && !header.isRepeatedIn(row)) {
+                if (row.isHeader() && !header.isRepeatedIn(row)) {
+                    throw new CommandException(
+                            "%s:%d: the row is a header that differs from the one in line %d, so the load stops here; give each header its own file. If the row is data, quote only the field that names a system column"
+                                    .formatted(path, row.line(), titleLineCount + 1));
+                }
+                if (!row.isHeader() && !row.isEmpty()) {
                     return row;
                 }
             }

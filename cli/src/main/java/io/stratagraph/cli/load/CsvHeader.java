@@ -1,5 +1,6 @@
 package io.stratagraph.cli.load;
 
+import io.stratagraph.model.StratagraphException;
 import static io.stratagraph.model.StratagraphException.invalidRequest;
 
 import io.stratagraph.model.ElementId;
@@ -21,10 +22,14 @@ final class CsvHeader {
     private static final String LABEL = "~label";
     private static final String FROM = "~from";
     private static final String TO = "~to";
-    private static final List<String> SYSTEM_COLUMNS = List.of(ID, LABEL, FROM, TO);
+    /** neptune-export can add the labels of an edge's vertices. They are ignored, since the vertex files have them too. */
+    private static final List<String> SYSTEM_COLUMNS = List.of(ID, LABEL, FROM, TO, "~fromLabels", "~toLabels");
+
     private static final String DEFAULT_EDGE_LABEL = "edge";
 
     private final CsvRow header;
+    private final CsvOptions options;
+    private final boolean isEdgeFile;
     private final boolean readsEmptyStringAsBlank;
     private final Map<String, Integer> systemPositions = new HashMap<>();
     private final List<PropertyColumn> propertyColumns = new ArrayList<>();
@@ -32,10 +37,11 @@ final class CsvHeader {
     private final List<Integer> unnamedPositions = new ArrayList<>();
 
     /** Throws a {@code StratagraphException} that names the cause if {@code header} is invalid. */
-    CsvHeader(CsvRow header, boolean keepsEmptyStrings) {
+    CsvHeader(CsvRow header, CsvOptions options) {
+        this.options = options;
         this.header = header;
         // A writer that quotes every field writes an absent value as "".
-        this.readsEmptyStringAsBlank = header.isFullyQuoted() && !keepsEmptyStrings;
+        this.readsEmptyStringAsBlank = header.isFullyQuoted() && !options.keepsEmptyStrings();
         List<String> names = header.fields().stream()
                 .map(name -> Objects.requireNonNullElse(name, "").strip())
                 .toList();
@@ -44,6 +50,7 @@ final class CsvHeader {
                 addSystemColumn(names.get(position), position);
             }
         }
+        this.isEdgeFile = !List.of(ID, LABEL).containsAll(systemPositions.keySet());
         for (String name : isEdgeFile() ? List.of(ID, FROM, TO) : List.of(ID)) {
             if (!systemPositions.containsKey(name)) {
                 throw invalidRequest("the header has no %s column".formatted(name));
@@ -53,16 +60,14 @@ final class CsvHeader {
             if (names.get(position).isEmpty()) {
                 unnamedPositions.add(position);
             } else if (!systemPositions.containsValue(position)) {
-                addPropertyColumn(PropertyColumn.parseHeader(position, names.get(position), isEdgeFile()));
+                addPropertyColumn(PropertyColumn.parseHeader(position, names.get(position), isEdgeFile, options));
             }
         }
     }
 
     private void addSystemColumn(String name, int position) {
-        String normalizedName = name.toLowerCase(Locale.ROOT);
-        if (!SYSTEM_COLUMNS.contains(normalizedName)) {
-            throw invalidRequest("the column header \"%s\" is not one of %s".formatted(name, SYSTEM_COLUMNS));
-        }
+        String normalizedName = SYSTEM_COLUMNS.stream().filter(name::equalsIgnoreCase).findAny()
+                .orElseThrow(() -> invalidRequest("the column header \"%s\" is not one of %s".formatted(name, SYSTEM_COLUMNS)));
         if (systemPositions.put(normalizedName, position) != null) {
             throw invalidRequest("the header has two %s columns".formatted(normalizedName));
         }
@@ -78,7 +83,7 @@ final class CsvHeader {
     }
 
     boolean isEdgeFile() {
-        return systemPositions.containsKey(FROM) || systemPositions.containsKey(TO);
+        return isEdgeFile;
     }
 
     /** Describes each way in which the file may be read differently from what its author intended. */
@@ -96,24 +101,44 @@ final class CsvHeader {
                             ID,
                             propertyColumns.stream().map(PropertyColumn::key).toList()));
         }
+        for (PropertyColumn column : propertyColumns) {
+            String systemName = "~" + column.key().toLowerCase(Locale.ROOT);
+            if (SYSTEM_COLUMNS.contains(systemName) && !systemPositions.containsKey(systemName)) {
+                notices.add("the header has no %s column, and \"%s\" is read as a property".formatted(systemName, column.key()));
+            }
+        }
         return notices;
     }
 
-    /** Returns whether {@code row} is the header again, as in files that were concatenated. */
+    /** Returns whether {@code row} is the header again in any spelling, as in files that were concatenated. */
     boolean isRepeatedIn(CsvRow row) {
-        return row.fields().equals(header.fields());
+        try {
+            CsvHeader other = new CsvHeader(row, options);
+            return other.systemPositions.equals(systemPositions)
+                    && other.propertyColumns.equals(propertyColumns)
+                    && other.readsEmptyStringAsBlank == readsEmptyStringAsBlank;
+        } catch (StratagraphException invalidHeader) {
+            return false;
+        }
     }
 
     /** Throws a {@code StratagraphException} that names the cause if {@code row} is invalid. */
     LoadRow convertRow(CsvRow row) {
         int columnCount = header.fields().size();
-        if (row.fields().size() != columnCount) {
+        if (row.fields().size() > columnCount) {
             throw invalidRequest(
                     "the row has %d fields, but the header has %d; quote a value that contains the separator"
                             .formatted(row.fields().size(), columnCount));
         }
+        for (int position = row.fields().size(); position < columnCount; position++) {
+            if (!unnamedPositions.contains(position)) {
+                throw invalidRequest(
+                        "the row has %d fields, but the header has %d: the field for column \"%s\" is missing; a blank field needs its separator too"
+                                .formatted(row.fields().size(), columnCount, header.fields().get(position)));
+            }
+        }
         for (int position : unnamedPositions) {
-            if (getField(row, position) != null) {
+            if (position < row.fields().size() && getField(row, position) != null) {
                 throw invalidRequest("column %d has a value but no header".formatted(position + 1));
             }
         }
@@ -159,12 +184,24 @@ final class CsvHeader {
         if (label != null && label.isEmpty()) {
             throw invalidRequest("the ~label field is an empty string");
         }
-        if (label != null && label.contains(";")) {
-            throw invalidRequest(
-                    "the ~label field \"%s\" has several labels, but an element has one; keep one, or join them with ::"
-                            .formatted(label));
+        if (label == null || !label.contains(";")) {
+            return label;
         }
-        return label;
+        // An edge's label is no array, so neptune-export does not escape its semicolons.
+        return isEdgeFile ? label.replace("\\;", ";") : getOnlyLabel(label);
+    }
+
+    private static String getOnlyLabel(String field) {
+        List<String> labels = PropertyColumn.splitArray(field).stream().distinct().toList();
+        if (labels.isEmpty()) {
+            throw invalidRequest("the ~label field has only separators");
+        }
+        if (labels.size() > 1) {
+            throw invalidRequest(
+                    "the ~label field \"%s\" has several labels, but a vertex has one; keep one, put the others into a column such as labels:String[], and filter them with has('labels', ...)"
+                            .formatted(field));
+        }
+        return labels.getFirst();
     }
 
     private @Nullable String getSystemField(CsvRow row, String columnName) {

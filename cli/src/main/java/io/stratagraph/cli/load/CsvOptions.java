@@ -1,5 +1,6 @@
 package io.stratagraph.cli.load;
 
+import java.util.Locale;
 import java.nio.charset.Charset;
 
 /**
@@ -7,5 +8,17 @@ import java.nio.charset.Charset;
  *
  * @param defaultCharset the encoding of a file without a byte order mark
  * @param keepsEmptyStrings whether {@code ""} is the empty string even in a file whose whole header is quoted
+ * @param defaultCardinality of a vertex property column that names none and is no array
+ * @param roundsNumbers whether a number may have more digits than the type of its column holds
  */
-record CsvOptions(Charset defaultCharset, boolean keepsEmptyStrings) {}
+record CsvOptions(Charset defaultCharset, boolean keepsEmptyStrings, Cardinality defaultCardinality, boolean roundsNumbers) {
+    enum Cardinality {
+        SET,
+        SINGLE;
+
+        @Override
+        public String toString() {
+            return name().toLowerCase(Locale.ROOT);
+        }
+    }
+}

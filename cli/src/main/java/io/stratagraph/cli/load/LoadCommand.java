@@ -1,5 +1,6 @@
 package io.stratagraph.cli.load;
 
+import io.stratagraph.cli.TerminalText;
 import io.stratagraph.cli.EndpointOptions;
 import io.stratagraph.cli.OutputOptions;
 import java.io.IOException;
@@ -33,6 +34,17 @@ public final class LoadCommand implements Callable<Integer> {
             names = "--update-single",
             description = "Replace a different value of a single-valued property instead of refusing the row.")
     private boolean replacesSingleValues;
+
+    @Option(
+            names = "--default-cardinality",
+            paramLabel = "NAME",
+            description = "The cardinality of vertex columns that name none and are no arrays: ${COMPLETION-CANDIDATES} (default: ${DEFAULT-VALUE}).")
+    private CsvOptions.Cardinality defaultCardinality = CsvOptions.Cardinality.SET;
+
+    @Option(
+            names = "--round-numbers",
+            description = "Round a number that has more digits than its Float or Double column holds instead of refusing the row.")
+    private boolean roundsNumbers;
 
     @Option(
             names = "--max-errors",
@@ -75,7 +87,7 @@ public final class LoadCommand implements Callable<Integer> {
                     command.commandLine(), "--max-errors, --batch-rows and --concurrency must be positive");
         }
         CsvLoader files =
-                new CsvLoader(paths, new CsvOptions(charset, keepsEmptyStrings), batchRowCount, output::printProgress);
+                new CsvLoader(paths, new CsvOptions(charset, keepsEmptyStrings, defaultCardinality, roundsNumbers), batchRowCount, output::printProgress);
         BatchSender sender = BatchSender.discoverServers(endpoint.createClient());
         BulkLoader.Summary summary;
         try (ProgressBar progressBar = new ProgressBar(command.commandLine().getErr());
@@ -83,8 +95,22 @@ public final class LoadCommand implements Callable<Integer> {
                         new BulkLoader(sender, progressBar, concurrency, maxBadRowCount, replacesSingleValues)) {
             summary = files.loadFiles(loader);
         }
-        output.printResult(summary, formatSummary(summary));
+        output.printResult(summary, formatSummary(summary) + formatMultiValuedCounts(summary));
         return summary.badRows().isEmpty() ? 0 : 1;
+    }
+
+    /** A batch that was applied but not acknowledged counts nothing when it is sent again. */
+    private static String formatMultiValuedCounts(BulkLoader.Summary summary) {
+        if (summary.multiValuedPropertyCount() == 0) {
+            return "";
+        }
+        return String.format(
+                Locale.ROOT,
+                "%nThe load made %s%,d %s multi-valued: %s. For one value per property, load with --default-cardinality single --update-single.",
+                summary.resendCount() > 0 ? "at least " : "",
+                summary.multiValuedPropertyCount(),
+                summary.multiValuedPropertyCount() == 1 ? "property" : "properties",
+                TerminalText.escapeControlCharacters(summary.multiValuedCountsByKey().toString()));
     }
 
     private static String formatSummary(BulkLoader.Summary summary) {

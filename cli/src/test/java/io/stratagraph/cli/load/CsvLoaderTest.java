@@ -1,5 +1,7 @@
 package io.stratagraph.cli.load;
 
+import io.stratagraph.protocol.load.LoadResult;
+import io.stratagraph.cli.load.CsvOptions.Cardinality;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_16;
 import static java.nio.charset.StandardCharsets.UTF_8;
@@ -51,13 +53,16 @@ class CsvLoaderTest {
     private final List<LoadRow> loadedRows = new ArrayList<>();
     private final List<String> notices = new ArrayList<>();
     private final StringWriter errorOutput = new StringWriter();
-    private CsvOptions options = new CsvOptions(UTF_8, false);
+    private CsvOptions options = new CsvOptions(UTF_8, false, Cardinality.SET, false);
     private Consumer<LoadBatch> validator = _ -> {};
 
     @ParameterizedTest
     @ValueSource(
             strings = {
                 PLAIN,
+                "~id,~label,name,age:Int\nv1,person,Zoë,29\n\uFEFF~ID, ~label,name:String,age:int\nv2,person,,3\n",
+                "\"~id\",\"~label\",\"name\",\"age:Int\"\nv1,person,Zoë,29\n\uFEFF\"~id\",\"~label\",\"name\",\"age:Int\"\nv2,person,,3",
+                "~id,~label,name(set),age:Int,,\nv1,person;,Zoë,29\nv2,person;person,,3,\n",
                 "\uFEFF~id,~label,name:String,age:Int\r\nv1,person,Zoë,29\r\nv2,person,,3",
                 "~id,~label,name:String,age:Int\rv1,person,Zoë,29\rv2,person,,3\r",
                 "sep=;\n~id;~label;name:String;age:Int\nv1;person;Zoë;29\nv2;person;;3\n",
@@ -105,7 +110,7 @@ class CsvLoaderTest {
 
     @Test
     void keepsEmptyStringsUnderAQuotedHeaderOnRequest() throws Exception {
-        options = new CsvOptions(UTF_8, true);
+        options = new CsvOptions(UTF_8, true, Cardinality.SET, false);
         loadFiles("\"~id\",\"a\",\"b\"\n\"v\",\"\",\n".getBytes(UTF_8));
         assertThat(((VertexRow) loadedRows.getFirst()).properties()).containsExactly(createSet("a", ""));
     }
@@ -175,6 +180,10 @@ class CsvLoaderTest {
                 "x:Date   | v,01/02/2024    | expected an ISO 8601 date",
                 "x:Date   | v,2024-02-30    | expected an ISO 8601 date",
                 "x        | v,a,b           | the row has 3 fields, but the header has 2",
+                "x:Date   | v,30 Feb 2024   | expected an ISO 8601 date",
+                "x:Float  | v,1234567.89    | would round to 1234567.9",
+                "x:Double | v,9007199254740993 | pass --round-numbers",
+                "x:Int    | v               | the field for column \"x:Int\" is missing",
                 "x        | ,a              | the ~id field is blank",
                 "~label   | v,a;b           | has several labels"
             })
@@ -197,6 +206,19 @@ class CsvLoaderTest {
                 "~id,~from              | no ~to column",
                 "~id,~id                | two ~id columns",
                 "~id,~name              | is not one of",
+                "~id,~fromLabels        | no ~from column",
+                "~id,tags[]:String      | in this order",
+                "~id,x(single):Int      | in this order",
+                "~id,x(list)            | must be single or set",
+                "~id,x(singel)          | append :String",
+                "~id,age (Int)          | append :String",
+                "~id,age[Int]           | append :String",
+                "~id,name;age           | append :String",
+                "~id,name:              | expected name:type",
+                "~id,:LABEL             | expected name:type",
+                "~id,a:b:Int            | a colon in the name",
+                "~id,\u200B~label       | invisible character U+200B",
+                "~id,name\u00A0,x       | invisible character U+00A0",
                 "~id,x:Integer          | the type must be",
                 "~id,x:Int(list)        | must be single or set",
                 "~id,x:Int(single)[]    | cannot have the cardinality single",
@@ -207,6 +229,51 @@ class CsvLoaderTest {
                 .isInstanceOf(CommandException.class)
                 .hasMessageContainingAll("1.csv:1: ", expectedCause);
         assertThat(loadedRows).isEmpty();
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"~id,city,name", "city,~ID,name", "~id,name,city:Int", "~id,name", "~id,~from,~to", "~id;city;name",
+            "\uFEFF~id,city,name", "\"~id\",\"city\",\"name\",", "~label,name,city"})
+    void loadsNothingFromBelowADifferentHeader(String header) {
+        assertThatThrownBy(() -> loadFiles("~id,name,city\n%s\nb,Rome,Bo\n".formatted(header).getBytes(UTF_8)))
+                .hasMessageContaining("0.csv:2: the row is a header that differs from the one in line 1");
+        assertThat(loadedRows).isEmpty();
+    }
+
+    @Test
+    void loadsValuesThatResembleSystemColumns() throws Exception {
+        loadFiles("~id,a,b,c\nv,\"~id\",~ida,\"x,~to,y\"\n".getBytes(UTF_8));
+        assertThat(((VertexRow) loadedRows.getFirst()).properties())
+                .containsExactly(createSet("a", "~id"), createSet("b", "~ida"), createSet("c", "x,~to,y"));
+    }
+
+    @Test
+    void readsArraysAndCardinalitiesWithoutAType() throws Exception {
+        loadFiles("~id,tags[],name(single),amount (EUR),mass(kg):Int,a\\:b\nv,x;y,Ann,1,2,3\n".getBytes(UTF_8));
+        assertThat(((VertexRow) loadedRows.getFirst()).properties())
+                .containsExactly(createSet("tags", "x", "y"), new Property("name", List.of("Ann"), true), createSet("amount (EUR)", "1"), createSet("mass(kg)", 2), createSet("a:b", "3"));
+    }
+
+    @Test
+    void readsTheLabelsOfNeptuneExport() throws Exception {
+        loadFiles("~id,~label\n\"a\",\"Temp\\;Holidays\"\n".getBytes(UTF_8),
+                "~id,~label,~from,~to,~fromLabels,~toLabels\n\"e\",\"x;y\",\"a\",\"b\",\"Temp\\;Holidays\",\"p;q\"\n".getBytes(UTF_8));
+        EdgeKey key = new EdgeKey(ElementId.of("a"), "x;y", ElementId.of("b"), ElementId.of("e"), true);
+        assertThat(loadedRows).containsExactly(new VertexRow(ElementId.of("a"), "Temp;Holidays", List.of()), new LoadRow.EdgeRow(new EdgeRecord(key, Map.of())));
+    }
+
+    @Test
+    void appliesTheDefaultCardinalityAndRoundsOnRequest() throws Exception {
+        options = new CsvOptions(UTF_8, false, Cardinality.SINGLE, true);
+        loadFiles("~id,a:Float,b[],c(set)\nv,16777217,x;y,z\n".getBytes(UTF_8));
+        assertThat(((VertexRow) loadedRows.getFirst()).properties())
+                .containsExactly(new Property("a", List.of(16_777_216f), true), createSet("b", "x", "y"), createSet("c", "z"));
+    }
+
+    @Test
+    void warnsOfASystemColumnWithoutItsTilde() throws Exception {
+        loadFiles("~id,Label\nv,person\n".getBytes(UTF_8));
+        assertThat(notices).singleElement().asString().contains("no ~label column");
     }
 
     @Test
@@ -260,8 +327,7 @@ class CsvLoaderTest {
         for (int index = 0; index < files.length; index++) {
             Files.write(directory.resolve(index + ".csv"), files[index]);
         }
-        BatchSender sender = new BatchSender(List.of(validator.andThen(
-                batch -> loadedRows.addAll(LoadBatch.fromBytes(batch.toBytes()).rows()))));
+        BatchSender sender = new BatchSender(List.of(batch -> { validator.accept(batch); loadedRows.addAll(LoadBatch.fromBytes(batch.toBytes()).rows()); return LoadResult.EMPTY; }));
         try (BulkLoader loader = new BulkLoader(sender, new ProgressBar(new PrintWriter(errorOutput)), 1, 10, false)) {
             return new CsvLoader(List.of(directory), options, 64, notices::add).loadFiles(loader);
         }

@@ -1,5 +1,6 @@
 package io.stratagraph.front.load;
 
+import io.stratagraph.protocol.load.LoadResult;
 import io.stratagraph.front.server.AdminOperation;
 import io.stratagraph.front.server.access.Role;
 import io.stratagraph.front.transaction.GraphTransaction;
@@ -31,10 +32,10 @@ public final class LoadOperation {
         long deadlineNanos = transactions.getLoop().getNanos() + TIMEOUT.toNanos();
         return transactions
                 .runWrite(deadlineNanos, transaction -> writeBatch(transaction, batch))
-                .thenApply(_ -> new byte[0]);
+                .thenApply(LoadResult.CODEC::toBytes);
     }
 
-    private static CompletableFuture<Void> writeBatch(GraphTransaction transaction, LoadBatch batch) {
+    private static CompletableFuture<LoadResult> writeBatch(GraphTransaction transaction, LoadBatch batch) {
         List<LoadRow.VertexRow> vertices = new ArrayList<>();
         List<VertexRecord> wholeVertices = new ArrayList<>();
         List<EdgeRecord> suppliedEdges = new ArrayList<>();
@@ -50,8 +51,8 @@ public final class LoadOperation {
         RowMerger merger = new RowMerger(batch.replacesSingleValues());
         RowWriter writer = new RowWriter(transaction, merger);
         return writer.writeVertices(vertices)
-                .thenCompose(_ -> writer.addAbsentVertices(wholeVertices))
+                .thenCompose(result -> writer.addAbsentVertices(wholeVertices)
                 .thenCompose(_ -> writer.writeSuppliedEdges(suppliedEdges))
-                .thenCompose(_ -> writer.writeGeneratedEdges(generatedEdges));
+                .thenCompose(_ -> writer.writeGeneratedEdges(generatedEdges)).thenApply(_ -> result));
     }
 }

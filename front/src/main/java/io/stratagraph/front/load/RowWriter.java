@@ -1,5 +1,7 @@
 package io.stratagraph.front.load;
 
+import io.stratagraph.protocol.load.LoadResult;
+import java.util.TreeMap;
 import io.stratagraph.front.transaction.GraphTransaction;
 import io.stratagraph.model.ElementId;
 import io.stratagraph.model.graph.EdgeRecord;
@@ -17,15 +19,16 @@ import org.jspecify.annotations.Nullable;
 
 /** Reads the elements that rows name, in one round per kind, and writes only what the rows change. */
 record RowWriter(GraphTransaction transaction, RowMerger merger) {
-    CompletableFuture<Void> writeVertices(List<LoadRow.VertexRow> rows) {
+    CompletableFuture<LoadResult> writeVertices(List<LoadRow.VertexRow> rows) {
         if (rows.isEmpty()) {
-            return CompletableFuture.completedFuture(null);
+            return CompletableFuture.completedFuture(LoadResult.EMPTY);
         }
         List<ElementId> ids = rows.stream().map(LoadRow.VertexRow::id).toList();
         return transaction
                 .getPrefetchReader()
                 .readVertices(ids, VertexQuery.WHOLE)
-                .thenAccept(storedVertices -> {
+                .thenApply(storedVertices -> {
+ Map<String, Long> multiValuedCounts = new TreeMap<>();
                     Map<ElementId, VertexRecord> merged = LinkedHashMap.newLinkedHashMap(rows.size());
                     for (int index = 0; index < rows.size(); index++) {
                         VertexRecord current = merged.getOrDefault(ids.get(index), storedVertices.get(index));
@@ -35,9 +38,19 @@ record RowWriter(GraphTransaction transaction, RowMerger merger) {
                         VertexRecord vertex = merged.remove(ids.get(index));
                         if (vertex != null) {
                             writeVertex(storedVertices.get(index), vertex);
+                            countMultiValuedKeys(storedVertices.get(index), vertex, multiValuedCounts);
                         }
                     }
+                    return new LoadResult(multiValuedCounts.entrySet().stream().map(count -> new LoadResult.MultiValuedCount(count.getKey(), count.getValue())).toList());
                 });
+    }
+
+    private static void countMultiValuedKeys(@Nullable VertexRecord stored, VertexRecord vertex, Map<String, Long> counts) {
+        vertex.properties().forEach((key, values) -> {
+            if (values.size() > 1 && (stored == null || stored.getValues(key).size() <= 1)) {
+                counts.merge(key, 1L, Long::sum);
+            }
+        });
     }
 
     CompletableFuture<Void> addAbsentVertices(List<VertexRecord> vertices) {

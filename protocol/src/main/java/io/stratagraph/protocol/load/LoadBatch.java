@@ -16,7 +16,7 @@ import java.util.List;
  * @param replacesSingleValues whether a row may replace a different value of a single-valued property
  */
 public record LoadBatch(List<LoadRow> rows, boolean replacesSingleValues) {
-    /** The name of the admin operation that takes a batch and returns an empty body. */
+    /** The name of the admin operation that takes a batch and returns a {@link LoadResult}. */
     public static final String OPERATION = "load";
 
     private static final int FORMAT_VERSION = 1;

@@ -66,7 +66,7 @@ class LoadAndBenchmarkTest {
     @Order(1)
     void resentBatchesAddNothing() throws InterruptedException {
         AdminClient client = new AdminClient(cluster.getEndpoint(1));
-        BatchSender sender = new BatchSender(List.of(batch -> client.call(LoadBatch.OPERATION, batch.toBytes())));
+        BatchSender sender = BatchSender.discoverServers(client);
         try (BulkLoader loader =
                 new BulkLoader(sender, new ProgressBar(new PrintWriter(Writer.nullWriter())), 2, 1, false)) {
             assertThat(new DatasetBatches(new Dataset(SPEC), 1000)
@@ -137,6 +137,23 @@ class LoadAndBenchmarkTest {
             assertThat(g.V("a").values("tags").toList()).containsExactly("x", "y", "z");
             assertThat(g.V("a", "b").outE().values("weight").toList()).containsExactly(0.5);
         }
+    }
+
+    @Test
+    void reportsMultiValuedPropertiesAndPreventsThemOnRequest() throws IOException {
+        String file = Files.writeString(directory.resolve("status.csv"), "~id,status\ncard1,active\ncard2,active\n").toString();
+        assertThat(cluster.runSuccessfully("load", file)).doesNotContain("multi-valued");
+        g.V("card1").property("status", "blocked").iterate();
+
+        assertThat(cluster.runCommand("load", "--default-cardinality=single", file).errorOutput())
+                .contains("status.csv:2: ", "already has another value");
+        assertThat(g.V("card1").values("status").toList()).containsExactly("blocked");
+
+        assertThat(cluster.runSuccessfully("load", file)).contains("1 property multi-valued: {status=1}");
+        assertThat(Json.MAPPER.readTree(cluster.runSuccessfully("load", "--json", file)).get("multi_valued_property_count").asInt()).isZero();
+
+        cluster.runSuccessfully("load", "--default-cardinality=single", "--update-single", file);
+        assertThat(g.V("card1").values("status").toList()).containsExactly("active");
     }
 
     /** A refused batch is sent in halves, so an interrupted load can have applied only the first. */
