@@ -1,5 +1,6 @@
 package io.stratagraph.cli;
 
+import io.stratagraph.model.ClusterId;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.stratagraph.front.server.AdminOperation;
 import io.stratagraph.model.ErrorCode;
@@ -29,9 +30,10 @@ import org.jspecify.annotations.Nullable;
  */
 public final class AdminClient {
     private static final Duration CONNECT_TIMEOUT = Duration.ofSeconds(10);
+    private static final Duration CLUSTER_ID_TIMEOUT = Duration.ofSeconds(15);
     private static final Duration RESPONSE_TIMEOUT = Duration.ofMinutes(10);
-    /** Credentials, role, or a path that the server lacks: no other request body would fare better. */
-    private static final Set<Integer> ACCESS_STATUSES = Set.of(401, 403, 404);
+    /** Credentials, role, a path that the server lacks, or another cluster: no other request body would fare better. */
+    private static final Set<Integer> ACCESS_STATUSES = Set.of(401, 403, 404, 421);
 
     /** What a load balancer answers when it has lost its front server. */
     private static final Set<Integer> GATEWAY_STATUSES = Set.of(502, 503, 504);
@@ -45,6 +47,7 @@ public final class AdminClient {
     private final String scheme;
     private final NodeAddress endpoint;
     private final @Nullable String authorization;
+    private final @Nullable ClusterId clusterId;
 
     /** Creates a client without TLS and credentials. */
     public AdminClient(NodeAddress endpoint) {
@@ -52,6 +55,11 @@ public final class AdminClient {
     }
 
     AdminClient(HttpClient http, String scheme, NodeAddress endpoint, @Nullable String authorization) {
+        this(http, scheme, endpoint, authorization, null);
+    }
+
+    private AdminClient(HttpClient http, String scheme, NodeAddress endpoint, @Nullable String authorization, @Nullable ClusterId clusterId) {
+        this.clusterId = clusterId;
         this.http = http;
         this.scheme = scheme;
         this.endpoint = endpoint;
@@ -69,9 +77,21 @@ public final class AdminClient {
         return endpoint;
     }
 
-    /** Returns a client of another front server with the same credentials. */
+    /** Returns a client of another front server with the same credentials and cluster id. */
     public AdminClient withEndpoint(NodeAddress otherEndpoint) {
-        return new AdminClient(http, scheme, otherEndpoint, authorization);
+        return new AdminClient(http, scheme, otherEndpoint, authorization, clusterId);
+    }
+
+    /**
+     * Asks the server for its cluster id, and returns a client whose operator commands only that cluster accepts. If this
+     * client is bound already, the call checks that the server belongs to its cluster.
+     */
+    public AdminClient bindToCluster() {
+        String id = new String(postRequest("/admin/" + AdminOperation.CLUSTER_ID_OPERATION, "application/octet-stream", new byte[0], CLUSTER_ID_TIMEOUT), StandardCharsets.UTF_8);
+        if (!id.matches("\\p{XDigit}{16}")) {
+            throw new CommandException("endpoint=%s did not answer with a cluster id".formatted(endpoint));
+        }
+        return new AdminClient(http, scheme, endpoint, authorization, ClusterId.parse(id));
     }
 
     /** Runs the operator command {@code operation} and returns its response body. */
@@ -112,6 +132,9 @@ public final class AdminClient {
         }
         if (authorization != null) {
             request.header("Authorization", authorization);
+        }
+        if (clusterId != null) {
+            request.header(AdminOperation.CLUSTER_ID_HEADER, clusterId.toString());
         }
         HttpResponse<byte[]> response;
         try {

@@ -1,5 +1,11 @@
 package io.stratagraph.front;
 
+import io.stratagraph.model.ClusterId;
+import io.stratagraph.front.load.RestoreOperations;
+import io.stratagraph.front.server.access.Role;
+import io.stratagraph.model.StratagraphException;
+import java.nio.charset.StandardCharsets;
+import java.util.concurrent.CompletableFuture;
 import io.stratagraph.front.admin.BackupOperations;
 import io.stratagraph.front.admin.ClusterOperations;
 import io.stratagraph.front.admin.index.IndexOperations;
@@ -25,6 +31,17 @@ final class AdminOperations {
         operations.addAll(IndexOperations.create(runtime, view));
         operations.add(LoadOperation.create(transactions));
         operations.addAll(BackupOperations.create(runtime, view));
+        operations.addAll(RestoreOperations.create(transactions));
+        operations.add(new AdminOperation(AdminOperation.CLUSTER_ID_OPERATION, Role.READ,
+                _ -> CompletableFuture.completedFuture(getClusterId(view).toString().getBytes(StandardCharsets.UTF_8))));
         return operations;
+    }
+
+    static ClusterId getClusterId(ClusterView view) {
+        ClusterId clusterId = view.getMap().clusterId();
+        if (!clusterId.isAssigned()) {
+            throw StratagraphException.retryable("The front server has not joined a cluster yet");
+        }
+        return clusterId;
     }
 }

@@ -53,7 +53,7 @@ public final class FrontServer implements AutoCloseable {
         return new Lane(
                 runtime,
                 view,
-                new ServerLane(runtime.getLoop(), dispatcher, operations),
+                new ServerLane(runtime.getLoop(), dispatcher, operations, () -> AdminOperations.getClusterId(view)),
                 new IndexUpgrader(runtime, view, transactions));
     }
 

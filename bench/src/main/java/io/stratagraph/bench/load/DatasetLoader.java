@@ -37,7 +37,7 @@ public record DatasetLoader(StockSender gremlin, DatasetSpec spec, int concurren
     /** Applies the workload's schema and loads the graph through the bulk loader. */
     public BulkLoader.Summary loadInBulk(AdminClient client, int batchRowCount)
             throws IOException, InterruptedException {
-        BatchSender sender = BatchSender.discoverServers(client);
+        BatchSender sender = BatchSender.discoverServers(client, progress::println);
         LoadState state = beginLoad(batchRowCount, true);
         try (InputStream schema = Objects.requireNonNull(DatasetLoader.class.getResourceAsStream("schema.yaml"))) {
             String yaml = new String(schema.readAllBytes(), StandardCharsets.UTF_8);

@@ -1,5 +1,6 @@
 package io.stratagraph.cli.backup;
 
+import io.stratagraph.cli.CommandException;
 import io.stratagraph.cli.EndpointOptions;
 import io.stratagraph.cli.OutputOptions;
 import java.io.IOException;
@@ -28,8 +29,13 @@ final class BackupCreateCommand implements Callable<Integer> {
         long startNanos = System.nanoTime();
         BackupDirectory directory = new BackupDirectory(path);
         directory.createEmpty();
-        BackupManifest manifest =
-                new SnapshotExporter(endpoint.createClient(), directory, output::printProgress).export();
+        SnapshotExporter exporter = new SnapshotExporter(endpoint.createClient().bindToCluster(), directory::createDataFile, output::printProgress);
+        BackupManifest manifest;
+        try {
+            manifest = exporter.export();
+        } catch (CommandException e) {
+            throw new CommandException("The backup is incomplete; delete directory=%s and create it again. %s".formatted(path, e.getMessage()), e);
+        }
         directory.complete(manifest);
         BackupSummary.print(output, "Saved", directory, manifest, startNanos);
         return 0;

@@ -1,5 +1,6 @@
 package io.stratagraph.cli.backup;
 
+import java.nio.file.StandardOpenOption;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.stratagraph.cli.CommandException;
 import io.stratagraph.cli.Json;
@@ -55,6 +56,10 @@ record BackupDirectory(Path path) {
         return path.resolve(String.format(Locale.ROOT, "%s-%05d.gz", kind.name().toLowerCase(Locale.ROOT), partition));
     }
 
+    OutputStream createDataFile(ElementKind kind, int partition) throws IOException {
+        return Files.newOutputStream(getDataFile(kind, partition), StandardOpenOption.CREATE_NEW);
+    }
+
     /** Makes the data files durable, and writes the manifest and the checksums. */
     void complete(BackupManifest manifest) throws IOException {
         Path manifestFile = path.resolve(MANIFEST_NAME);
@@ -94,6 +99,11 @@ record BackupDirectory(Path path) {
         return manifest;
     }
 
+    /** Identifies the content of a verified backup, wherever it has been copied. */
+    String computeDigest() {
+        return computeChecksum(path.resolve(CHECKSUMS_NAME));
+    }
+
     private void verifyFiles(List<Path> files, Set<String> checksumLines) {
         String problems = files.parallelStream()
                 .filter(file -> !Files.isRegularFile(file) || !checksumLines.contains(computeChecksumLine(file)))
@@ -116,10 +126,14 @@ record BackupDirectory(Path path) {
     }
 
     private static String computeChecksumLine(Path file) {
+        return computeChecksum(file) + "  " + file.getFileName();
+    }
+
+    private static String computeChecksum(Path file) {
         try (InputStream input = Files.newInputStream(file)) {
             MessageDigest digest = MessageDigest.getInstance("SHA-256");
             new DigestInputStream(input, digest).transferTo(OutputStream.nullOutputStream());
-            return HexFormat.of().formatHex(digest.digest()) + "  " + file.getFileName();
+            return HexFormat.of().formatHex(digest.digest());
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         } catch (NoSuchAlgorithmException e) {

@@ -1,5 +1,10 @@
 package io.stratagraph.cli.backup;
 
+import java.util.List;
+import java.io.OutputStream;
+import java.nio.charset.StandardCharsets;
+import io.stratagraph.cli.load.ServerDiscovery;
+import io.stratagraph.protocol.backup.RestoreBatch;
 import io.stratagraph.cli.AdminClient;
 import io.stratagraph.cli.CommandException;
 import io.stratagraph.cli.EndpointOptions;
@@ -29,7 +34,7 @@ final class BackupRestoreCommand implements Callable<Integer> {
 
     @Option(
             names = "--resume",
-            description = "Continue an interrupted restore of this backup; the cluster is not empty.")
+            description = "Continue an unfinished restore of this backup.")
     private boolean resumes;
 
     @Option(names = "--allow-drop", description = "Drop the cluster's indexes and edge orders that the backup lacks.")
@@ -49,19 +54,55 @@ final class BackupRestoreCommand implements Callable<Integer> {
         long startNanos = System.nanoTime();
         BackupDirectory directory = new BackupDirectory(path);
         BackupManifest manifest = directory.verify();
-        AdminClient client = endpoint.createClient();
-        if (!resumes && !client.runQuery("g.V().limit(1).id()").isEmpty()) {
-            throw new CommandException(
-                    "The cluster at endpoint=%s is not empty. To continue an interrupted restore, add --resume"
-                            .formatted(endpoint.getEndpoint()));
+        String digest = directory.computeDigest();
+        List<AdminClient> servers = ServerDiscovery.discoverServers(endpoint.createClient(), output::printProgress);
+        AdminClient client = servers.getFirst();
+        boolean isResumed = !client.runQuery("g.V().limit(1).id()").isEmpty();
+        SchemaClient schema = new SchemaClient(client);
+        if (isResumed) {
+            checkResumable(client, digest);
+            schema.apply(manifest.schema(), ApplyOptions.KEEP_EXISTING, output::printProgress);
+        } else {
+            schema.apply(manifest.schema(), new ApplyOptions(false, allowDrop, false), output::printProgress);
+            client.callWithRetries(RestoreBatch.BEGIN_OPERATION, digest.getBytes(StandardCharsets.UTF_8));
         }
-        new SchemaClient(client)
-                .apply(manifest.schema(), new ApplyOptions(false, allowDrop, false), output::printProgress);
+        BatchSender sender = BatchSender.forOperation(servers, RestoreBatch.LOAD_OPERATION,
+                batch -> RestoreBatch.CODEC.toBytes(new RestoreBatch(digest, isResumed, batch.rows())));
         try (ProgressBar progressBar = new ProgressBar(command.commandLine().getErr());
-                BulkLoader loader = new BulkLoader(BatchSender.discoverServers(client), progressBar, 0, 1, false)) {
+                BulkLoader loader = new BulkLoader(sender, progressBar, 0, 1, false)) {
             new SnapshotImporter(directory, manifest, loader).importElements();
         }
+        if (isResumed) {
+            checkElementCounts(client, manifest);
+        }
+        client.callWithRetries(RestoreBatch.END_OPERATION, digest.getBytes(StandardCharsets.UTF_8));
         BackupSummary.print(output, "Restored", directory, manifest, startNanos);
         return 0;
+    }
+
+    private void checkResumable(AdminClient client, String digest) {
+        String unfinishedDigest = new String(client.callWithRetries(RestoreBatch.STATUS_OPERATION, new byte[0]), StandardCharsets.UTF_8);
+        String prefix = "The cluster at endpoint=%s is not empty".formatted(client.getEndpoint());
+        if (unfinishedDigest.isEmpty()) {
+            throw new CommandException(prefix + " and has no unfinished restore; restore into an empty cluster");
+        }
+        if (!unfinishedDigest.equals(digest)) {
+            throw new CommandException(
+                    "%s: it has an unfinished restore of another backup, whose SHA256SUMS file has digest=%s; that of directory=%s has digest=%s"
+                            .formatted(prefix, unfinishedDigest, path, digest));
+        }
+        if (!resumes) {
+            throw new CommandException(prefix + ". To continue its unfinished restore of this backup, add --resume");
+        }
+    }
+
+    /** Each element of the backup has been added or compared, so equal counts mean that the cluster has no other. */
+    private void checkElementCounts(AdminClient client, BackupManifest expected) throws InterruptedException {
+        BackupManifest actual = new SnapshotExporter(client, (_, _) -> OutputStream.nullOutputStream(), output::printProgress).export();
+        if (actual.vertexCount() != expected.vertexCount() || actual.edgeCount() != expected.edgeCount()) {
+            throw new CommandException(
+                    "The cluster has vertexCount=%d and edgeCount=%d, but the backup has %d and %d, so clients have written since the restore began; drop what they added and resume, or restore into an empty cluster"
+                            .formatted(actual.vertexCount(), actual.edgeCount(), expected.vertexCount(), expected.edgeCount()));
+        }
     }
 }

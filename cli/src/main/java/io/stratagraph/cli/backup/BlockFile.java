@@ -23,9 +23,8 @@ final class BlockFile {
     static final class Writer implements AutoCloseable {
         private final DataOutputStream output;
 
-        Writer(Path file) throws IOException {
-            output = new DataOutputStream(
-                    new FastGzipStream(Files.newOutputStream(file, StandardOpenOption.CREATE_NEW)));
+        Writer(OutputStream file) throws IOException {
+            output = new DataOutputStream(new FastGzipStream(file));
         }
 
         void writeBlock(byte[] block) throws IOException {

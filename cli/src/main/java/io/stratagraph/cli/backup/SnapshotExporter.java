@@ -1,5 +1,6 @@
 package io.stratagraph.cli.backup;
 
+import java.io.OutputStream;
 import io.stratagraph.cli.AdminClient;
 import io.stratagraph.cli.CommandException;
 import io.stratagraph.model.StratagraphException;
@@ -28,23 +29,25 @@ final class SnapshotExporter {
     private static final int MAX_PAGES_IN_FLIGHT = 8;
     private static final int PROGRESS_INTERVAL_SECONDS = 5;
 
+    interface FileFactory {
+        OutputStream createDataFile(ElementKind kind, int partition) throws IOException;
+    }
+
     private final AdminClient client;
-    private final BackupDirectory directory;
+    private final FileFactory files;
     private final Consumer<String> progressListener;
     private final Semaphore pagePermits = new Semaphore(MAX_PAGES_IN_FLIGHT, true);
     private final AtomicLong vertexCount = new AtomicLong();
     private final AtomicLong edgeCount = new AtomicLong();
 
-    SnapshotExporter(AdminClient client, BackupDirectory directory, Consumer<String> progressListener) {
+    SnapshotExporter(AdminClient client, FileFactory files, Consumer<String> progressListener) {
         this.client = client;
-        this.directory = directory;
+        this.files = files;
         this.progressListener = progressListener;
     }
 
     /** Writes the data files, and returns the manifest that describes them. */
     BackupManifest export() throws InterruptedException {
-        // Fails at once, without retries, if the endpoint is wrong.
-        client.callJson("status", Map.of());
         Session session = BackupMethods.SESSION_CODEC.fromBytes(
                 client.callWithRetries(BackupMethods.BEGIN_OPERATION, new byte[0]));
         try {
@@ -87,21 +90,21 @@ final class SnapshotExporter {
         Future<Integer> task;
         while ((task = tasks.poll(PROGRESS_INTERVAL_SECONDS, TimeUnit.SECONDS)) == null) {
             progressListener.accept(
-                    String.format(Locale.ROOT, "Saved %,d vertices and %,d edges", vertexCount.get(), edgeCount.get()));
+                    String.format(Locale.ROOT, "Read %,d vertices and %,d edges", vertexCount.get(), edgeCount.get()));
         }
         try {
             task.get();
         } catch (ExecutionException e) {
             throw new CommandException(
-                    "The backup is incomplete; delete directory=%s and create it again. Cause: %s"
-                            .formatted(directory.path(), Futures.unwrap(e).getMessage()),
+                    "Cannot read the snapshot: %s"
+                            .formatted(Futures.unwrap(e).getMessage()),
                     e);
         }
     }
 
     private void exportFile(Session session, int partition, ElementKind kind, AtomicLong recordCount)
             throws IOException, InterruptedException {
-        try (BlockFile.Writer file = new BlockFile.Writer(directory.getDataFile(kind, partition))) {
+        try (BlockFile.Writer file = new BlockFile.Writer(files.createDataFile(kind, partition))) {
             byte[] cursor = null;
             do {
                 PageRequest request = new PageRequest(

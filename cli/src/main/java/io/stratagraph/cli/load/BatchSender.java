@@ -32,19 +32,15 @@ public final class BatchSender {
         this.servers = servers;
     }
 
-    /** Returns a sender to {@code client}'s server and to the other front servers that it knows to be up. */
-    public static BatchSender discoverServers(AdminClient client) {
-        List<AdminClient> clients = new ArrayList<>(List.of(client));
-        for (JsonNode node : client.callJson("status", Map.of()).path("nodes")) {
-            NodeAddress address = NodeAddress.parse(node.path("address").asText());
-            if (node.path("role").asText().equals("front")
-                    && !node.path("state").asText().equals("down")
-                    && !address.equals(client.getEndpoint())) {
-                clients.add(client.withEndpoint(address));
-            }
-        }
-        return new BatchSender(clients.stream()
-                .<Function<LoadBatch, LoadResult>>map(server -> batch -> LoadResult.CODEC.fromBytes(server.call(LoadBatch.OPERATION, batch.toBytes())))
+    /** Returns a sender to the servers that {@link ServerDiscovery#discoverServers} finds. */
+    public static BatchSender discoverServers(AdminClient client, Consumer<String> notices) {
+        return forOperation(ServerDiscovery.discoverServers(client, notices), LoadBatch.OPERATION, LoadBatch::toBytes);
+    }
+
+    /** Returns a sender that calls {@code operation} with the request that {@code encoder} makes of each batch. */
+    public static BatchSender forOperation(List<AdminClient> servers, String operation, Function<LoadBatch, byte[]> encoder) {
+        return new BatchSender(servers.stream()
+                .<Function<LoadBatch, LoadResult>>map(server -> batch -> LoadResult.CODEC.fromBytes(server.call(operation, encoder.apply(batch))))
                 .toList());
     }
 

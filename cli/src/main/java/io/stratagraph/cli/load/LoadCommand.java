@@ -88,7 +88,7 @@ public final class LoadCommand implements Callable<Integer> {
         }
         CsvLoader files =
                 new CsvLoader(paths, new CsvOptions(charset, keepsEmptyStrings, defaultCardinality, roundsNumbers), batchRowCount, output::printProgress);
-        BatchSender sender = BatchSender.discoverServers(endpoint.createClient());
+        BatchSender sender = BatchSender.discoverServers(endpoint.createClient(), output::printProgress);
         BulkLoader.Summary summary;
         try (ProgressBar progressBar = new ProgressBar(command.commandLine().getErr());
                 BulkLoader loader =

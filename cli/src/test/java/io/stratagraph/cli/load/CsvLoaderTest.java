@@ -327,7 +327,7 @@ class CsvLoaderTest {
         for (int index = 0; index < files.length; index++) {
             Files.write(directory.resolve(index + ".csv"), files[index]);
         }
-        BatchSender sender = new BatchSender(List.of(batch -> { validator.accept(batch); loadedRows.addAll(LoadBatch.fromBytes(batch.toBytes()).rows()); return LoadResult.EMPTY; }));
+        BatchSender sender = new BatchSender(List.of(batch -> { validator.accept(batch); loadedRows.addAll(LoadBatch.CODEC.fromBytes(batch.toBytes()).rows()); return LoadResult.EMPTY; }));
         try (BulkLoader loader = new BulkLoader(sender, new ProgressBar(new PrintWriter(errorOutput)), 1, 10, false)) {
             return new CsvLoader(List.of(directory), options, 64, notices::add).loadFiles(loader);
         }

@@ -50,10 +50,10 @@ public final class BackupOperations {
                 new AdminOperation(
                         BackupMethods.READ_OPERATION,
                         Role.ADMIN,
-                        body -> operations.readPage(decodeRequest(BackupMethods.READ_PAGE.requestCodec(), body))),
+                        body -> operations.readPage(AdminOperation.decodeRequest(BackupMethods.READ_PAGE.requestCodec(), body))),
                 new AdminOperation(BackupMethods.END_OPERATION, Role.ADMIN, body -> {
                     operations.unpinSnapshots(
-                            decodeRequest(BackupMethods.SESSION_CODEC, body).backupId());
+                            AdminOperation.decodeRequest(BackupMethods.SESSION_CODEC, body).backupId());
                     return CompletableFuture.completedFuture(new byte[0]);
                 }));
     }
@@ -114,14 +114,6 @@ public final class BackupOperations {
     private void unpinSnapshots(long backupId) {
         for (NodeInfo node : view.getMap().getNodes(NodeRole.STORAGE)) {
             runtime.getRpc().send(node.address(), BackupMethods.UNPIN, backupId);
-        }
-    }
-
-    private static <T> T decodeRequest(Codec<T> codec, byte[] body) {
-        try {
-            return codec.fromBytes(body);
-        } catch (MalformedDataException e) {
-            throw StratagraphException.invalidRequest("The backup request is malformed: " + e.getMessage());
         }
     }
 }

@@ -1,5 +1,6 @@
 package io.stratagraph.front.load;
 
+import java.util.function.Function;
 import io.stratagraph.protocol.load.LoadResult;
 import io.stratagraph.front.server.AdminOperation;
 import io.stratagraph.front.server.access.Role;
@@ -28,31 +29,13 @@ public final class LoadOperation {
     }
 
     private static CompletableFuture<byte[]> applyBatch(TransactionManager transactions, byte[] request) {
-        LoadBatch batch = LoadBatch.fromBytes(request);
-        long deadlineNanos = transactions.getLoop().getNanos() + TIMEOUT.toNanos();
-        return transactions
-                .runWrite(deadlineNanos, transaction -> writeBatch(transaction, batch))
-                .thenApply(LoadResult.CODEC::toBytes);
+        LoadBatch batch = AdminOperation.decodeRequest(LoadBatch.CODEC, request);
+        RowGroups rows = RowGroups.of(batch.rows());
+        RowMerger merger = new RowMerger(batch.replacesSingleValues());
+        return runWrite(transactions, transaction -> new RowWriter(transaction).mergeRows(rows, merger).thenApply(LoadResult.CODEC::toBytes));
     }
 
-    private static CompletableFuture<LoadResult> writeBatch(GraphTransaction transaction, LoadBatch batch) {
-        List<LoadRow.VertexRow> vertices = new ArrayList<>();
-        List<VertexRecord> wholeVertices = new ArrayList<>();
-        List<EdgeRecord> suppliedEdges = new ArrayList<>();
-        List<EdgeRecord> generatedEdges = new ArrayList<>();
-        for (LoadRow row : batch.rows()) {
-            switch (row) {
-                case LoadRow.VertexRow vertex -> vertices.add(vertex);
-                case LoadRow.WholeVertexRow(VertexRecord vertex) -> wholeVertices.add(vertex);
-                case LoadRow.EdgeRow(EdgeRecord edge) ->
-                    (edge.key().supplied() ? suppliedEdges : generatedEdges).add(edge);
-            }
-        }
-        RowMerger merger = new RowMerger(batch.replacesSingleValues());
-        RowWriter writer = new RowWriter(transaction, merger);
-        return writer.writeVertices(vertices)
-                .thenCompose(result -> writer.addAbsentVertices(wholeVertices)
-                .thenCompose(_ -> writer.writeSuppliedEdges(suppliedEdges))
-                .thenCompose(_ -> writer.writeGeneratedEdges(generatedEdges)).thenApply(_ -> result));
+    static CompletableFuture<byte[]> runWrite(TransactionManager transactions, Function<GraphTransaction, CompletableFuture<byte[]>> body) {
+        return transactions.runWrite(transactions.getLoop().getNanos() + TIMEOUT.toNanos(), body);
     }
 }

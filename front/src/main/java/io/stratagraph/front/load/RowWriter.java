@@ -1,5 +1,7 @@
 package io.stratagraph.front.load;
 
+import io.stratagraph.model.StratagraphException;
+import java.util.function.Consumer;
 import io.stratagraph.protocol.load.LoadResult;
 import java.util.TreeMap;
 import io.stratagraph.front.transaction.GraphTransaction;
@@ -18,8 +20,27 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Reads the elements that rows name, in one round per kind, and writes only what the rows change. */
-record RowWriter(GraphTransaction transaction, RowMerger merger) {
-    CompletableFuture<LoadResult> writeVertices(List<LoadRow.VertexRow> rows) {
+record RowWriter(GraphTransaction transaction) {
+    /** Creates the absent elements of a load, and adds properties to the others. */
+    CompletableFuture<LoadResult> mergeRows(RowGroups rows, RowMerger merger) {
+        if (!rows.wholeVertices().isEmpty()) {
+            throw StratagraphException.invalidRequest("Only a restore batch can have whole vertices");
+        }
+        return writeVertices(rows.vertices(), merger).thenCompose(result -> writeSuppliedEdges(rows.suppliedEdges(), merger)
+                .thenCompose(_ -> writeGeneratedEdges(rows.generatedEdges())).thenApply(_ -> result));
+    }
+
+    /** Creates the absent elements of a backup, and fails if one of the others differs from the backup's. */
+    CompletableFuture<Void> restoreRows(RowGroups rows, boolean isResumed) {
+        if (!rows.vertices().isEmpty()) {
+            throw StratagraphException.invalidRequest("A restore batch can have only whole vertices");
+        }
+        return restoreVertices(rows.wholeVertices())
+                .thenCompose(_ -> restoreEdges(rows.suppliedEdges()))
+                .thenCompose(_ -> isResumed ? restoreEdges(rows.generatedEdges()) : writeGeneratedEdges(rows.generatedEdges()));
+    }
+
+    private CompletableFuture<LoadResult> writeVertices(List<LoadRow.VertexRow> rows, RowMerger merger) {
         if (rows.isEmpty()) {
             return CompletableFuture.completedFuture(LoadResult.EMPTY);
         }
@@ -53,18 +74,27 @@ record RowWriter(GraphTransaction transaction, RowMerger merger) {
         });
     }
 
-    CompletableFuture<Void> addAbsentVertices(List<VertexRecord> vertices) {
+    private CompletableFuture<Void> restoreVertices(List<VertexRecord> vertices) {
         List<ElementId> ids = vertices.stream().map(VertexRecord::id).toList();
-        return transaction
-                .getPrefetchReader()
-                .readVertices(ids, VertexQuery.LABEL)
-                .thenAccept(storedVertices -> {
-                    for (int index = 0; index < vertices.size(); index++) {
-                        if (storedVertices.get(index) == null) {
-                            writeVertex(null, vertices.get(index));
-                        }
-                    }
-                });
+        return transaction.getPrefetchReader().readVertices(ids, VertexQuery.WHOLE)
+                .thenAccept(stored -> restoreElements("vertex", ids, vertices, stored, vertex -> writeVertex(null, vertex)));
+    }
+
+    private CompletableFuture<Void> restoreEdges(List<EdgeRecord> edges) {
+        List<Object> ids = getClientIds(edges);
+        return transaction.getReader().readEdgesById(ids).thenAccept(stored -> restoreElements("edge", ids, edges, stored, transaction::addEdge));
+    }
+
+    private static <T> void restoreElements(String kind, List<?> ids, List<T> elements, List<@Nullable T> storedElements, Consumer<T> adder) {
+        for (int index = 0; index < elements.size(); index++) {
+            T stored = storedElements.get(index);
+            if (stored == null) {
+                adder.accept(elements.get(index));
+            } else if (!stored.equals(elements.get(index))) {
+                throw StratagraphException.constraintViolation(
+                        "A client has written the %s with id=%s since the restore began; drop it and resume, or restore into an empty cluster".formatted(kind, ids.get(index)));
+            }
+        }
     }
 
     private void writeVertex(@Nullable VertexRecord stored, VertexRecord vertex) {
@@ -82,7 +112,7 @@ record RowWriter(GraphTransaction transaction, RowMerger merger) {
         });
     }
 
-    CompletableFuture<Void> writeSuppliedEdges(List<EdgeRecord> rows) {
+    private CompletableFuture<Void> writeSuppliedEdges(List<EdgeRecord> rows, RowMerger merger) {
         List<Object> ids = getClientIds(rows);
         return transaction.getReader().readEdgesById(ids).thenAccept(storedEdges -> {
             Map<Object, EdgeRecord> merged = LinkedHashMap.newLinkedHashMap(rows.size());
@@ -103,7 +133,7 @@ record RowWriter(GraphTransaction transaction, RowMerger merger) {
     }
 
     /** See {@link LoadBatch}. The reads are validated at the commit, so two copies of a batch cannot both be applied. */
-    CompletableFuture<Void> writeGeneratedEdges(List<EdgeRecord> rows) {
+    private CompletableFuture<Void> writeGeneratedEdges(List<EdgeRecord> rows) {
         if (rows.isEmpty()) {
             return CompletableFuture.completedFuture(null);
         }

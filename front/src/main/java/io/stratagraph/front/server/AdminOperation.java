@@ -1,5 +1,8 @@
 package io.stratagraph.front.server;
 
+import io.stratagraph.model.StratagraphException;
+import io.stratagraph.model.codec.Codec;
+import io.stratagraph.model.codec.MalformedDataException;
 import io.stratagraph.front.server.access.Role;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
@@ -16,11 +19,26 @@ import java.util.function.Function;
  */
 public record AdminOperation(String name, Role requiredRole, Function<byte[], CompletableFuture<byte[]>> handler) {
     /** Covers the bodies of all operations. A backup stores responses as they are, so they must have its format. */
-    public static final String PROTOCOL_VERSION = "1";
+    public static final String PROTOCOL_VERSION = "2";
 
     /** Optional, so that curl can call an operation. */
     public static final String VERSION_HEADER = "Stratagraph-Admin-Version";
 
+    /** Optional. A server of another cluster refuses the request with status 421. */
+    public static final String CLUSTER_ID_HEADER = "Stratagraph-Cluster-Id";
+
+    /** The operation that returns the text form of the server's cluster id. */
+    public static final String CLUSTER_ID_OPERATION = "cluster/id";
+
     /** The largest request body. */
     static final int MAX_REQUEST_BYTES = 64 << 20;
+
+    /** Throws {@code INVALID_REQUEST} if {@code body} is malformed. */
+    public static <T> T decodeRequest(Codec<T> codec, byte[] body) {
+        try {
+            return codec.fromBytes(body);
+        } catch (MalformedDataException e) {
+            throw StratagraphException.invalidRequest("The request body is malformed: " + e.getMessage());
+        }
+    }
 }

@@ -145,6 +145,7 @@ final class HttpHandler extends ChannelInboundHandlerAdapter {
         private void runAdminOperation(Role role, String name) {
             AdminOperation operation = connection.getLane().adminOperations().get(name);
             String version = request.headers().get(AdminOperation.VERSION_HEADER, AdminOperation.PROTOCOL_VERSION);
+            String clusterId = request.headers().get(AdminOperation.CLUSTER_ID_HEADER);
             if (!version.equals(AdminOperation.PROTOCOL_VERSION)) {
                 sendFailure(ClientError.invalidHttpRequest(
                         HttpResponseStatus.NOT_FOUND,
@@ -154,6 +155,11 @@ final class HttpHandler extends ChannelInboundHandlerAdapter {
                 sendFailure(ClientError.invalidHttpRequest(HttpResponseStatus.NOT_FOUND, "unknown operation " + name));
             } else if (!role.includes(operation.requiredRole())) {
                 sendFailure(ClientError.missingRole(role, operation.requiredRole()));
+            } else if (clusterId != null && !clusterId.equals(connection.getLane().clusterId().get().toString())) {
+                sendFailure(ClientError.invalidHttpRequest(
+                        HttpResponseStatus.MISDIRECTED_REQUEST,
+                        "the request is for clusterId=%s, but this front server belongs to clusterId=%s"
+                                .formatted(clusterId, connection.getLane().clusterId().get())));
             } else {
                 ByteBuf body = request.content();
                 operation.handler().apply(ByteBufUtil.getBytes(body)).whenComplete((result, failure) -> {

@@ -1,5 +1,7 @@
 package io.stratagraph.front.server;
 
+import io.stratagraph.model.ClusterId;
+import java.util.function.Supplier;
 import io.stratagraph.runtime.net.NettyLoop;
 import java.util.Map;
 
@@ -7,5 +9,6 @@ import java.util.Map;
  * What serves the connections of one thread.
  *
  * @param adminOperations by name
+ * @param clusterId throws {@code RETRYABLE} until the server has joined a cluster
  */
-public record ServerLane(NettyLoop loop, RequestDispatcher dispatcher, Map<String, AdminOperation> adminOperations) {}
+public record ServerLane(NettyLoop loop, RequestDispatcher dispatcher, Map<String, AdminOperation> adminOperations, Supplier<ClusterId> clusterId) {}

@@ -22,6 +22,7 @@ public final class ClaimKey {
     private static final int DUPLICATE_ENTRY = 5;
     private static final int REBUILD_CURSOR = 6;
     private static final int SESSION = 7;
+    private static final int RESTORE_MARKER = 16;
 
     private final byte[] bytes;
     private final long hash;
@@ -42,6 +43,11 @@ public final class ClaimKey {
     /** The claim's value is the encoded {@link EdgeKey}. */
     public static ClaimKey forEdgeId(ElementId suppliedId) {
         return createKey(EDGE_ID, suppliedId::writeTo);
+    }
+
+    /** The claim's value identifies the backup whose restore is unfinished. */
+    public static ClaimKey forRestoreMarker() {
+        return createKey(RESTORE_MARKER, _ -> {});
     }
 
     /** The claim's value is the result of the request that used the key first. */

@@ -20,18 +20,10 @@ public record LoadBatch(List<LoadRow> rows, boolean replacesSingleValues) {
     public static final String OPERATION = "load";
 
     private static final int FORMAT_VERSION = 1;
-    private static final Codec<LoadBatch> VERSIONED_CODEC =
+    public static final Codec<LoadBatch> CODEC =
             Codecs.forType(LoadBatch.class).withFormatVersion("body", FORMAT_VERSION);
 
     public byte[] toBytes() {
-        return VERSIONED_CODEC.toBytes(this);
-    }
-
-    public static LoadBatch fromBytes(byte[] bytes) {
-        try {
-            return VERSIONED_CODEC.fromBytes(bytes);
-        } catch (MalformedDataException exception) {
-            throw StratagraphException.invalidRequest("The load batch is malformed: " + exception.getMessage());
-        }
+        return CODEC.toBytes(this);
     }
 }

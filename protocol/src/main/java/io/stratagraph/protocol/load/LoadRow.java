@@ -17,6 +17,6 @@ public sealed interface LoadRow permits LoadRow.VertexRow, LoadRow.EdgeRow, Load
     /** An edge with a supplied id, or with a generated key that the loader chose; see {@link LoadBatch}. */
     record EdgeRow(EdgeRecord edge) implements LoadRow {}
 
-    /** A vertex exactly as a backup saved it. It changes nothing if the id exists. */
+    /** A vertex exactly as a backup saved it. A vertex that has its id must equal it. */
     record WholeVertexRow(VertexRecord vertex) implements LoadRow {}
 }

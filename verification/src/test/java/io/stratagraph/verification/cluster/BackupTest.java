@@ -67,7 +67,6 @@ class BackupTest {
             target.runSuccessfully("backup", "restore", backup.toString());
             assertThat(target.runCommand("backup", "restore", backup.toString()).errorOutput())
                     .contains("is not empty");
-            target.runSuccessfully("backup", "restore", backup.toString(), "--resume");
 
             int lastSequence = (Integer) g.V("seller").values("last_sequence").next();
             List<Integer> expected =

@@ -66,7 +66,7 @@ class LoadAndBenchmarkTest {
     @Order(1)
     void resentBatchesAddNothing() throws InterruptedException {
         AdminClient client = new AdminClient(cluster.getEndpoint(1));
-        BatchSender sender = BatchSender.discoverServers(client);
+        BatchSender sender = BatchSender.discoverServers(client, _ -> {});
         try (BulkLoader loader =
                 new BulkLoader(sender, new ProgressBar(new PrintWriter(Writer.nullWriter())), 2, 1, false)) {
             assertThat(new DatasetBatches(new Dataset(SPEC), 1000)

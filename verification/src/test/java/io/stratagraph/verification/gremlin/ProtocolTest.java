@@ -290,9 +290,9 @@ class ProtocolTest {
 
     @Test
     void refusesAnOperatorCommandOfAnotherProtocolVersion() throws Exception {
-        assertThat(http.post("/admin/status", "", "Stratagraph-Admin-Version", "2")
+        assertThat(http.post("/admin/status", "", "Stratagraph-Admin-Version", "1")
                         .body())
-                .contains("protocolVersion=2, and the server 1");
+                .contains("protocolVersion=1, and the server 2");
     }
 
     @Test

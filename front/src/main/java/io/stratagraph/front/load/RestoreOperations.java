@@ -1,0 +1,82 @@
+package io.stratagraph.front.load;
+
+import io.stratagraph.front.server.AdminOperation;
+import io.stratagraph.front.server.access.Role;
+import io.stratagraph.front.transaction.RestoreMarker;
+import io.stratagraph.front.transaction.TransactionManager;
+import io.stratagraph.model.StratagraphException;
+import io.stratagraph.protocol.backup.RestoreBatch;
+import io.stratagraph.protocol.load.LoadResult;
+import java.nio.charset.StandardCharsets;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BiConsumer;
+
+/** The operator commands of {@link RestoreBatch}. Each is one transaction that reads the {@link RestoreMarker}. */
+public final class RestoreOperations {
+    private final TransactionManager transactions;
+
+    private RestoreOperations(TransactionManager transactions) {
+        this.transactions = transactions;
+    }
+
+    public static List<AdminOperation> create(TransactionManager transactions) {
+        RestoreOperations operations = new RestoreOperations(transactions);
+        return List.of(
+                new AdminOperation(RestoreBatch.STATUS_OPERATION, Role.ADMIN, _ -> operations.updateMarker((_, _) -> {})),
+                new AdminOperation(RestoreBatch.BEGIN_OPERATION, Role.ADMIN, body -> operations.beginRestore(decodeDigest(body))),
+                new AdminOperation(RestoreBatch.LOAD_OPERATION, Role.ADMIN, body -> operations.applyBatch(AdminOperation.decodeRequest(RestoreBatch.CODEC, body))),
+                new AdminOperation(RestoreBatch.END_OPERATION, Role.ADMIN, body -> operations.endRestore(decodeDigest(body))));
+    }
+
+    /** The client has found the cluster empty, so an earlier marker protects nothing. */
+    private CompletableFuture<byte[]> beginRestore(String digest) {
+        return updateMarker((marker, _) -> marker.writeDigest(digest));
+    }
+
+    private CompletableFuture<byte[]> endRestore(String digest) {
+        return updateMarker((marker, storedDigest) -> {
+            if (!storedDigest.isEmpty()) {
+                checkDigest(storedDigest, digest);
+                marker.writeDigest("");
+            }
+        });
+    }
+
+    /** Returns the digest from before {@code update}. */
+    private CompletableFuture<byte[]> updateMarker(BiConsumer<RestoreMarker, String> update) {
+        return LoadOperation.runWrite(transactions, transaction -> {
+            RestoreMarker marker = new RestoreMarker(transaction);
+            return marker.readDigest().thenApply(storedDigest -> {
+                update.accept(marker, storedDigest);
+                return storedDigest.getBytes(StandardCharsets.UTF_8);
+            });
+        });
+    }
+
+    private CompletableFuture<byte[]> applyBatch(RestoreBatch batch) {
+        RowGroups rows = RowGroups.of(batch.rows());
+        return LoadOperation.runWrite(transactions, transaction -> new RestoreMarker(transaction).readDigest()
+                .thenCompose(storedDigest -> {
+                    checkDigest(storedDigest, batch.backupDigest());
+transaction.keepDuplicates();
+                    return new RowWriter(transaction).restoreRows(rows, batch.isResumed());
+                })
+                .thenApply(_ -> LoadResult.CODEC.toBytes(LoadResult.EMPTY)));
+    }
+
+    private static void checkDigest(String storedDigest, String digest) {
+        if (storedDigest.isEmpty() || !storedDigest.equals(digest)) {
+            throw StratagraphException.invalidRequest(
+                    "The cluster has no unfinished restore of backupDigest=%s; another command has finished or replaced it".formatted(digest));
+        }
+    }
+
+    private static String decodeDigest(byte[] body) {
+        String digest = new String(body, StandardCharsets.UTF_8);
+        if (!digest.matches("\\p{XDigit}{64}")) {
+            throw StratagraphException.invalidRequest("The request body must be a SHA-256 digest in hexadecimal");
+        }
+        return digest;
+    }
+}

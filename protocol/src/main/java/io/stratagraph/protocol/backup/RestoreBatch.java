@@ -1,0 +1,30 @@
+package io.stratagraph.protocol.backup;
+
+import io.stratagraph.model.codec.Codec;
+import io.stratagraph.model.codec.Codecs;
+import io.stratagraph.protocol.load.LoadRow;
+import java.util.List;
+
+/**
+ * Elements of a backup that a front server adds in one transaction. An element that exists must equal the backup's.
+ *
+ * <p>From {@link #BEGIN_OPERATION} to {@link #END_OPERATION} the cluster stores the digest of the backup, and accepts
+ * batches only with that digest. All operations are idempotent.
+ *
+ * @param isResumed whether any subset of the rows may exist, so that each edge must be looked up
+ */
+public record RestoreBatch(String backupDigest, boolean isResumed, List<LoadRow> rows) {
+    /** Returns the digest of the backup whose restore is unfinished, or an empty body. */
+    public static final String STATUS_OPERATION = "restore/status";
+
+    /** Takes a digest. */
+    public static final String BEGIN_OPERATION = "restore/begin";
+
+    /** Takes a batch and returns a {@code LoadResult}. */
+    public static final String LOAD_OPERATION = "restore/load";
+
+    /** Takes a digest. */
+    public static final String END_OPERATION = "restore/end";
+
+    public static final Codec<RestoreBatch> CODEC = Codecs.forType(RestoreBatch.class).withFormatVersion("body", 1);
+}

@@ -1,0 +1,153 @@
+package io.stratagraph.verification.cluster;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.stratagraph.cli.AdminClient;
+import io.stratagraph.cli.CommandException;
+import io.stratagraph.cli.cluster.ClusterLayout;
+import io.stratagraph.front.server.AdminOperation;
+import io.stratagraph.protocol.backup.BackupMethods;
+import io.stratagraph.protocol.backup.RestoreBatch;
+import io.stratagraph.protocol.load.LoadBatch;
+import io.stratagraph.verification.cluster.TestCluster.CommandResult;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** A load writes only to the cluster that it was started on, and a restore continues only where it was interrupted. */
+class LoadAndRestoreTargetTest {
+    /** Has values of every type. */
+    private static final String RELEASE_BACKUP = "stored-data/0.1.0/backup";
+
+    private static final String EDGE_QUERY = "g.V('a').outE().order().by('n').elementMap()";
+
+    @TempDir
+    private static Path directory;
+
+    private static TestCluster source;
+    private static TestCluster target;
+    private static String backup;
+
+    @BeforeAll
+    static void startClusters() throws Exception {
+        source = startSmallCluster("source");
+        target = startSmallCluster("target");
+        source.applySchema("edge_order: [{label: paid, property: n}]");
+        source.runSuccessfully("query", "g.addV().property(id, 'a').addV().property(id, 'b').iterate();"
+                + " g.inject(1, 2, 3, 4, 5).as('n').V('a').addE('paid').to(V('b')).property('n', select('n'))");
+        backup = directory.resolve("backup").toString();
+        source.runSuccessfully("backup", "create", backup);
+    }
+
+    private static TestCluster startSmallCluster(String name) throws Exception {
+        return TestCluster.start(directory.resolve(name), ClusterLayout.createSmall(1, 1, 1, 1, TestCluster.findFreeBasePort()));
+    }
+
+    @AfterAll
+    static void stopClusters() throws InterruptedException {
+        source.close();
+        target.close();
+    }
+
+    @BeforeEach
+    void emptyTarget() {
+        target.runSuccessfully("query", "g.V().drop()");
+    }
+
+    @Test
+    void loadSkipsAnAdvertisedAddressOfAnotherCluster() throws IOException {
+        Path file = Files.writeString(directory.resolve("vertices.csv"),
+                IntStream.range(0, 500).mapToObj(Integer::toString).collect(Collectors.joining("\n", "~id\n", "")));
+        CommandResult result = AdminProxy.runCommand(target.getEndpoint(0), "",
+                (path, body) -> path.equals("/admin/status") ? advertiseSourceAddress(body) : body,
+                "load", "--batch-rows=10", file.toString());
+
+        assertThat(result.exitStatus()).isZero();
+        assertThat(result.errorOutput()).contains("Skipping", getClusterId(source), getClusterId(target));
+        assertThat(target.connect(0).V().count().next()).isEqualTo(500);
+        assertThat(source.connect(0).V().count().next()).isEqualTo(2);
+    }
+
+    private static byte[] advertiseSourceAddress(byte[] status) {
+        return new String(status, UTF_8).replace(target.getEndpoint(0).toString(), source.getEndpoint(0).toString()).getBytes(UTF_8);
+    }
+
+    @Test
+    void refusesEveryRequestForAnotherCluster() {
+        AdminClient client = new AdminClient(target.getEndpoint(0)).bindToCluster().withEndpoint(source.getEndpoint(0));
+        for (String operation : List.of(LoadBatch.OPERATION, RestoreBatch.LOAD_OPERATION, BackupMethods.READ_OPERATION)) {
+            assertThatThrownBy(() -> client.call(operation, new byte[0]))
+                    .isInstanceOf(CommandException.class)
+                    .hasMessageContainingAll(getClusterId(source), getClusterId(target));
+        }
+    }
+
+    @Test
+    void resumeLeavesAnUnrelatedClusterUnchanged() throws IOException {
+        target.applySchema("indexes: [{label: account, property: email, type: string, unique: true}]");
+        target.runSuccessfully("query", "g.addV().property(id, 'a')");
+        assertResumeIsRefused(backup, "has no unfinished restore");
+        assertThat(target.runCommand("backup", "restore", backup).errorOutput()).contains("is not empty").doesNotContain("--resume");
+        assertThat(target.runSuccessfully("schema", "show")).contains("email");
+        assertThat(target.connect(0).E().count().next()).isZero();
+    }
+
+    @Test
+    void resumesOnlyTheSameBackupAndOnlyUntilItIsRestored() throws IOException {
+        interruptRestore(RELEASE_BACKUP);
+        assertResumeIsRefused(backup, "another backup");
+        assertThat(target.runCommand("backup", "restore", RELEASE_BACKUP).errorOutput()).contains("add --resume");
+        target.runSuccessfully("backup", "restore", "--resume", RELEASE_BACKUP);
+        assertResumeIsRefused(RELEASE_BACKUP, "has no unfinished restore");
+    }
+
+    @Test
+    void resumeAddsEdgesThatAreMissingWithinABatch() throws IOException {
+        interruptRestore(backup);
+        target.runSuccessfully("query", "g.E().has('n', within(2, 3, 4)).drop()");
+        assertResumeIsExact();
+    }
+
+    @Test
+    void resumeRefusesElementsThatAClientChangedOrAdded() throws IOException {
+        interruptRestore(backup);
+        target.runSuccessfully("query", "g.E().has('n', within(1, 5)).drop().iterate(); g.E().has('n', 3).property('n', 9)");
+        assertResumeIsRefused(backup, "has written the edge");
+        target.runSuccessfully("query", "g.V('b').property('x', 1)");
+        assertResumeIsRefused(backup, "has written the vertex with id=b");
+        target.runSuccessfully("query", "g.V('b').drop().iterate(); g.addV().property(id, 'c')");
+        assertResumeIsRefused(backup, "vertexCount=3");
+        target.runSuccessfully("query", "g.V('c').drop()");
+        assertResumeIsExact();
+    }
+
+    private static void interruptRestore(String path) throws IOException {
+        CommandResult result = AdminProxy.runCommand(target.getEndpoint(0), RestoreBatch.END_OPERATION, (_, body) -> body, "backup", "restore", "--allow-drop", path);
+        assertThat(result.errorOutput()).contains("status=500");
+    }
+
+    private static void assertResumeIsExact() {
+        target.runSuccessfully("backup", "restore", "--resume", backup);
+        assertThat(target.runSuccessfully("query", EDGE_QUERY)).hasLineCount(5).isEqualTo(source.runSuccessfully("query", EDGE_QUERY));
+    }
+
+    private static void assertResumeIsRefused(String path, String expectedReason) {
+        CommandResult result = target.runCommand("backup", "restore", "--resume", "--allow-drop", path);
+        assertThat(result.exitStatus()).isOne();
+        assertThat(result.errorOutput()).contains(expectedReason);
+    }
+
+    private static String getClusterId(TestCluster cluster) {
+        return new String(new AdminClient(cluster.getEndpoint(0)).call(AdminOperation.CLUSTER_ID_OPERATION, new byte[0]), UTF_8);
+    }
+}
