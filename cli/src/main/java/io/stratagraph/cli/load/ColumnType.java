@@ -36,6 +36,8 @@ enum ColumnType {
     /** Within their normal range, the types reproduce every decimal number with this many digits. */
     private static final int FLOAT_DIGIT_COUNT = 6;
     private static final int DOUBLE_DIGIT_COUNT = 15;
+    private static final char MINUS_SIGN = 0x2212;
+    private static final int FULL_WIDTH_OFFSET = 0xFEE0;
 
     private final String expectedForm;
 
@@ -61,6 +63,27 @@ enum ColumnType {
 
     String getExpectedForm() {
         return expectedForm;
+    }
+
+    /** Replaces a number's typographic minus and full-width characters, and Python's spellings of the special values. */
+    String normalizeSpelling(String text) {
+        if (this == STRING || this == DATE || this == BOOL) {
+            return text;
+        }
+        char[] characters = text.replace(MINUS_SIGN, '-').toCharArray();
+        for (int index = 0; index < characters.length; index++) {
+            int asciiCharacter = characters[index] - FULL_WIDTH_OFFSET;
+            if (asciiCharacter >= '+' && asciiCharacter <= '9') {
+                characters[index] = (char) asciiCharacter;
+            }
+        }
+        String number = new String(characters);
+        return switch (number) {
+            case "inf" -> "Infinity";
+            case "-inf" -> "-Infinity";
+            case "nan" -> "NaN";
+            default -> number;
+        };
     }
 
     /** Returns null if {@code text} is not a value of this type. */

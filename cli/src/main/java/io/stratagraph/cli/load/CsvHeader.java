@@ -1,5 +1,6 @@
 package io.stratagraph.cli.load;
 
+import java.util.regex.Pattern;
 import io.stratagraph.model.StratagraphException;
 import static io.stratagraph.model.StratagraphException.invalidRequest;
 
@@ -26,6 +27,10 @@ final class CsvHeader {
     private static final List<String> SYSTEM_COLUMNS = List.of(ID, LABEL, FROM, TO, "~fromLabels", "~toLabels");
 
     private static final String DEFAULT_EDGE_LABEL = "edge";
+    private static final Pattern TOTALS_ROW_ID = Pattern.compile("(?i)(?:(?:grand |sub)?totals?|sum):?");
+
+    /** Distinct long ids become equal in this form, which would merge their vertices. */
+    private static final Pattern ROUNDED_ID = Pattern.compile("\\d(?:[.,]\\d+)?E\\+\\d\\d");
 
     private final CsvRow header;
     private final CsvOptions options;
@@ -153,7 +158,12 @@ final class CsvHeader {
                 properties.add(new LoadRow.Property(column.key(), values, column.isSingle()));
             }
         }
-        return new LoadRow.VertexRow(getId(row, ID), getLabel(row), properties);
+        ElementId id = getId(row, ID);
+        String label = getLabel(row);
+        if (label == null && systemPositions.containsKey(LABEL) && TOTALS_ROW_ID.matcher(Objects.requireNonNull(getSystemField(row, ID))).matches()) {
+            throw invalidRequest("the row looks like a spreadsheet's totals; delete it, or fill in its ~label if it is a vertex");
+        }
+        return new LoadRow.VertexRow(id, label, properties);
     }
 
     private LoadRow convertEdge(CsvRow row) {
@@ -175,6 +185,9 @@ final class CsvHeader {
         String id = getSystemField(row, columnName);
         if (id == null) {
             throw invalidRequest("the %s field is blank".formatted(columnName));
+        }
+        if (id.indexOf('+') >= 0 && !row.isFullyQuoted() && ROUNDED_ID.matcher(id).matches()) {
+            throw invalidRequest("the %s field \"%s\" looks like a number that a spreadsheet rounded; export the column as text, or quote every field of the row to keep this id".formatted(columnName, id));
         }
         return ElementId.of(id);
     }

@@ -106,7 +106,7 @@ public final class LoadCommand implements Callable<Integer> {
         }
         return String.format(
                 Locale.ROOT,
-                "%nThe load made %s%,d %s multi-valued: %s. For one value per property, load with --default-cardinality single --update-single.",
+                "%nThe load made %s%,d %s multi-valued: %s. For one value in each column without [] or (set), load with --default-cardinality single --update-single.",
                 summary.resendCount() > 0 ? "at least " : "",
                 summary.multiValuedPropertyCount(),
                 summary.multiValuedPropertyCount() == 1 ? "property" : "properties",

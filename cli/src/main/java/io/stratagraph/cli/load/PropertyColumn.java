@@ -98,7 +98,8 @@ record PropertyColumn(int position, String key, ColumnType type, boolean isSingl
     }
 
     private Object parseValue(String text) {
-        Object value = type.tryParse(text);
+        String normalizedText = type.normalizeSpelling(text);
+        Object value = type.tryParse(normalizedText);
         if (value == null) {
             throw StratagraphException.invalidRequest("column \"%s\" has the value \"%s\", expected %s"
                     .formatted(
@@ -106,7 +107,7 @@ record PropertyColumn(int position, String key, ColumnType type, boolean isSingl
                             abbreviateText(text),
                             type.getExpectedForm()));
         }
-        if (!roundsNumbers && type.isRounded(text, value)) {
+        if (!roundsNumbers && type.isRounded(normalizedText, value)) {
             throw StratagraphException.invalidRequest(
                     "column \"%s\" has the value \"%s\", which its type would round to %s; use a type that holds it, or pass --round-numbers"
                             .formatted(key, abbreviateText(text), value));

@@ -123,9 +123,9 @@ class CsvLoaderTest {
 
     @Test
     void readsOtherSpellingsThatHaveOneMeaning() throws Exception {
-        loadFiles("~id,a:Int,b:Date\nv,41.0,2024/01/02 08:30\n".getBytes(UTF_8));
+        loadFiles("~id,a:Int,b:Date,c:Double[]\nv,41.0,2024/01/02 08:30,−１．５;inf\n".getBytes(UTF_8));
         assertThat(((VertexRow) loadedRows.getFirst()).properties())
-                .containsExactly(createSet("a", 41), createSet("b", OffsetDateTime.parse("2024-01-02T08:30Z")));
+                .containsExactly(createSet("a", 41), createSet("b", OffsetDateTime.parse("2024-01-02T08:30Z")), createSet("c", -1.5, Double.POSITIVE_INFINITY));
     }
 
     @Test
@@ -184,6 +184,8 @@ class CsvLoaderTest {
                 "x:Float  | v,1234567.89    | would round to 1234567.9",
                 "x:Double | v,9007199254740993 | pass --round-numbers",
                 "x:Int    | v               | the field for column \"x:Int\" is missing",
+                "~label   | Total,          | a spreadsheet",
+                "x        | 4.11111E+15,a   | a spreadsheet rounded",
                 "x        | ,a              | the ~id field is blank",
                 "~label   | v,a;b           | has several labels"
             })
