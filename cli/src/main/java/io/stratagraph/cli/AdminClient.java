@@ -1,8 +1,8 @@
 package io.stratagraph.cli;
 
-import io.stratagraph.model.ClusterId;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.stratagraph.front.server.AdminOperation;
+import io.stratagraph.model.ClusterId;
 import io.stratagraph.model.ErrorCode;
 import io.stratagraph.model.StratagraphException;
 import io.stratagraph.runtime.NodeAddress;
@@ -58,7 +58,12 @@ public final class AdminClient {
         this(http, scheme, endpoint, authorization, null);
     }
 
-    private AdminClient(HttpClient http, String scheme, NodeAddress endpoint, @Nullable String authorization, @Nullable ClusterId clusterId) {
+    private AdminClient(
+            HttpClient http,
+            String scheme,
+            NodeAddress endpoint,
+            @Nullable String authorization,
+            @Nullable ClusterId clusterId) {
         this.clusterId = clusterId;
         this.http = http;
         this.scheme = scheme;
@@ -87,7 +92,13 @@ public final class AdminClient {
      * client is bound already, the call checks that the server belongs to its cluster.
      */
     public AdminClient bindToCluster() {
-        String id = new String(postRequest("/admin/" + AdminOperation.CLUSTER_ID_OPERATION, "application/octet-stream", new byte[0], CLUSTER_ID_TIMEOUT), StandardCharsets.UTF_8);
+        String id = new String(
+                postRequest(
+                        "/admin/" + AdminOperation.CLUSTER_ID_OPERATION,
+                        "application/octet-stream",
+                        new byte[0],
+                        CLUSTER_ID_TIMEOUT),
+                StandardCharsets.UTF_8);
         if (!id.matches("\\p{XDigit}{16}")) {
             throw new CommandException("endpoint=%s did not answer with a cluster id".formatted(endpoint));
         }

@@ -1,23 +1,23 @@
 package io.stratagraph.front;
 
-import io.stratagraph.model.ClusterId;
-import io.stratagraph.front.load.RestoreOperations;
-import io.stratagraph.front.server.access.Role;
-import io.stratagraph.model.StratagraphException;
-import java.nio.charset.StandardCharsets;
-import java.util.concurrent.CompletableFuture;
 import io.stratagraph.front.admin.BackupOperations;
 import io.stratagraph.front.admin.ClusterOperations;
 import io.stratagraph.front.admin.index.IndexOperations;
 import io.stratagraph.front.admin.schema.IndexNotices;
 import io.stratagraph.front.admin.schema.SchemaOperations;
 import io.stratagraph.front.load.LoadOperation;
+import io.stratagraph.front.load.RestoreOperations;
 import io.stratagraph.front.server.AdminOperation;
+import io.stratagraph.front.server.access.Role;
 import io.stratagraph.front.transaction.TransactionManager;
+import io.stratagraph.model.ClusterId;
+import io.stratagraph.model.StratagraphException;
 import io.stratagraph.protocol.cluster.ClusterView;
 import io.stratagraph.runtime.NodeRuntime;
+import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 
 /** The operator commands that a front server serves. */
 final class AdminOperations {
@@ -32,8 +32,11 @@ final class AdminOperations {
         operations.add(LoadOperation.create(transactions));
         operations.addAll(BackupOperations.create(runtime, view));
         operations.addAll(RestoreOperations.create(transactions));
-        operations.add(new AdminOperation(AdminOperation.CLUSTER_ID_OPERATION, Role.READ,
-                _ -> CompletableFuture.completedFuture(getClusterId(view).toString().getBytes(StandardCharsets.UTF_8))));
+        operations.add(new AdminOperation(
+                AdminOperation.CLUSTER_ID_OPERATION,
+                Role.READ,
+                _ -> CompletableFuture.completedFuture(
+                        getClusterId(view).toString().getBytes(StandardCharsets.UTF_8))));
         return operations;
     }
 

@@ -1,7 +1,5 @@
 package io.stratagraph.bench.load;
 
-import java.util.function.Function;
-import io.stratagraph.protocol.load.LoadResult;
 import io.stratagraph.bench.client.RequestFailure;
 import io.stratagraph.bench.client.StockSender;
 import io.stratagraph.bench.data.Dataset;
@@ -17,13 +15,14 @@ import io.stratagraph.cli.schema.SchemaClient;
 import io.stratagraph.cli.schema.SchemaFile;
 import io.stratagraph.front.admin.schema.ApplyOptions;
 import io.stratagraph.protocol.load.LoadBatch;
+import io.stratagraph.protocol.load.LoadResult;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.PrintWriter;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Objects;
-import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.apache.tinkerpop.gremlin.structure.util.empty.EmptyGraph;
 

@@ -1,6 +1,5 @@
 package io.stratagraph.bench.check;
 
-import io.stratagraph.protocol.load.LoadResult;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.stratagraph.bench.data.Dataset;
@@ -18,6 +17,7 @@ import io.stratagraph.bench.traffic.WriteLog;
 import io.stratagraph.cli.load.BatchSender;
 import io.stratagraph.cli.load.BulkLoader;
 import io.stratagraph.cli.load.ProgressBar;
+import io.stratagraph.protocol.load.LoadResult;
 import java.io.PrintWriter;
 import java.io.Writer;
 import java.util.ArrayList;
@@ -48,8 +48,10 @@ class AnswerCheckerTest {
     void loadGraph() throws InterruptedException {
         graph.createIndex("email", Vertex.class);
         GraphTraversalSource g = graph.traversal();
-        BatchSender sender = new BatchSender(
-                List.of(batch -> { GremlinBatches.buildTraversal(g, batch).iterate(); return LoadResult.EMPTY; }));
+        BatchSender sender = new BatchSender(List.of(batch -> {
+            GremlinBatches.buildTraversal(g, batch).iterate();
+            return LoadResult.EMPTY;
+        }));
         try (BulkLoader loader =
                 new BulkLoader(sender, new ProgressBar(new PrintWriter(Writer.nullWriter())), 1, 1, false)) {
             new DatasetBatches(DATASET, GremlinBatches.BATCH_ROW_COUNT).loadGraph(loader);

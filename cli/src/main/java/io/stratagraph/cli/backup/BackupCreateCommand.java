@@ -29,12 +29,16 @@ final class BackupCreateCommand implements Callable<Integer> {
         long startNanos = System.nanoTime();
         BackupDirectory directory = new BackupDirectory(path);
         directory.createEmpty();
-        SnapshotExporter exporter = new SnapshotExporter(endpoint.createClient().bindToCluster(), directory::createDataFile, output::printProgress);
+        SnapshotExporter exporter = new SnapshotExporter(
+                endpoint.createClient().bindToCluster(), directory::createDataFile, output::printProgress);
         BackupManifest manifest;
         try {
             manifest = exporter.export();
         } catch (CommandException e) {
-            throw new CommandException("The backup is incomplete; delete directory=%s and create it again. %s".formatted(path, e.getMessage()), e);
+            throw new CommandException(
+                    "The backup is incomplete; delete directory=%s and create it again. %s"
+                            .formatted(path, e.getMessage()),
+                    e);
         }
         directory.complete(manifest);
         BackupSummary.print(output, "Saved", directory, manifest, startNanos);

@@ -1,6 +1,5 @@
 package io.stratagraph.cli.backup;
 
-import java.nio.file.StandardOpenOption;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.stratagraph.cli.CommandException;
 import io.stratagraph.cli.Json;
@@ -13,6 +12,7 @@ import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.security.DigestInputStream;
 import java.security.MessageDigest;

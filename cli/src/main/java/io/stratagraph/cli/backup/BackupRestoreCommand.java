@@ -1,10 +1,5 @@
 package io.stratagraph.cli.backup;
 
-import java.util.List;
-import java.io.OutputStream;
-import java.nio.charset.StandardCharsets;
-import io.stratagraph.cli.load.ServerDiscovery;
-import io.stratagraph.protocol.backup.RestoreBatch;
 import io.stratagraph.cli.AdminClient;
 import io.stratagraph.cli.CommandException;
 import io.stratagraph.cli.EndpointOptions;
@@ -12,10 +7,15 @@ import io.stratagraph.cli.OutputOptions;
 import io.stratagraph.cli.load.BatchSender;
 import io.stratagraph.cli.load.BulkLoader;
 import io.stratagraph.cli.load.ProgressBar;
+import io.stratagraph.cli.load.ServerDiscovery;
 import io.stratagraph.cli.schema.SchemaClient;
 import io.stratagraph.front.admin.schema.ApplyOptions;
+import io.stratagraph.protocol.backup.RestoreBatch;
 import java.io.IOException;
+import java.io.OutputStream;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -32,9 +32,7 @@ final class BackupRestoreCommand implements Callable<Integer> {
     @Parameters(paramLabel = "DIRECTORY", description = "A backup on this machine.")
     private Path path;
 
-    @Option(
-            names = "--resume",
-            description = "Continue an unfinished restore of this backup.")
+    @Option(names = "--resume", description = "Continue an unfinished restore of this backup.")
     private boolean resumes;
 
     @Option(names = "--allow-drop", description = "Drop the cluster's indexes and edge orders that the backup lacks.")
@@ -66,7 +64,9 @@ final class BackupRestoreCommand implements Callable<Integer> {
             schema.apply(manifest.schema(), new ApplyOptions(false, allowDrop, false), output::printProgress);
             client.callWithRetries(RestoreBatch.BEGIN_OPERATION, digest.getBytes(StandardCharsets.UTF_8));
         }
-        BatchSender sender = BatchSender.forOperation(servers, RestoreBatch.LOAD_OPERATION,
+        BatchSender sender = BatchSender.forOperation(
+                servers,
+                RestoreBatch.LOAD_OPERATION,
                 batch -> RestoreBatch.CODEC.toBytes(new RestoreBatch(digest, isResumed, batch.rows())));
         try (ProgressBar progressBar = new ProgressBar(command.commandLine().getErr());
                 BulkLoader loader = new BulkLoader(sender, progressBar, 0, 1, false)) {
@@ -81,7 +81,8 @@ final class BackupRestoreCommand implements Callable<Integer> {
     }
 
     private void checkResumable(AdminClient client, String digest) {
-        String unfinishedDigest = new String(client.callWithRetries(RestoreBatch.STATUS_OPERATION, new byte[0]), StandardCharsets.UTF_8);
+        String unfinishedDigest =
+                new String(client.callWithRetries(RestoreBatch.STATUS_OPERATION, new byte[0]), StandardCharsets.UTF_8);
         String prefix = "The cluster at endpoint=%s is not empty".formatted(client.getEndpoint());
         if (unfinishedDigest.isEmpty()) {
             throw new CommandException(prefix + " and has no unfinished restore; restore into an empty cluster");
@@ -98,11 +99,16 @@ final class BackupRestoreCommand implements Callable<Integer> {
 
     /** Each element of the backup has been added or compared, so equal counts mean that the cluster has no other. */
     private void checkElementCounts(AdminClient client, BackupManifest expected) throws InterruptedException {
-        BackupManifest actual = new SnapshotExporter(client, (_, _) -> OutputStream.nullOutputStream(), output::printProgress).export();
+        BackupManifest actual =
+                new SnapshotExporter(client, (_, _) -> OutputStream.nullOutputStream(), output::printProgress).export();
         if (actual.vertexCount() != expected.vertexCount() || actual.edgeCount() != expected.edgeCount()) {
             throw new CommandException(
                     "The cluster has vertexCount=%d and edgeCount=%d, but the backup has %d and %d, so clients have written since the restore began; drop what they added and resume, or restore into an empty cluster"
-                            .formatted(actual.vertexCount(), actual.edgeCount(), expected.vertexCount(), expected.edgeCount()));
+                            .formatted(
+                                    actual.vertexCount(),
+                                    actual.edgeCount(),
+                                    expected.vertexCount(),
+                                    expected.edgeCount()));
         }
     }
 }

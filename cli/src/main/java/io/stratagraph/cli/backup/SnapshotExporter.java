@@ -1,6 +1,5 @@
 package io.stratagraph.cli.backup;
 
-import java.io.OutputStream;
 import io.stratagraph.cli.AdminClient;
 import io.stratagraph.cli.CommandException;
 import io.stratagraph.model.StratagraphException;
@@ -11,8 +10,8 @@ import io.stratagraph.protocol.backup.BackupMethods.PageRequest;
 import io.stratagraph.protocol.backup.BackupMethods.Session;
 import io.stratagraph.runtime.Futures;
 import java.io.IOException;
+import java.io.OutputStream;
 import java.util.Locale;
-import java.util.Map;
 import java.util.concurrent.CompletionService;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorCompletionService;
@@ -96,9 +95,7 @@ final class SnapshotExporter {
             task.get();
         } catch (ExecutionException e) {
             throw new CommandException(
-                    "Cannot read the snapshot: %s"
-                            .formatted(Futures.unwrap(e).getMessage()),
-                    e);
+                    "Cannot read the snapshot: %s".formatted(Futures.unwrap(e).getMessage()), e);
         }
     }
 

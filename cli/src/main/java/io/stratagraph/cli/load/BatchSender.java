@@ -1,20 +1,16 @@
 package io.stratagraph.cli.load;
 
-import java.util.function.Function;
-import io.stratagraph.protocol.load.LoadResult;
-import com.fasterxml.jackson.databind.JsonNode;
 import io.stratagraph.cli.AdminClient;
 import io.stratagraph.cli.CommandException;
 import io.stratagraph.cli.Retries;
 import io.stratagraph.model.StratagraphException;
 import io.stratagraph.protocol.load.LoadBatch;
-import io.stratagraph.runtime.NodeAddress;
+import io.stratagraph.protocol.load.LoadResult;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
+import java.util.function.Function;
 
 /** Sends batches to all front servers, and resends them until they are applied or refused for good. Thread-safe. */
 public final class BatchSender {
@@ -38,9 +34,11 @@ public final class BatchSender {
     }
 
     /** Returns a sender that calls {@code operation} with the request that {@code encoder} makes of each batch. */
-    public static BatchSender forOperation(List<AdminClient> servers, String operation, Function<LoadBatch, byte[]> encoder) {
+    public static BatchSender forOperation(
+            List<AdminClient> servers, String operation, Function<LoadBatch, byte[]> encoder) {
         return new BatchSender(servers.stream()
-                .<Function<LoadBatch, LoadResult>>map(server -> batch -> LoadResult.CODEC.fromBytes(server.call(operation, encoder.apply(batch))))
+                .<Function<LoadBatch, LoadResult>>map(
+                        server -> batch -> LoadResult.CODEC.fromBytes(server.call(operation, encoder.apply(batch))))
                 .toList());
     }
 
@@ -59,7 +57,10 @@ public final class BatchSender {
      */
     LoadResult send(LoadBatch batch) {
         try {
-            return Retries.callWithRetries(RETRY_TIMEOUT, _ -> switchServer(), () -> servers.get(serverIndex.get() % servers.size()).apply(batch));
+            return Retries.callWithRetries(
+                    RETRY_TIMEOUT,
+                    _ -> switchServer(),
+                    () -> servers.get(serverIndex.get() % servers.size()).apply(batch));
         } catch (StratagraphException exception) {
             if (!exception.getCode().isTransient()) {
                 throw exception;

@@ -1,14 +1,14 @@
 package io.stratagraph.cli.load;
 
-import java.util.Map;
-import java.util.TreeMap;
-import io.stratagraph.protocol.load.LoadResult;
 import io.stratagraph.cli.TerminalText;
 import io.stratagraph.model.StratagraphException;
 import io.stratagraph.protocol.load.LoadBatch;
+import io.stratagraph.protocol.load.LoadResult;
 import io.stratagraph.protocol.load.LoadRow;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicReference;
@@ -104,7 +104,16 @@ public final class BulkLoader implements AutoCloseable {
         synchronized (this) {
             double seconds = (System.nanoTime() - startNanos) / 1e9;
             return new Summary(
-                    vertexRowCount, edgeRowCount, multiValuedCountsByKey.values().stream().mapToLong(Long::longValue).sum(), new TreeMap<>(multiValuedCountsByKey), seconds, sender.getResendCount(), isStopped(), List.copyOf(badRows));
+                    vertexRowCount,
+                    edgeRowCount,
+                    multiValuedCountsByKey.values().stream()
+                            .mapToLong(Long::longValue)
+                            .sum(),
+                    new TreeMap<>(multiValuedCountsByKey),
+                    seconds,
+                    sender.getResendCount(),
+                    isStopped(),
+                    List.copyOf(badRows));
         }
     }
 
@@ -129,7 +138,8 @@ public final class BulkLoader implements AutoCloseable {
             return;
         }
         try {
-            LoadResult result = sender.send(new LoadBatch(rows.stream().map(IndexedRow::row).toList(), replacesSingleValues));
+            LoadResult result =
+                    sender.send(new LoadBatch(rows.stream().map(IndexedRow::row).toList(), replacesSingleValues));
             countRows(source, rows, result);
         } catch (StratagraphException exception) {
             if (rows.size() == 1) {
@@ -142,7 +152,8 @@ public final class BulkLoader implements AutoCloseable {
     }
 
     private synchronized void countRows(BatchSource source, List<IndexedRow> rows, LoadResult result) {
-        result.multiValuedCounts().forEach(count -> multiValuedCountsByKey.merge(count.key(), count.vertexCount(), Long::sum));
+        result.multiValuedCounts()
+                .forEach(count -> multiValuedCountsByKey.merge(count.key(), count.vertexCount(), Long::sum));
         if (rows.getFirst().row() instanceof LoadRow.EdgeRow) {
             edgeRowCount += rows.size();
         } else {

@@ -2,17 +2,7 @@ package io.stratagraph.cli.load;
 
 import java.math.BigDecimal;
 import java.time.DateTimeException;
-import java.time.LocalDate;
-import java.time.LocalTime;
-import java.time.OffsetDateTime;
-import java.time.ZoneOffset;
-import java.time.format.DateTimeFormatter;
-import java.time.format.DateTimeFormatterBuilder;
-import java.time.format.ResolverStyle;
-import java.time.temporal.TemporalAccessor;
-import java.time.temporal.TemporalQueries;
 import java.util.Locale;
-import java.util.Objects;
 import java.util.function.Function;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -35,6 +25,7 @@ enum ColumnType {
     private static final int MAX_DECIMAL_LENGTH = 1_100;
     /** Within their normal range, the types reproduce every decimal number with this many digits. */
     private static final int FLOAT_DIGIT_COUNT = 6;
+
     private static final int DOUBLE_DIGIT_COUNT = 15;
     private static final char MINUS_SIGN = 0x2212;
     private static final int FULL_WIDTH_OFFSET = 0xFEE0;
@@ -139,6 +130,10 @@ enum ColumnType {
         }
         BigDecimal written = new BigDecimal(text).stripTrailingZeros();
         return written.compareTo(new BigDecimal(value.toString())) != 0
-                && written.subtract(new BigDecimal(stored)).abs().multiply(BigDecimal.TWO).compareTo(written.ulp()) > 0;
+                && written.subtract(new BigDecimal(stored))
+                                .abs()
+                                .multiply(BigDecimal.TWO)
+                                .compareTo(written.ulp())
+                        > 0;
     }
 }

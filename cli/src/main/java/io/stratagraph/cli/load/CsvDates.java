@@ -59,6 +59,9 @@ final class CsvDates {
         String namedDate = parts.group("namedDate");
         return namedDate != null
                 ? LocalDate.parse(namedDate.replace(",", "").replace('-', ' '), NAMED_DATE)
-                : LocalDate.of(Integer.parseInt(parts.group("year")), Integer.parseInt(parts.group("month")), Integer.parseInt(parts.group("day")));
+                : LocalDate.of(
+                        Integer.parseInt(parts.group("year")),
+                        Integer.parseInt(parts.group("month")),
+                        Integer.parseInt(parts.group("day")));
     }
 }

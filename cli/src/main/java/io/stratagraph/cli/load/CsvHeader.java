@@ -1,10 +1,9 @@
 package io.stratagraph.cli.load;
 
-import java.util.regex.Pattern;
-import io.stratagraph.model.StratagraphException;
 import static io.stratagraph.model.StratagraphException.invalidRequest;
 
 import io.stratagraph.model.ElementId;
+import io.stratagraph.model.StratagraphException;
 import io.stratagraph.model.graph.EdgeKey;
 import io.stratagraph.model.graph.EdgeRecord;
 import io.stratagraph.protocol.load.LoadRow;
@@ -15,6 +14,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** The columns of a vertex file or an edge file, and the conversion of its rows. Immutable. */
@@ -71,8 +71,11 @@ final class CsvHeader {
     }
 
     private void addSystemColumn(String name, int position) {
-        String normalizedName = SYSTEM_COLUMNS.stream().filter(name::equalsIgnoreCase).findAny()
-                .orElseThrow(() -> invalidRequest("the column header \"%s\" is not one of %s".formatted(name, SYSTEM_COLUMNS)));
+        String normalizedName = SYSTEM_COLUMNS.stream()
+                .filter(name::equalsIgnoreCase)
+                .findAny()
+                .orElseThrow(() ->
+                        invalidRequest("the column header \"%s\" is not one of %s".formatted(name, SYSTEM_COLUMNS)));
         if (systemPositions.put(normalizedName, position) != null) {
             throw invalidRequest("the header has two %s columns".formatted(normalizedName));
         }
@@ -109,7 +112,8 @@ final class CsvHeader {
         for (PropertyColumn column : propertyColumns) {
             String systemName = "~" + column.key().toLowerCase(Locale.ROOT);
             if (SYSTEM_COLUMNS.contains(systemName) && !systemPositions.containsKey(systemName)) {
-                notices.add("the header has no %s column, and \"%s\" is read as a property".formatted(systemName, column.key()));
+                notices.add("the header has no %s column, and \"%s\" is read as a property"
+                        .formatted(systemName, column.key()));
             }
         }
         return notices;
@@ -139,7 +143,10 @@ final class CsvHeader {
             if (!unnamedPositions.contains(position)) {
                 throw invalidRequest(
                         "the row has %d fields, but the header has %d: the field for column \"%s\" is missing; a blank field needs its separator too"
-                                .formatted(row.fields().size(), columnCount, header.fields().get(position)));
+                                .formatted(
+                                        row.fields().size(),
+                                        columnCount,
+                                        header.fields().get(position)));
             }
         }
         for (int position : unnamedPositions) {
@@ -160,8 +167,13 @@ final class CsvHeader {
         }
         ElementId id = getId(row, ID);
         String label = getLabel(row);
-        if (label == null && systemPositions.containsKey(LABEL) && TOTALS_ROW_ID.matcher(Objects.requireNonNull(getSystemField(row, ID))).matches()) {
-            throw invalidRequest("the row looks like a spreadsheet's totals; delete it, or fill in its ~label if it is a vertex");
+        if (label == null
+                && systemPositions.containsKey(LABEL)
+                && TOTALS_ROW_ID
+                        .matcher(Objects.requireNonNull(getSystemField(row, ID)))
+                        .matches()) {
+            throw invalidRequest(
+                    "the row looks like a spreadsheet's totals; delete it, or fill in its ~label if it is a vertex");
         }
         return new LoadRow.VertexRow(id, label, properties);
     }
@@ -186,8 +198,12 @@ final class CsvHeader {
         if (id == null) {
             throw invalidRequest("the %s field is blank".formatted(columnName));
         }
-        if (id.indexOf('+') >= 0 && !row.isFullyQuoted() && ROUNDED_ID.matcher(id).matches()) {
-            throw invalidRequest("the %s field \"%s\" looks like a number that a spreadsheet rounded; export the column as text, or quote every field of the row to keep this id".formatted(columnName, id));
+        if (id.indexOf('+') >= 0
+                && !row.isFullyQuoted()
+                && ROUNDED_ID.matcher(id).matches()) {
+            throw invalidRequest(
+                    "the %s field \"%s\" looks like a number that a spreadsheet rounded; export the column as text, or quote every field of the row to keep this id"
+                            .formatted(columnName, id));
         }
         return ElementId.of(id);
     }
@@ -205,7 +221,8 @@ final class CsvHeader {
     }
 
     private static String getOnlyLabel(String field) {
-        List<String> labels = PropertyColumn.splitArray(field).stream().distinct().toList();
+        List<String> labels =
+                PropertyColumn.splitArray(field).stream().distinct().toList();
         if (labels.isEmpty()) {
             throw invalidRequest("the ~label field has only separators");
         }

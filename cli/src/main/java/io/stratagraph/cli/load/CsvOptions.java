@@ -1,7 +1,7 @@
 package io.stratagraph.cli.load;
 
-import java.util.Locale;
 import java.nio.charset.Charset;
+import java.util.Locale;
 
 /**
  * How to read what a file leaves ambiguous.
@@ -11,7 +11,8 @@ import java.nio.charset.Charset;
  * @param defaultCardinality of a vertex property column that names none and is no array
  * @param roundsNumbers whether a number may have more digits than the type of its column holds
  */
-record CsvOptions(Charset defaultCharset, boolean keepsEmptyStrings, Cardinality defaultCardinality, boolean roundsNumbers) {
+record CsvOptions(
+        Charset defaultCharset, boolean keepsEmptyStrings, Cardinality defaultCardinality, boolean roundsNumbers) {
     enum Cardinality {
         SET,
         SINGLE;

@@ -1,9 +1,9 @@
 package io.stratagraph.cli.load;
 
-import java.util.regex.Pattern;
 import de.siegmar.fastcsv.reader.AbstractBaseCsvCallbackHandler;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -15,7 +15,6 @@ record CsvRow(long line, List<@Nullable String> fields, boolean isFullyQuoted, b
     /** The name of a system column, and the field separators around it. */
     static final Pattern SYSTEM_COLUMN =
             Pattern.compile("(?i)(?:^|(?<before>[,;\\t|]))[ \"]*~(?:id|from|to|label)[ \"]*(?:(?<after>[,;\\t|])|$)");
-
 
     boolean isEmpty() {
         return fields.stream().allMatch(field -> field == null || field.isEmpty());
@@ -63,7 +62,8 @@ record CsvRow(long line, List<@Nullable String> fields, boolean isFullyQuoted, b
             fields.add(isQuoted ? text : text.isBlank() ? null : text.strip());
             if (text.indexOf('~') >= 0) {
                 hasQuotedSystemColumn |= isQuoted && SYSTEM_COLUMN.matcher(text).matches();
-                hasUnquotedSystemColumn |= !isQuoted && SYSTEM_COLUMN.matcher(text).find();
+                hasUnquotedSystemColumn |=
+                        !isQuoted && SYSTEM_COLUMN.matcher(text).find();
             }
             hasUnquotedValue |= !isQuoted && fields.getLast() != null;
             isFullyQuoted &= isQuoted;
@@ -72,7 +72,12 @@ record CsvRow(long line, List<@Nullable String> fields, boolean isFullyQuoted, b
 
         @Override
         protected CsvRow buildRecord() {
-            return new CsvRow(getLine(), fields, isFullyQuoted, hasUnquotedSystemColumn || (hasQuotedSystemColumn && !hasUnquotedValue), characterCount);
+            return new CsvRow(
+                    getLine(),
+                    fields,
+                    isFullyQuoted,
+                    hasUnquotedSystemColumn || (hasQuotedSystemColumn && !hasUnquotedValue),
+                    characterCount);
         }
     }
 }

@@ -1,8 +1,8 @@
 package io.stratagraph.cli.load;
 
-import io.stratagraph.cli.TerminalText;
 import io.stratagraph.cli.EndpointOptions;
 import io.stratagraph.cli.OutputOptions;
+import io.stratagraph.cli.TerminalText;
 import java.io.IOException;
 import java.nio.charset.Charset;
 import java.nio.charset.StandardCharsets;
@@ -38,12 +38,14 @@ public final class LoadCommand implements Callable<Integer> {
     @Option(
             names = "--default-cardinality",
             paramLabel = "NAME",
-            description = "The cardinality of vertex columns that name none and are no arrays: ${COMPLETION-CANDIDATES} (default: ${DEFAULT-VALUE}).")
+            description =
+                    "The cardinality of vertex columns that name none and are no arrays: ${COMPLETION-CANDIDATES} (default: ${DEFAULT-VALUE}).")
     private CsvOptions.Cardinality defaultCardinality = CsvOptions.Cardinality.SET;
 
     @Option(
             names = "--round-numbers",
-            description = "Round a number that has more digits than its Float or Double column holds instead of refusing the row.")
+            description =
+                    "Round a number that has more digits than its Float or Double column holds instead of refusing the row.")
     private boolean roundsNumbers;
 
     @Option(
@@ -86,8 +88,11 @@ public final class LoadCommand implements Callable<Integer> {
             throw new ParameterException(
                     command.commandLine(), "--max-errors, --batch-rows and --concurrency must be positive");
         }
-        CsvLoader files =
-                new CsvLoader(paths, new CsvOptions(charset, keepsEmptyStrings, defaultCardinality, roundsNumbers), batchRowCount, output::printProgress);
+        CsvLoader files = new CsvLoader(
+                paths,
+                new CsvOptions(charset, keepsEmptyStrings, defaultCardinality, roundsNumbers),
+                batchRowCount,
+                output::printProgress);
         BatchSender sender = BatchSender.discoverServers(endpoint.createClient(), output::printProgress);
         BulkLoader.Summary summary;
         try (ProgressBar progressBar = new ProgressBar(command.commandLine().getErr());
@@ -110,7 +115,8 @@ public final class LoadCommand implements Callable<Integer> {
                 summary.resendCount() > 0 ? "at least " : "",
                 summary.multiValuedPropertyCount(),
                 summary.multiValuedPropertyCount() == 1 ? "property" : "properties",
-                TerminalText.escapeControlCharacters(summary.multiValuedCountsByKey().toString()));
+                TerminalText.escapeControlCharacters(
+                        summary.multiValuedCountsByKey().toString()));
     }
 
     private static String formatSummary(BulkLoader.Summary summary) {

@@ -7,7 +7,8 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
 /** A column with the header {@code key:type(cardinality)[]}, in which everything after the key is optional. */
-record PropertyColumn(int position, String key, ColumnType type, boolean isSingle, boolean isArray, boolean roundsNumbers) {
+record PropertyColumn(
+        int position, String key, ColumnType type, boolean isSingle, boolean isArray, boolean roundsNumbers) {
     /** Without a type, other words in parentheses belong to the key, as in {@code amount (EUR)}. */
     private static final Pattern HEADER = Pattern.compile(
             "(?is)(?<key>[^:].*?)(?:\\s*+(?<!\\\\):\\s*+(?<type>\\w++))?(?:\\s*+\\((?<cardinality>single|set|list)\\))?(?<array>\\s*+\\[])?");
@@ -15,11 +16,12 @@ record PropertyColumn(int position, String key, ColumnType type, boolean isSingl
     private static final Pattern UNESCAPED_COLON = Pattern.compile("(?<!\\\\):");
 
     /** Control and format characters, except the joiners that some scripts need, and a space at either end. */
-    private static final Pattern INVISIBLE_CHARACTER = Pattern.compile("[\\p{Cc}\\p{Cf}&&[^\\x{200C}\\x{200D}]]|^\\p{Z}|\\p{Z}$");
+    private static final Pattern INVISIBLE_CHARACTER =
+            Pattern.compile("[\\p{Cc}\\p{Cf}&&[^\\x{200C}\\x{200D}]]|^\\p{Z}|\\p{Z}$");
 
     /** A system column's name, or a part of the syntax, in a position where it has no effect. */
-    private static final Pattern MISPLACED_SYNTAX = Pattern.compile(
-            "(?i)~(?:id|label|from|to)\\b|\\[]$|\\(\\s*+(?:single|set|list)\\s*+\\)");
+    private static final Pattern MISPLACED_SYNTAX =
+            Pattern.compile("(?i)~(?:id|label|from|to)\\b|\\[]$|\\(\\s*+(?:single|set|list)\\s*+\\)");
 
     /** Another notation for a type, a cardinality or an array, or another field separator. A type disambiguates these. */
     private static final Pattern UNKNOWN_SYNTAX = Pattern.compile(
@@ -36,7 +38,8 @@ record PropertyColumn(int position, String key, ColumnType type, boolean isSingl
         Matcher matcher = HEADER.matcher(header);
         if (!matcher.matches() || UNESCAPED_COLON.matcher(matcher.group("key")).find()) {
             throw createHeaderError(
-                    header, "expected name:type(cardinality)[]; the cardinality must be single or set, and a colon in the name is written as \\:");
+                    header,
+                    "expected name:type(cardinality)[]; the cardinality must be single or set, and a colon in the name is written as \\:");
         }
         ColumnType type =
                 matcher.group("type") == null ? ColumnType.STRING : ColumnType.findByName(matcher.group("type"));
@@ -67,13 +70,18 @@ record PropertyColumn(int position, String key, ColumnType type, boolean isSingl
     private static void checkKey(String header, String key, boolean hasType) {
         Matcher invisible = INVISIBLE_CHARACTER.matcher(key);
         if (invisible.find()) {
-            throw createHeaderError(header, "the name has the invisible character U+%04X".formatted(key.codePointAt(invisible.start())));
+            throw createHeaderError(
+                    header,
+                    "the name has the invisible character U+%04X".formatted(key.codePointAt(invisible.start())));
         }
         if (MISPLACED_SYNTAX.matcher(key).find()) {
-            throw createHeaderError(header, "expected a system column alone, or name:type(cardinality)[] in this order");
+            throw createHeaderError(
+                    header, "expected a system column alone, or name:type(cardinality)[] in this order");
         }
         if (!hasType && UNKNOWN_SYNTAX.matcher(key).find()) {
-            throw createHeaderError(header, "expected name:type(cardinality)[]; if the punctuation is part of the name, append :String to the name");
+            throw createHeaderError(
+                    header,
+                    "expected name:type(cardinality)[]; if the punctuation is part of the name, append :String to the name");
         }
     }
 
@@ -102,10 +110,7 @@ record PropertyColumn(int position, String key, ColumnType type, boolean isSingl
         Object value = type.tryParse(normalizedText);
         if (value == null) {
             throw StratagraphException.invalidRequest("column \"%s\" has the value \"%s\", expected %s"
-                    .formatted(
-                            key,
-                            abbreviateText(text),
-                            type.getExpectedForm()));
+                    .formatted(key, abbreviateText(text), type.getExpectedForm()));
         }
         if (!roundsNumbers && type.isRounded(normalizedText, value)) {
             throw StratagraphException.invalidRequest(

@@ -44,7 +44,8 @@ public final class ServerDiscovery {
         try {
             return Optional.of(candidate.bindToCluster());
         } catch (CommandException | StratagraphException exception) {
-            notices.accept("Skipping the advertised address=%s: %s".formatted(candidate.getEndpoint(), exception.getMessage()));
+            notices.accept("Skipping the advertised address=%s: %s"
+                    .formatted(candidate.getEndpoint(), exception.getMessage()));
             return Optional.empty();
         }
     }

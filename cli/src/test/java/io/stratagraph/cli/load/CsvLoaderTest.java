@@ -1,7 +1,5 @@
 package io.stratagraph.cli.load;
 
-import io.stratagraph.protocol.load.LoadResult;
-import io.stratagraph.cli.load.CsvOptions.Cardinality;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_16;
 import static java.nio.charset.StandardCharsets.UTF_8;
@@ -10,11 +8,13 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.stratagraph.cli.CommandException;
 import io.stratagraph.cli.load.BulkLoader.BadRow;
+import io.stratagraph.cli.load.CsvOptions.Cardinality;
 import io.stratagraph.model.ElementId;
 import io.stratagraph.model.StratagraphException;
 import io.stratagraph.model.graph.EdgeKey;
 import io.stratagraph.model.graph.EdgeRecord;
 import io.stratagraph.protocol.load.LoadBatch;
+import io.stratagraph.protocol.load.LoadResult;
 import io.stratagraph.protocol.load.LoadRow;
 import io.stratagraph.protocol.load.LoadRow.Property;
 import io.stratagraph.protocol.load.LoadRow.VertexRow;
@@ -125,7 +125,10 @@ class CsvLoaderTest {
     void readsOtherSpellingsThatHaveOneMeaning() throws Exception {
         loadFiles("~id,a:Int,b:Date,c:Double[]\nv,41.0,2024/01/02 08:30,−１．５;inf\n".getBytes(UTF_8));
         assertThat(((VertexRow) loadedRows.getFirst()).properties())
-                .containsExactly(createSet("a", 41), createSet("b", OffsetDateTime.parse("2024-01-02T08:30Z")), createSet("c", -1.5, Double.POSITIVE_INFINITY));
+                .containsExactly(
+                        createSet("a", 41),
+                        createSet("b", OffsetDateTime.parse("2024-01-02T08:30Z")),
+                        createSet("c", -1.5, Double.POSITIVE_INFINITY));
     }
 
     @Test
@@ -234,10 +237,21 @@ class CsvLoaderTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"~id,city,name", "city,~ID,name", "~id,name,city:Int", "~id,name", "~id,~from,~to", "~id;city;name",
-            "\uFEFF~id,city,name", "\"~id\",\"city\",\"name\",", "~label,name,city"})
+    @ValueSource(
+            strings = {
+                "~id,city,name",
+                "city,~ID,name",
+                "~id,name,city:Int",
+                "~id,name",
+                "~id,~from,~to",
+                "~id;city;name",
+                "\uFEFF~id,city,name",
+                "\"~id\",\"city\",\"name\",",
+                "~label,name,city"
+            })
     void loadsNothingFromBelowADifferentHeader(String header) {
-        assertThatThrownBy(() -> loadFiles("~id,name,city\n%s\nb,Rome,Bo\n".formatted(header).getBytes(UTF_8)))
+        assertThatThrownBy(() -> loadFiles(
+                        "~id,name,city\n%s\nb,Rome,Bo\n".formatted(header).getBytes(UTF_8)))
                 .hasMessageContaining("0.csv:2: the row is a header that differs from the one in line 1");
         assertThat(loadedRows).isEmpty();
     }
@@ -253,15 +267,25 @@ class CsvLoaderTest {
     void readsArraysAndCardinalitiesWithoutAType() throws Exception {
         loadFiles("~id,tags[],name(single),amount (EUR),mass(kg):Int,a\\:b\nv,x;y,Ann,1,2,3\n".getBytes(UTF_8));
         assertThat(((VertexRow) loadedRows.getFirst()).properties())
-                .containsExactly(createSet("tags", "x", "y"), new Property("name", List.of("Ann"), true), createSet("amount (EUR)", "1"), createSet("mass(kg)", 2), createSet("a:b", "3"));
+                .containsExactly(
+                        createSet("tags", "x", "y"),
+                        new Property("name", List.of("Ann"), true),
+                        createSet("amount (EUR)", "1"),
+                        createSet("mass(kg)", 2),
+                        createSet("a:b", "3"));
     }
 
     @Test
     void readsTheLabelsOfNeptuneExport() throws Exception {
-        loadFiles("~id,~label\n\"a\",\"Temp\\;Holidays\"\n".getBytes(UTF_8),
-                "~id,~label,~from,~to,~fromLabels,~toLabels\n\"e\",\"x;y\",\"a\",\"b\",\"Temp\\;Holidays\",\"p;q\"\n".getBytes(UTF_8));
+        loadFiles(
+                "~id,~label\n\"a\",\"Temp\\;Holidays\"\n".getBytes(UTF_8),
+                "~id,~label,~from,~to,~fromLabels,~toLabels\n\"e\",\"x;y\",\"a\",\"b\",\"Temp\\;Holidays\",\"p;q\"\n"
+                        .getBytes(UTF_8));
         EdgeKey key = new EdgeKey(ElementId.of("a"), "x;y", ElementId.of("b"), ElementId.of("e"), true);
-        assertThat(loadedRows).containsExactly(new VertexRow(ElementId.of("a"), "Temp;Holidays", List.of()), new LoadRow.EdgeRow(new EdgeRecord(key, Map.of())));
+        assertThat(loadedRows)
+                .containsExactly(
+                        new VertexRow(ElementId.of("a"), "Temp;Holidays", List.of()),
+                        new LoadRow.EdgeRow(new EdgeRecord(key, Map.of())));
     }
 
     @Test
@@ -269,7 +293,8 @@ class CsvLoaderTest {
         options = new CsvOptions(UTF_8, false, Cardinality.SINGLE, true);
         loadFiles("~id,a:Float,b[],c(set)\nv,16777217,x;y,z\n".getBytes(UTF_8));
         assertThat(((VertexRow) loadedRows.getFirst()).properties())
-                .containsExactly(new Property("a", List.of(16_777_216f), true), createSet("b", "x", "y"), createSet("c", "z"));
+                .containsExactly(
+                        new Property("a", List.of(16_777_216f), true), createSet("b", "x", "y"), createSet("c", "z"));
     }
 
     @Test
@@ -329,7 +354,11 @@ class CsvLoaderTest {
         for (int index = 0; index < files.length; index++) {
             Files.write(directory.resolve(index + ".csv"), files[index]);
         }
-        BatchSender sender = new BatchSender(List.of(batch -> { validator.accept(batch); loadedRows.addAll(LoadBatch.CODEC.fromBytes(batch.toBytes()).rows()); return LoadResult.EMPTY; }));
+        BatchSender sender = new BatchSender(List.of(batch -> {
+            validator.accept(batch);
+            loadedRows.addAll(LoadBatch.CODEC.fromBytes(batch.toBytes()).rows());
+            return LoadResult.EMPTY;
+        }));
         try (BulkLoader loader = new BulkLoader(sender, new ProgressBar(new PrintWriter(errorOutput)), 1, 10, false)) {
             return new CsvLoader(List.of(directory), options, 64, notices::add).loadFiles(loader);
         }

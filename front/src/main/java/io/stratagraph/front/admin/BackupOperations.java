@@ -3,8 +3,6 @@ package io.stratagraph.front.admin;
 import io.stratagraph.front.server.AdminOperation;
 import io.stratagraph.front.server.access.Role;
 import io.stratagraph.model.StratagraphException;
-import io.stratagraph.model.codec.Codec;
-import io.stratagraph.model.codec.MalformedDataException;
 import io.stratagraph.model.schema.Schema;
 import io.stratagraph.model.schema.SchemaSpec;
 import io.stratagraph.protocol.backup.BackupMethods;
@@ -50,10 +48,11 @@ public final class BackupOperations {
                 new AdminOperation(
                         BackupMethods.READ_OPERATION,
                         Role.ADMIN,
-                        body -> operations.readPage(AdminOperation.decodeRequest(BackupMethods.READ_PAGE.requestCodec(), body))),
+                        body -> operations.readPage(
+                                AdminOperation.decodeRequest(BackupMethods.READ_PAGE.requestCodec(), body))),
                 new AdminOperation(BackupMethods.END_OPERATION, Role.ADMIN, body -> {
-                    operations.unpinSnapshots(
-                            AdminOperation.decodeRequest(BackupMethods.SESSION_CODEC, body).backupId());
+                    operations.unpinSnapshots(AdminOperation.decodeRequest(BackupMethods.SESSION_CODEC, body)
+                            .backupId());
                     return CompletableFuture.completedFuture(new byte[0]);
                 }));
     }

@@ -1,19 +1,14 @@
 package io.stratagraph.front.load;
 
-import java.util.function.Function;
-import io.stratagraph.protocol.load.LoadResult;
 import io.stratagraph.front.server.AdminOperation;
 import io.stratagraph.front.server.access.Role;
 import io.stratagraph.front.transaction.GraphTransaction;
 import io.stratagraph.front.transaction.TransactionManager;
-import io.stratagraph.model.graph.EdgeRecord;
-import io.stratagraph.model.graph.VertexRecord;
 import io.stratagraph.protocol.load.LoadBatch;
-import io.stratagraph.protocol.load.LoadRow;
+import io.stratagraph.protocol.load.LoadResult;
 import java.time.Duration;
-import java.util.ArrayList;
-import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 
 /**
  * Applies one {@link LoadBatch} in one transaction. The commit checks endpoints, unique values and index types, and
@@ -32,10 +27,14 @@ public final class LoadOperation {
         LoadBatch batch = AdminOperation.decodeRequest(LoadBatch.CODEC, request);
         RowGroups rows = RowGroups.of(batch.rows());
         RowMerger merger = new RowMerger(batch.replacesSingleValues());
-        return runWrite(transactions, transaction -> new RowWriter(transaction).mergeRows(rows, merger).thenApply(LoadResult.CODEC::toBytes));
+        return runWrite(
+                transactions,
+                transaction ->
+                        new RowWriter(transaction).mergeRows(rows, merger).thenApply(LoadResult.CODEC::toBytes));
     }
 
-    static CompletableFuture<byte[]> runWrite(TransactionManager transactions, Function<GraphTransaction, CompletableFuture<byte[]>> body) {
+    static CompletableFuture<byte[]> runWrite(
+            TransactionManager transactions, Function<GraphTransaction, CompletableFuture<byte[]>> body) {
         return transactions.runWrite(transactions.getLoop().getNanos() + TIMEOUT.toNanos(), body);
     }
 }

@@ -23,10 +23,16 @@ public final class RestoreOperations {
     public static List<AdminOperation> create(TransactionManager transactions) {
         RestoreOperations operations = new RestoreOperations(transactions);
         return List.of(
-                new AdminOperation(RestoreBatch.STATUS_OPERATION, Role.ADMIN, _ -> operations.updateMarker((_, _) -> {})),
-                new AdminOperation(RestoreBatch.BEGIN_OPERATION, Role.ADMIN, body -> operations.beginRestore(decodeDigest(body))),
-                new AdminOperation(RestoreBatch.LOAD_OPERATION, Role.ADMIN, body -> operations.applyBatch(AdminOperation.decodeRequest(RestoreBatch.CODEC, body))),
-                new AdminOperation(RestoreBatch.END_OPERATION, Role.ADMIN, body -> operations.endRestore(decodeDigest(body))));
+                new AdminOperation(
+                        RestoreBatch.STATUS_OPERATION, Role.ADMIN, _ -> operations.updateMarker((_, _) -> {})),
+                new AdminOperation(
+                        RestoreBatch.BEGIN_OPERATION, Role.ADMIN, body -> operations.beginRestore(decodeDigest(body))),
+                new AdminOperation(
+                        RestoreBatch.LOAD_OPERATION,
+                        Role.ADMIN,
+                        body -> operations.applyBatch(AdminOperation.decodeRequest(RestoreBatch.CODEC, body))),
+                new AdminOperation(
+                        RestoreBatch.END_OPERATION, Role.ADMIN, body -> operations.endRestore(decodeDigest(body))));
     }
 
     /** The client has found the cluster empty, so an earlier marker protects nothing. */
@@ -56,19 +62,23 @@ public final class RestoreOperations {
 
     private CompletableFuture<byte[]> applyBatch(RestoreBatch batch) {
         RowGroups rows = RowGroups.of(batch.rows());
-        return LoadOperation.runWrite(transactions, transaction -> new RestoreMarker(transaction).readDigest()
-                .thenCompose(storedDigest -> {
-                    checkDigest(storedDigest, batch.backupDigest());
-transaction.keepDuplicates();
-                    return new RowWriter(transaction).restoreRows(rows, batch.isResumed());
-                })
-                .thenApply(_ -> LoadResult.CODEC.toBytes(LoadResult.EMPTY)));
+        return LoadOperation.runWrite(
+                transactions,
+                transaction -> new RestoreMarker(transaction)
+                        .readDigest()
+                        .thenCompose(storedDigest -> {
+                            checkDigest(storedDigest, batch.backupDigest());
+                            transaction.keepDuplicates();
+                            return new RowWriter(transaction).restoreRows(rows, batch.isResumed());
+                        })
+                        .thenApply(_ -> LoadResult.CODEC.toBytes(LoadResult.EMPTY)));
     }
 
     private static void checkDigest(String storedDigest, String digest) {
         if (storedDigest.isEmpty() || !storedDigest.equals(digest)) {
             throw StratagraphException.invalidRequest(
-                    "The cluster has no unfinished restore of backupDigest=%s; another command has finished or replaced it".formatted(digest));
+                    "The cluster has no unfinished restore of backupDigest=%s; another command has finished or replaced it"
+                            .formatted(digest));
         }
     }
 

@@ -1,21 +1,21 @@
 package io.stratagraph.front.load;
 
-import io.stratagraph.model.StratagraphException;
-import java.util.function.Consumer;
-import io.stratagraph.protocol.load.LoadResult;
-import java.util.TreeMap;
 import io.stratagraph.front.transaction.GraphTransaction;
 import io.stratagraph.model.ElementId;
+import io.stratagraph.model.StratagraphException;
 import io.stratagraph.model.graph.EdgeRecord;
 import io.stratagraph.model.graph.ReadCondition;
 import io.stratagraph.model.graph.VertexRecord;
 import io.stratagraph.model.query.VertexQuery;
 import io.stratagraph.protocol.load.LoadBatch;
+import io.stratagraph.protocol.load.LoadResult;
 import io.stratagraph.protocol.load.LoadRow;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -26,8 +26,10 @@ record RowWriter(GraphTransaction transaction) {
         if (!rows.wholeVertices().isEmpty()) {
             throw StratagraphException.invalidRequest("Only a restore batch can have whole vertices");
         }
-        return writeVertices(rows.vertices(), merger).thenCompose(result -> writeSuppliedEdges(rows.suppliedEdges(), merger)
-                .thenCompose(_ -> writeGeneratedEdges(rows.generatedEdges())).thenApply(_ -> result));
+        return writeVertices(rows.vertices(), merger)
+                .thenCompose(result -> writeSuppliedEdges(rows.suppliedEdges(), merger)
+                        .thenCompose(_ -> writeGeneratedEdges(rows.generatedEdges()))
+                        .thenApply(_ -> result));
     }
 
     /** Creates the absent elements of a backup, and fails if one of the others differs from the backup's. */
@@ -37,7 +39,8 @@ record RowWriter(GraphTransaction transaction) {
         }
         return restoreVertices(rows.wholeVertices())
                 .thenCompose(_ -> restoreEdges(rows.suppliedEdges()))
-                .thenCompose(_ -> isResumed ? restoreEdges(rows.generatedEdges()) : writeGeneratedEdges(rows.generatedEdges()));
+                .thenCompose(_ ->
+                        isResumed ? restoreEdges(rows.generatedEdges()) : writeGeneratedEdges(rows.generatedEdges()));
     }
 
     private CompletableFuture<LoadResult> writeVertices(List<LoadRow.VertexRow> rows, RowMerger merger) {
@@ -49,7 +52,7 @@ record RowWriter(GraphTransaction transaction) {
                 .getPrefetchReader()
                 .readVertices(ids, VertexQuery.WHOLE)
                 .thenApply(storedVertices -> {
- Map<String, Long> multiValuedCounts = new TreeMap<>();
+                    Map<String, Long> multiValuedCounts = new TreeMap<>();
                     Map<ElementId, VertexRecord> merged = LinkedHashMap.newLinkedHashMap(rows.size());
                     for (int index = 0; index < rows.size(); index++) {
                         VertexRecord current = merged.getOrDefault(ids.get(index), storedVertices.get(index));
@@ -62,11 +65,14 @@ record RowWriter(GraphTransaction transaction) {
                             countMultiValuedKeys(storedVertices.get(index), vertex, multiValuedCounts);
                         }
                     }
-                    return new LoadResult(multiValuedCounts.entrySet().stream().map(count -> new LoadResult.MultiValuedCount(count.getKey(), count.getValue())).toList());
+                    return new LoadResult(multiValuedCounts.entrySet().stream()
+                            .map(count -> new LoadResult.MultiValuedCount(count.getKey(), count.getValue()))
+                            .toList());
                 });
     }
 
-    private static void countMultiValuedKeys(@Nullable VertexRecord stored, VertexRecord vertex, Map<String, Long> counts) {
+    private static void countMultiValuedKeys(
+            @Nullable VertexRecord stored, VertexRecord vertex, Map<String, Long> counts) {
         vertex.properties().forEach((key, values) -> {
             if (values.size() > 1 && (stored == null || stored.getValues(key).size() <= 1)) {
                 counts.merge(key, 1L, Long::sum);
@@ -76,23 +82,31 @@ record RowWriter(GraphTransaction transaction) {
 
     private CompletableFuture<Void> restoreVertices(List<VertexRecord> vertices) {
         List<ElementId> ids = vertices.stream().map(VertexRecord::id).toList();
-        return transaction.getPrefetchReader().readVertices(ids, VertexQuery.WHOLE)
-                .thenAccept(stored -> restoreElements("vertex", ids, vertices, stored, vertex -> writeVertex(null, vertex)));
+        return transaction
+                .getPrefetchReader()
+                .readVertices(ids, VertexQuery.WHOLE)
+                .thenAccept(stored ->
+                        restoreElements("vertex", ids, vertices, stored, vertex -> writeVertex(null, vertex)));
     }
 
     private CompletableFuture<Void> restoreEdges(List<EdgeRecord> edges) {
         List<Object> ids = getClientIds(edges);
-        return transaction.getReader().readEdgesById(ids).thenAccept(stored -> restoreElements("edge", ids, edges, stored, transaction::addEdge));
+        return transaction
+                .getReader()
+                .readEdgesById(ids)
+                .thenAccept(stored -> restoreElements("edge", ids, edges, stored, transaction::addEdge));
     }
 
-    private static <T> void restoreElements(String kind, List<?> ids, List<T> elements, List<@Nullable T> storedElements, Consumer<T> adder) {
+    private static <T> void restoreElements(
+            String kind, List<?> ids, List<T> elements, List<@Nullable T> storedElements, Consumer<T> adder) {
         for (int index = 0; index < elements.size(); index++) {
             T stored = storedElements.get(index);
             if (stored == null) {
                 adder.accept(elements.get(index));
             } else if (!stored.equals(elements.get(index))) {
                 throw StratagraphException.constraintViolation(
-                        "A client has written the %s with id=%s since the restore began; drop it and resume, or restore into an empty cluster".formatted(kind, ids.get(index)));
+                        "A client has written the %s with id=%s since the restore began; drop it and resume, or restore into an empty cluster"
+                                .formatted(kind, ids.get(index)));
             }
         }
     }

@@ -1,9 +1,9 @@
 package io.stratagraph.front.server;
 
+import io.stratagraph.front.server.access.Role;
 import io.stratagraph.model.StratagraphException;
 import io.stratagraph.model.codec.Codec;
 import io.stratagraph.model.codec.MalformedDataException;
-import io.stratagraph.front.server.access.Role;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 

@@ -155,11 +155,14 @@ final class HttpHandler extends ChannelInboundHandlerAdapter {
                 sendFailure(ClientError.invalidHttpRequest(HttpResponseStatus.NOT_FOUND, "unknown operation " + name));
             } else if (!role.includes(operation.requiredRole())) {
                 sendFailure(ClientError.missingRole(role, operation.requiredRole()));
-            } else if (clusterId != null && !clusterId.equals(connection.getLane().clusterId().get().toString())) {
+            } else if (clusterId != null
+                    && !clusterId.equals(connection.getLane().clusterId().get().toString())) {
                 sendFailure(ClientError.invalidHttpRequest(
                         HttpResponseStatus.MISDIRECTED_REQUEST,
                         "the request is for clusterId=%s, but this front server belongs to clusterId=%s"
-                                .formatted(clusterId, connection.getLane().clusterId().get())));
+                                .formatted(
+                                        clusterId,
+                                        connection.getLane().clusterId().get())));
             } else {
                 ByteBuf body = request.content();
                 operation.handler().apply(ByteBufUtil.getBytes(body)).whenComplete((result, failure) -> {

@@ -1,9 +1,9 @@
 package io.stratagraph.front.server;
 
 import io.stratagraph.model.ClusterId;
-import java.util.function.Supplier;
 import io.stratagraph.runtime.net.NettyLoop;
 import java.util.Map;
+import java.util.function.Supplier;
 
 /**
  * What serves the connections of one thread.
@@ -11,4 +11,8 @@ import java.util.Map;
  * @param adminOperations by name
  * @param clusterId throws {@code RETRYABLE} until the server has joined a cluster
  */
-public record ServerLane(NettyLoop loop, RequestDispatcher dispatcher, Map<String, AdminOperation> adminOperations, Supplier<ClusterId> clusterId) {}
+public record ServerLane(
+        NettyLoop loop,
+        RequestDispatcher dispatcher,
+        Map<String, AdminOperation> adminOperations,
+        Supplier<ClusterId> clusterId) {}

@@ -14,7 +14,9 @@ public record RestoreMarker(GraphTransaction transaction) {
 
     /** Returns the empty string if no restore is unfinished. The commit validates the read. */
     public CompletableFuture<String> readDigest() {
-        return transaction.getWriteState().readClaims(List.of(KEY))
+        return transaction
+                .getWriteState()
+                .readClaims(List.of(KEY))
                 .thenApply(values -> values.getFirst().length == 0 ? "" : CODEC.fromBytes(values.getFirst()));
     }
 

@@ -26,5 +26,6 @@ public record RestoreBatch(String backupDigest, boolean isResumed, List<LoadRow>
     /** Takes a digest. */
     public static final String END_OPERATION = "restore/end";
 
-    public static final Codec<RestoreBatch> CODEC = Codecs.forType(RestoreBatch.class).withFormatVersion("body", 1);
+    public static final Codec<RestoreBatch> CODEC =
+            Codecs.forType(RestoreBatch.class).withFormatVersion("body", 1);
 }

@@ -1,9 +1,7 @@
 package io.stratagraph.protocol.load;
 
-import io.stratagraph.model.StratagraphException;
 import io.stratagraph.model.codec.Codec;
 import io.stratagraph.model.codec.Codecs;
-import io.stratagraph.model.codec.MalformedDataException;
 import java.util.List;
 
 /**

@@ -1,9 +1,7 @@
 package io.stratagraph.verification.cluster;
 
-import java.util.stream.Stream;
 import com.sun.net.httpserver.HttpServer;
 import io.stratagraph.cli.AdminClient;
-import io.stratagraph.model.StratagraphException;
 import io.stratagraph.runtime.NodeAddress;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -13,20 +11,27 @@ import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.util.function.BiFunction;
+import java.util.stream.Stream;
 
 /** Runs a command through a loopback proxy that can withhold its requests or change their responses. */
 final class AdminProxy {
     private AdminProxy() {}
 
     /** Requests for {@code withheldOperation} fail. {@code responseEditor} takes the path and body of each other one. */
-    static TestCluster.CommandResult runCommand(NodeAddress target, String withheldOperation, BiFunction<String, byte[], byte[]> responseEditor, String... arguments) throws IOException {
+    static TestCluster.CommandResult runCommand(
+            NodeAddress target,
+            String withheldOperation,
+            BiFunction<String, byte[], byte[]> responseEditor,
+            String... arguments)
+            throws IOException {
         HttpServer server = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
         try (HttpClient http = AdminClient.createHttpBuilder().build()) {
             server.createContext("/", exchange -> {
                 try (exchange) {
                     String path = exchange.getRequestURI().getPath();
                     HttpRequest.Builder request = HttpRequest.newBuilder(URI.create("http://" + target + path))
-                            .POST(HttpRequest.BodyPublishers.ofByteArray(exchange.getRequestBody().readAllBytes()));
+                            .POST(HttpRequest.BodyPublishers.ofByteArray(
+                                    exchange.getRequestBody().readAllBytes()));
                     if (path.equals("/admin/" + withheldOperation)) {
                         exchange.sendResponseHeaders(500, -1);
                         return;
@@ -36,7 +41,9 @@ final class AdminProxy {
                             request.header(name, values.getFirst());
                         }
                     });
-                    HttpResponse<byte[]> response = http.sendAsync(request.build(), HttpResponse.BodyHandlers.ofByteArray()).join();
+                    HttpResponse<byte[]> response = http.sendAsync(
+                                    request.build(), HttpResponse.BodyHandlers.ofByteArray())
+                            .join();
                     exchange.sendResponseHeaders(response.statusCode(), 0);
                     exchange.getResponseBody().write(responseEditor.apply(path, response.body()));
                 }

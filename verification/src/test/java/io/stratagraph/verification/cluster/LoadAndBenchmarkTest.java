@@ -141,16 +141,22 @@ class LoadAndBenchmarkTest {
 
     @Test
     void reportsMultiValuedPropertiesAndPreventsThemOnRequest() throws IOException {
-        String file = Files.writeString(directory.resolve("status.csv"), "~id,status\ncard1,active\ncard2,active\n").toString();
+        String file = Files.writeString(directory.resolve("status.csv"), "~id,status\ncard1,active\ncard2,active\n")
+                .toString();
         assertThat(cluster.runSuccessfully("load", file)).doesNotContain("multi-valued");
         g.V("card1").property("status", "blocked").iterate();
 
-        assertThat(cluster.runCommand("load", "--default-cardinality=single", file).errorOutput())
+        assertThat(cluster.runCommand("load", "--default-cardinality=single", file)
+                        .errorOutput())
                 .contains("status.csv:2: ", "already has another value");
         assertThat(g.V("card1").values("status").toList()).containsExactly("blocked");
 
         assertThat(cluster.runSuccessfully("load", file)).contains("1 property multi-valued: {status=1}");
-        assertThat(Json.MAPPER.readTree(cluster.runSuccessfully("load", "--json", file)).get("multi_valued_property_count").asInt()).isZero();
+        assertThat(Json.MAPPER
+                        .readTree(cluster.runSuccessfully("load", "--json", file))
+                        .get("multi_valued_property_count")
+                        .asInt())
+                .isZero();
 
         cluster.runSuccessfully("load", "--default-cardinality=single", "--update-single", file);
         assertThat(g.V("card1").values("status").toList()).containsExactly("active");

@@ -43,14 +43,17 @@ class LoadAndRestoreTargetTest {
         source = startSmallCluster("source");
         target = startSmallCluster("target");
         source.applySchema("edge_order: [{label: paid, property: n}]");
-        source.runSuccessfully("query", "g.addV().property(id, 'a').addV().property(id, 'b').iterate();"
-                + " g.inject(1, 2, 3, 4, 5).as('n').V('a').addE('paid').to(V('b')).property('n', select('n'))");
+        source.runSuccessfully(
+                "query",
+                "g.addV().property(id, 'a').addV().property(id, 'b').iterate();"
+                        + " g.inject(1, 2, 3, 4, 5).as('n').V('a').addE('paid').to(V('b')).property('n', select('n'))");
         backup = directory.resolve("backup").toString();
         source.runSuccessfully("backup", "create", backup);
     }
 
     private static TestCluster startSmallCluster(String name) throws Exception {
-        return TestCluster.start(directory.resolve(name), ClusterLayout.createSmall(1, 1, 1, 1, TestCluster.findFreeBasePort()));
+        return TestCluster.start(
+                directory.resolve(name), ClusterLayout.createSmall(1, 1, 1, 1, TestCluster.findFreeBasePort()));
     }
 
     @AfterAll
@@ -66,11 +69,16 @@ class LoadAndRestoreTargetTest {
 
     @Test
     void loadSkipsAnAdvertisedAddressOfAnotherCluster() throws IOException {
-        Path file = Files.writeString(directory.resolve("vertices.csv"),
+        Path file = Files.writeString(
+                directory.resolve("vertices.csv"),
                 IntStream.range(0, 500).mapToObj(Integer::toString).collect(Collectors.joining("\n", "~id\n", "")));
-        CommandResult result = AdminProxy.runCommand(target.getEndpoint(0), "",
+        CommandResult result = AdminProxy.runCommand(
+                target.getEndpoint(0),
+                "",
                 (path, body) -> path.equals("/admin/status") ? advertiseSourceAddress(body) : body,
-                "load", "--batch-rows=10", file.toString());
+                "load",
+                "--batch-rows=10",
+                file.toString());
 
         assertThat(result.exitStatus()).isZero();
         assertThat(result.errorOutput()).contains("Skipping", getClusterId(source), getClusterId(target));
@@ -79,13 +87,17 @@ class LoadAndRestoreTargetTest {
     }
 
     private static byte[] advertiseSourceAddress(byte[] status) {
-        return new String(status, UTF_8).replace(target.getEndpoint(0).toString(), source.getEndpoint(0).toString()).getBytes(UTF_8);
+        return new String(status, UTF_8)
+                .replace(target.getEndpoint(0).toString(), source.getEndpoint(0).toString())
+                .getBytes(UTF_8);
     }
 
     @Test
     void refusesEveryRequestForAnotherCluster() {
-        AdminClient client = new AdminClient(target.getEndpoint(0)).bindToCluster().withEndpoint(source.getEndpoint(0));
-        for (String operation : List.of(LoadBatch.OPERATION, RestoreBatch.LOAD_OPERATION, BackupMethods.READ_OPERATION)) {
+        AdminClient client =
+                new AdminClient(target.getEndpoint(0)).bindToCluster().withEndpoint(source.getEndpoint(0));
+        for (String operation :
+                List.of(LoadBatch.OPERATION, RestoreBatch.LOAD_OPERATION, BackupMethods.READ_OPERATION)) {
             assertThatThrownBy(() -> client.call(operation, new byte[0]))
                     .isInstanceOf(CommandException.class)
                     .hasMessageContainingAll(getClusterId(source), getClusterId(target));
@@ -97,7 +109,9 @@ class LoadAndRestoreTargetTest {
         target.applySchema("indexes: [{label: account, property: email, type: string, unique: true}]");
         target.runSuccessfully("query", "g.addV().property(id, 'a')");
         assertResumeIsRefused(backup, "has no unfinished restore");
-        assertThat(target.runCommand("backup", "restore", backup).errorOutput()).contains("is not empty").doesNotContain("--resume");
+        assertThat(target.runCommand("backup", "restore", backup).errorOutput())
+                .contains("is not empty")
+                .doesNotContain("--resume");
         assertThat(target.runSuccessfully("schema", "show")).contains("email");
         assertThat(target.connect(0).E().count().next()).isZero();
     }
@@ -106,7 +120,8 @@ class LoadAndRestoreTargetTest {
     void resumesOnlyTheSameBackupAndOnlyUntilItIsRestored() throws IOException {
         interruptRestore(RELEASE_BACKUP);
         assertResumeIsRefused(backup, "another backup");
-        assertThat(target.runCommand("backup", "restore", RELEASE_BACKUP).errorOutput()).contains("add --resume");
+        assertThat(target.runCommand("backup", "restore", RELEASE_BACKUP).errorOutput())
+                .contains("add --resume");
         target.runSuccessfully("backup", "restore", "--resume", RELEASE_BACKUP);
         assertResumeIsRefused(RELEASE_BACKUP, "has no unfinished restore");
     }
@@ -121,7 +136,8 @@ class LoadAndRestoreTargetTest {
     @Test
     void resumeRefusesElementsThatAClientChangedOrAdded() throws IOException {
         interruptRestore(backup);
-        target.runSuccessfully("query", "g.E().has('n', within(1, 5)).drop().iterate(); g.E().has('n', 3).property('n', 9)");
+        target.runSuccessfully(
+                "query", "g.E().has('n', within(1, 5)).drop().iterate(); g.E().has('n', 3).property('n', 9)");
         assertResumeIsRefused(backup, "has written the edge");
         target.runSuccessfully("query", "g.V('b').property('x', 1)");
         assertResumeIsRefused(backup, "has written the vertex with id=b");
@@ -132,13 +148,22 @@ class LoadAndRestoreTargetTest {
     }
 
     private static void interruptRestore(String path) throws IOException {
-        CommandResult result = AdminProxy.runCommand(target.getEndpoint(0), RestoreBatch.END_OPERATION, (_, body) -> body, "backup", "restore", "--allow-drop", path);
+        CommandResult result = AdminProxy.runCommand(
+                target.getEndpoint(0),
+                RestoreBatch.END_OPERATION,
+                (_, body) -> body,
+                "backup",
+                "restore",
+                "--allow-drop",
+                path);
         assertThat(result.errorOutput()).contains("status=500");
     }
 
     private static void assertResumeIsExact() {
         target.runSuccessfully("backup", "restore", "--resume", backup);
-        assertThat(target.runSuccessfully("query", EDGE_QUERY)).hasLineCount(5).isEqualTo(source.runSuccessfully("query", EDGE_QUERY));
+        assertThat(target.runSuccessfully("query", EDGE_QUERY))
+                .hasLineCount(5)
+                .isEqualTo(source.runSuccessfully("query", EDGE_QUERY));
     }
 
     private static void assertResumeIsRefused(String path, String expectedReason) {
@@ -148,6 +173,7 @@ class LoadAndRestoreTargetTest {
     }
 
     private static String getClusterId(TestCluster cluster) {
-        return new String(new AdminClient(cluster.getEndpoint(0)).call(AdminOperation.CLUSTER_ID_OPERATION, new byte[0]), UTF_8);
+        return new String(
+                new AdminClient(cluster.getEndpoint(0)).call(AdminOperation.CLUSTER_ID_OPERATION, new byte[0]), UTF_8);
     }
 }
