@@ -33,6 +33,7 @@ import picocli.CommandLine.Command;
             UserCommand.class,
             SchemaCommand.class,
             IndexCommand.class,
+            GraphCommand.class,
             BackupCommand.class,
         })
 public final class Main {

@@ -66,6 +66,7 @@ public final class IndexNode implements AutoCloseable {
     }
 
     public void start() {
+        StoreMigration.migrateFormat1(store);
         byte[] expectedFormat = {StoreKeys.FORMAT_VERSION};
         byte[] format = store.get(StoreKeys.getFormatKey());
         if (format == null) {
@@ -131,19 +132,25 @@ public final class IndexNode implements AutoCloseable {
     private ShardReplica getReplica(int shardId) {
         ShardReplica replica = replicas.get(shardId);
         if (replica == null) {
+            // A timestamp brings the current map.
+            view.getTimestamp();
             throw StratagraphException.retryable("the node has no replica of shard=" + shardId);
         }
         return replica;
     }
 
+    /** A replica is closed when its recovery epoch ends, and opened from its stored state when the next one serves. */
     private void applyMap(ClusterMap map) {
         if (closed) {
             return;
         }
         for (ShardPlacement shard : map.shards()) {
-            boolean assigned = shard.replicas().contains(view.getConfig().name());
+            boolean assigned = map.recovery().isServing()
+                    && shard.replicas().contains(view.getConfig().name());
             ShardReplica replica = replicas.get(shard.id());
-            if (replica != null && assigned) {
+            if (replica != null
+                    && assigned
+                    && replica.getEpoch() == map.recovery().epoch()) {
                 replica.applySchema();
             } else if (replica != null) {
                 closeReplica(shard.id(), replica);
@@ -154,7 +161,7 @@ public final class IndexNode implements AutoCloseable {
             }
         }
         for (int shardId : listStoredShardIds()) {
-            if (!replicas.containsKey(shardId) && !closingShardIds.contains(shardId)) {
+            if (map.recovery().isServing() && !replicas.containsKey(shardId) && !closingShardIds.contains(shardId)) {
                 ShardStore.deleteShard(store, shardId);
             }
         }

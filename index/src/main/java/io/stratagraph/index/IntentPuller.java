@@ -55,7 +55,7 @@ final class IntentPuller {
         /** Called after each response. */
         void onProgress();
 
-        /** The records after the applied position of {@code follower} are gone. */
+        /** The log does not continue from the applied position of {@code follower}. */
         void onTrimmed(PartitionFollower follower, long logEnd);
     }
 
@@ -83,6 +83,10 @@ final class IntentPuller {
     private final Listener listener;
     private final IndexMetrics metrics;
     private final List<Source> sources;
+    private final long epoch;
+
+    /** Above the id of every index that the store had when the replica opened. */
+    private final int nextIndexId;
 
     private long requiredTimestamp;
     private int searchCountSinceRound;
@@ -107,6 +111,11 @@ final class IntentPuller {
         this.store = store;
         this.listener = listener;
         this.metrics = metrics;
+        this.epoch = view.getMap().recovery().epoch();
+        this.nextIndexId = store.getIndexes().stream()
+                .mapToInt(index -> index.getId() + 1)
+                .max()
+                .orElse(0);
         this.sources = followers.stream().map(Source::new).toList();
         this.nextRoundNanos = loop.getNanos();
     }
@@ -202,13 +211,17 @@ final class IntentPuller {
             int partitionId = follower.getPartitionId();
             long position = follower.getAppliedPosition();
             partitions.add(new PullRequest.Partition(
-                    partitionId, position, Math.min(position, store.getDurablePosition(partitionId))));
+                    partitionId,
+                    follower.getEpoch(),
+                    position,
+                    Math.min(position, store.getDurablePosition(partitionId))));
             readTimestamp = follower.needsBarrier(requiredTimestamp) ? requiredTimestamp : readTimestamp;
             timeoutCount = Math.max(timeoutCount, source.timeoutCount);
             source.inFlight = true;
             source.pollDue = false;
         }
-        PullRequest request = new PullRequest(view.getConfig().name(), readTimestamp, MAX_RECORD_COUNT, partitions);
+        PullRequest request = new PullRequest(
+                view.getConfig().name(), epoch, readTimestamp, MAX_RECORD_COUNT, nextIndexId, partitions);
         long timeoutNanos = FIRST_TIMEOUT_NANOS + timeoutCount * TIMEOUT_INCREMENT_NANOS;
         metrics.pulls().increment();
         runtime.getRpc()
@@ -259,6 +272,7 @@ final class IntentPuller {
 
     private void applyIntents(
             Source source, String nodeName, long readTimestamp, long requestedPosition, PullResponse.Intents intents) {
+        source.follower.setEpoch(epoch);
         recordsSincePoll |= !intents.records().isEmpty();
         source.follower.deliver(requestedPosition + 1, intents.records());
         // A newer schema may have dropped an index that the replica still serves, and whose writes the pull omits.

@@ -37,19 +37,31 @@ final class PartitionFollower {
     private int earlyRecordCount;
     private long appliedPosition;
     private long knownLogEnd;
+
+    /** The last recovery epoch in which the partition accepted {@code appliedPosition}. */
+    private long epoch;
     /** {@code passedBarrier.logEnd <= appliedPosition}. */
     private Barrier passedBarrier = Barrier.NONE;
 
     private @Nullable Barrier awaitedBarrier;
 
-    PartitionFollower(int partitionId, long appliedPosition, Applier applier) {
+    PartitionFollower(int partitionId, Checkpoint.Position position, Applier applier) {
         this.partitionId = partitionId;
-        this.appliedPosition = appliedPosition;
+        this.epoch = position.epoch();
+        this.appliedPosition = position.value();
         this.applier = applier;
     }
 
     int getPartitionId() {
         return partitionId;
+    }
+
+    long getEpoch() {
+        return epoch;
+    }
+
+    void setEpoch(long newEpoch) {
+        epoch = newEpoch;
     }
 
     long getAppliedPosition() {

@@ -30,6 +30,9 @@ import org.slf4j.LoggerFactory;
  * <p>Freshness: it answers at snapshot {@code r} only when every partition's follower is fresh at {@code r} or later.
  * A posting that was live at {@code r} is then live, retired after {@code r} or pending, and the answer includes all
  * three kinds. The front server removes the others by reading storage at {@code r}.
+ *
+ * <p>An instance serves one recovery epoch. Its first pull from each partition shows whether the stored postings rest on
+ * records that the partition has lost, and until then it is not fresh.
  */
 final class ShardReplica implements IntentPuller.Listener {
     private static final Logger LOG = LoggerFactory.getLogger(ShardReplica.class);
@@ -43,6 +46,7 @@ final class ShardReplica implements IntentPuller.Listener {
     private final NodeRuntime runtime;
     private final ClusterView view;
     private final int shardId;
+    private final long epoch;
     private final IndexMetrics metrics;
     private final Runnable readinessListener;
     private final Map<Integer, PartitionFollower> followers = new TreeMap<>();
@@ -67,14 +71,15 @@ final class ShardReplica implements IntentPuller.Listener {
         this.runtime = runtime;
         this.view = view;
         this.shardId = placement.id();
+        this.epoch = view.getMap().recovery().epoch();
         this.metrics = metrics;
         this.readinessListener = readinessListener;
         this.store = new ShardStore(
-                runtime, keyValueStore, shardId, view.getConfig().cacheBytes(), this::getAppliedPositions);
+                runtime, keyValueStore, shardId, view.getConfig().cacheBytes(), this::getCheckpointPositions);
         for (int partitionId : placement.partitions()) {
             followers.put(
                     partitionId,
-                    new PartitionFollower(partitionId, store.getDurablePosition(partitionId), this::applyRecord));
+                    new PartitionFollower(partitionId, store.getStoredPosition(partitionId, epoch), this::applyRecord));
         }
         this.puller = new IntentPuller(runtime, view, store, followers.values(), this, metrics);
         this.audits = new AuditTable(runtime.getLoop(), store, this::getAppliedPositions);
@@ -83,6 +88,11 @@ final class ShardReplica implements IntentPuller.Listener {
     void start() {
         timers.add(runtime.getLoop().scheduleRepeating(WRITE_BACK_INTERVAL_NANOS, store::writeBack));
         timers.add(runtime.getLoop().scheduleRepeating(FLUSH_CHECK_INTERVAL_NANOS, store::flushIfDue));
+        // A metadata partition that has lost entries may be below the timestamp at which an index was built.
+        view.advancePast(store.getIndexes().stream()
+                .mapToLong(IndexPostings::getCollectionWatermark)
+                .max()
+                .orElse(0));
         puller.poll();
         applySchema();
     }
@@ -112,6 +122,15 @@ final class ShardReplica implements IntentPuller.Listener {
     }
 
     CompletableFuture<SearchResponse> search(SearchRequest request) {
+        if (request.epoch() != epoch) {
+            // A timestamp brings the current map, in case this replica's epoch is the outdated one.
+            view.getTimestamp();
+            if (request.epoch() > epoch) {
+                throw StratagraphException.retryable("the replica is not yet in epoch=" + request.epoch());
+            }
+            return CompletableFuture.completedFuture(
+                    new SearchResponse.SnapshotExpired("it is from before a majority of replicas restarted"));
+        }
         if (findExpiry(request) != null || request.readTimestamp() <= getFreshTimestamp()) {
             return CompletableFuture.completedFuture(readPage(request));
         }
@@ -125,7 +144,7 @@ final class ShardReplica implements IntentPuller.Listener {
     /** Accepts records that a front server forwards or replays, if the shard follows their partition. */
     void push(IntentBatch batch) {
         PartitionFollower follower = followers.get(batch.partitionId());
-        if (follower != null && !store.isBufferFull()) {
+        if (follower != null && batch.epoch() == epoch && follower.getEpoch() == epoch && !store.isBufferFull()) {
             follower.deliver(batch.firstPosition(), batch.records());
             store.writeBackIfDue();
         }
@@ -141,11 +160,12 @@ final class ShardReplica implements IntentPuller.Listener {
     @Override
     public void onTrimmed(PartitionFollower follower, long logEnd) {
         LOG.info(
-                "Rebuilding shard={}: partition={} no longer has the record after position={}",
+                "Rebuilding shard={}: partition={} has trimmed or lost the records at position={}",
                 shardId,
                 follower.getPartitionId(),
                 follower.getAppliedPosition());
         follower.restartAfter(logEnd);
+        follower.setEpoch(epoch);
         discardIndexes();
     }
 
@@ -163,6 +183,10 @@ final class ShardReplica implements IntentPuller.Listener {
             caughtUp = true;
             readinessListener.run();
         }
+    }
+
+    long getEpoch() {
+        return epoch;
     }
 
     AuditTable getAudits() {
@@ -296,6 +320,13 @@ final class ShardReplica implements IntentPuller.Listener {
             timestamp = Math.min(timestamp, follower.getFreshTimestamp());
         }
         return timestamp;
+    }
+
+    private Map<Integer, Checkpoint.Position> getCheckpointPositions() {
+        Map<Integer, Checkpoint.Position> positions = new TreeMap<>();
+        followers.forEach((partitionId, follower) -> positions.put(
+                partitionId, new Checkpoint.Position(follower.getEpoch(), follower.getAppliedPosition())));
+        return positions;
     }
 
     private Map<Integer, Long> getAppliedPositions() {

@@ -39,7 +39,7 @@ final class ShardStore {
     private final NodeRuntime runtime;
     private final KeyValueStore store;
     private final int shardId;
-    private final Supplier<Map<Integer, Long>> positionsSupplier;
+    private final Supplier<Map<Integer, Checkpoint.Position>> positionsSupplier;
     private final long writeBackCount;
     private final long maxRetiredBytes;
     private final Map<Integer, IndexPostings> indexes = new TreeMap<>();
@@ -62,7 +62,7 @@ final class ShardStore {
             KeyValueStore store,
             int shardId,
             long cacheBytes,
-            Supplier<Map<Integer, Long>> positionsSupplier) {
+            Supplier<Map<Integer, Checkpoint.Position>> positionsSupplier) {
         this.runtime = runtime;
         this.store = store;
         this.shardId = shardId;
@@ -125,7 +125,13 @@ final class ShardStore {
 
     /** Returns the position from which a restart would continue at the latest. */
     long getDurablePosition(int partitionId) {
-        return durableCheckpoint.positions().getOrDefault(partitionId, 0L);
+        Checkpoint.Position position = durableCheckpoint.positions().get(partitionId);
+        return position == null ? 0 : position.value();
+    }
+
+    /** Returns the position of the stored postings; that of an empty shard is the start of {@code currentEpoch}. */
+    Checkpoint.Position getStoredPosition(int partitionId, long currentEpoch) {
+        return writtenCheckpoint.positions().getOrDefault(partitionId, new Checkpoint.Position(currentEpoch, 0));
     }
 
     /** Returns true while so many changes wait for the store that no more records should be requested. */
@@ -183,8 +189,8 @@ final class ShardStore {
         return runningWriteBack == null ? CompletableFuture.completedFuture(null) : runningWriteBack;
     }
 
-    private static long sumPositions(Map<Integer, Long> positions) {
-        return positions.values().stream().mapToLong(Long::longValue).sum();
+    private static long sumPositions(Map<Integer, Checkpoint.Position> positions) {
+        return positions.values().stream().mapToLong(Checkpoint.Position::value).sum();
     }
 
     private long countRecentChanges() {

@@ -15,7 +15,7 @@ import java.util.Arrays;
  * </pre>
  */
 final class StoreKeys {
-    static final byte FORMAT_VERSION = 1;
+    static final byte FORMAT_VERSION = 2;
 
     private static final int CHECKPOINT = 1;
     private static final int POSTING = 2;

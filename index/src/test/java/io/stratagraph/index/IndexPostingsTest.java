@@ -93,7 +93,7 @@ class IndexPostingsTest {
             List<byte[]> postings = new ArrayList<>();
             while (!ranges.isEmpty()) {
                 SearchPage page = index.search(
-                        store, new SearchRequest(0, 0, timestamp, ranges, word, descending, pageSize), List.of());
+                        store, new SearchRequest(0, 0, 0, timestamp, ranges, word, descending, pageSize), List.of());
                 postings.addAll(page.postings());
                 ranges = page.cursor() == null ? KeyRanges.EMPTY : ranges.getRemainder(page.cursor(), descending);
             }

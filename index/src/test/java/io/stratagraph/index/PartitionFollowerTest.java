@@ -22,7 +22,8 @@ class PartitionFollowerTest {
 
     private PartitionFollower createFollower() {
         applied.clear();
-        return new PartitionFollower(0, 0, (partitionId, position, record) -> applied.add(record));
+        return new PartitionFollower(
+                0, new Checkpoint.Position(0, 0), (partitionId, position, record) -> applied.add(record));
     }
 
     @Property(seed = "1")

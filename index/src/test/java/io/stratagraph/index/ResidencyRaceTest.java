@@ -105,7 +105,7 @@ class ResidencyRaceTest {
     private void assertSearchIsExact(int firstVertex) {
         KeyRanges ranges = KeyRanges.unionOf(List.of(
                 new KeyRange(IndexKeys.encodeLong(firstVertex), IndexKeys.encodeLong(firstVertex + SEARCH_WIDTH))));
-        SearchRequest request = new SearchRequest(0, 0, Long.MAX_VALUE, ranges, null, false, 2 * SEARCH_WIDTH);
+        SearchRequest request = new SearchRequest(0, 0, 0, Long.MAX_VALUE, ranges, null, false, 2 * SEARCH_WIDTH);
 
         assertThat(index.search(store.getKeyValueStore(), request, List.of())
                         .postings()

@@ -12,8 +12,8 @@ class ShardStoreTest {
     private final Simulation simulation = new Simulation(1);
     private final NodeRuntime runtime = simulation.addNode("index1").start();
     private long position;
-    private final ShardStore store =
-            new ShardStore(runtime, runtime.openStore("index"), 0, 1 << 20, () -> Map.of(0, position));
+    private final ShardStore store = new ShardStore(
+            runtime, runtime.openStore("index"), 0, 1 << 20, () -> Map.of(0, new Checkpoint.Position(0, position)));
 
     @Test
     void flushesAfterManyRecords() {

@@ -2,7 +2,7 @@ package io.stratagraph.model;
 
 import io.stratagraph.model.codec.Codec;
 
-/** Orders writes: by commit timestamp, and by the random transaction id where timestamps tie. */
+/** Orders writes: by commit timestamp, and by the transaction id where timestamps tie. */
 public record Version(long commitTimestamp, long transactionId) implements Comparable<Version> {
     public static final Version ZERO = new Version(0, 0);
 

@@ -7,25 +7,18 @@ import io.stratagraph.model.schema.Schema;
 import io.stratagraph.model.schema.SchemaSpec;
 import io.stratagraph.protocol.backup.BackupMethods;
 import io.stratagraph.protocol.backup.BackupMethods.PageRequest;
-import io.stratagraph.protocol.backup.BackupMethods.PinRequest;
-import io.stratagraph.protocol.backup.BackupMethods.PinResponse;
 import io.stratagraph.protocol.backup.BackupMethods.Session;
-import io.stratagraph.protocol.cluster.ClusterMap;
+import io.stratagraph.protocol.backup.PinnedSnapshot;
 import io.stratagraph.protocol.cluster.ClusterView;
 import io.stratagraph.protocol.cluster.NodeInfo;
 import io.stratagraph.protocol.cluster.NodeRole;
-import io.stratagraph.runtime.Futures;
 import io.stratagraph.runtime.NodeRuntime;
-import io.stratagraph.runtime.RpcException;
 import java.util.List;
-import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 
 /** The operator commands of {@link BackupMethods}. The client holds the session, so any front server can serve each. */
 public final class BackupOperations {
-    private static final long PIN_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(10);
-    private static final long FIRST_PIN_ATTEMPT_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(3);
     private static final long PAGE_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(30);
 
     private final NodeRuntime runtime;
@@ -42,7 +35,7 @@ public final class BackupOperations {
                 new AdminOperation(
                         BackupMethods.BEGIN_OPERATION,
                         Role.ADMIN,
-                        _ -> view.getTimestamp()
+                        _ -> view.getSnapshotTimestamp()
                                 .thenCompose(operations::pinAllPartitions)
                                 .thenApply(BackupMethods.SESSION_CODEC::toBytes)),
                 new AdminOperation(
@@ -51,37 +44,19 @@ public final class BackupOperations {
                         body -> operations.readPage(
                                 AdminOperation.decodeRequest(BackupMethods.READ_PAGE.requestCodec(), body))),
                 new AdminOperation(BackupMethods.END_OPERATION, Role.ADMIN, body -> {
-                    operations.unpinSnapshots(AdminOperation.decodeRequest(BackupMethods.SESSION_CODEC, body)
-                            .backupId());
+                    PinnedSnapshot.unpinAllPartitions(
+                            runtime,
+                            view,
+                            AdminOperation.decodeRequest(BackupMethods.SESSION_CODEC, body)
+                                    .backupId());
                     return CompletableFuture.completedFuture(new byte[0]);
                 }));
     }
 
     private CompletableFuture<Session> pinAllPartitions(long timestamp) {
-        ClusterMap map = view.getMap();
-        if (!map.isPlaced()) {
-            throw StratagraphException.retryable("The cluster has no partitions yet");
-        }
-        long backupId = runtime.getLoop().getRandom().nextLong();
-        long deadlineNanos = runtime.getLoop().getNanos() + PIN_TIMEOUT_NANOS;
-        List<CompletableFuture<String>> nodeNames = map.partitions().stream()
-                .map(placement -> view.getRouter()
-                        .callLeader(
-                                placement.id(),
-                                BackupMethods.PIN,
-                                new PinRequest(backupId, placement.id(), timestamp),
-                                deadlineNanos,
-                                FIRST_PIN_ATTEMPT_TIMEOUT_NANOS,
-                                PinResponse::toRedirect)
-                        .thenApply(response -> Objects.requireNonNull(response.nodeName())))
-                .toList();
-        return Futures.collectAll(nodeNames)
-                .thenApply(names -> new Session(backupId, timestamp, getReadySchema(map.schema(), timestamp), names))
-                .whenComplete((_, error) -> {
-                    if (error != null) {
-                        unpinSnapshots(backupId);
-                    }
-                });
+        SchemaSpec schema = getReadySchema(view.getMap().schema(), timestamp);
+        return PinnedSnapshot.pinAllPartitions(runtime, view, timestamp)
+                .thenApply(pinned -> new Session(pinned.id(), timestamp, schema, pinned.nodeNames()));
     }
 
     /** The data may still violate an index that is being built. */
@@ -102,17 +77,6 @@ public final class BackupOperations {
         return runtime.getRpc()
                 .call(node.address(), BackupMethods.READ_PAGE, request, PAGE_TIMEOUT_NANOS)
                 .thenApply(BackupMethods.READ_PAGE.responseCodec()::toBytes)
-                .exceptionallyCompose(error -> CompletableFuture.failedFuture(
-                        Futures.unwrap(error) instanceof RpcException failure
-                                ? StratagraphException.retryable("Node=%s, which has the snapshot, did not answer: %s"
-                                        .formatted(node.name(), failure.getMessage()))
-                                : error));
-    }
-
-    /** Tells every storage node, because a pin whose response was lost is on a node that the session does not name. */
-    private void unpinSnapshots(long backupId) {
-        for (NodeInfo node : view.getMap().getNodes(NodeRole.STORAGE)) {
-            runtime.getRpc().send(node.address(), BackupMethods.UNPIN, backupId);
-        }
+                .exceptionallyCompose(error -> PinnedSnapshot.convertFailure(node.name(), error));
     }
 }

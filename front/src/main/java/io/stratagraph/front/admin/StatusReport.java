@@ -68,6 +68,9 @@ record StatusReport(
             attention.add(
                     "The cluster has no partitions yet. Start all storage and index nodes that --storage and --index count.");
         }
+        if (map.isPlaced() && !map.recovery().isServing()) {
+            attention.add(map.recovery().describePhase());
+        }
         List<Partition> partitions = map.partitions().stream()
                 .map(placement -> describePartition(placement, liveStatuses))
                 .toList();

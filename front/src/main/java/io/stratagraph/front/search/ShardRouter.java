@@ -66,6 +66,10 @@ final class ShardRouter {
         this.view = view;
     }
 
+    long getEpoch(long timestamp) {
+        return view.getEpoch(timestamp);
+    }
+
     int getShardCount() {
         return view.getMap().shards().size();
     }

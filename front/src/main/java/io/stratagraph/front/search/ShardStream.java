@@ -30,7 +30,14 @@ final class ShardStream {
     /** Appends the next page to the buffer. The page may be empty although more follow. */
     CompletableFuture<Void> fetchPage(int maxPostingCount) {
         SearchRequest request = new SearchRequest(
-                shardId, scan.index().id(), timestamp, remainingRanges, scan.fuzzyWord(), descending, maxPostingCount);
+                shardId,
+                scan.index().id(),
+                router.getEpoch(timestamp),
+                timestamp,
+                remainingRanges,
+                scan.fuzzyWord(),
+                descending,
+                maxPostingCount);
         return router.search(request).thenAccept(page -> {
             buffer.addAll(page.postings());
             byte[] cursor = page.cursor();

@@ -143,12 +143,16 @@ final class FrontierRead<K, V extends @Nullable Object> extends CompletableFutur
             }
         }
 
-        ReadRequest toRequest() {
+        long getTimestamp() {
+            return timestamp;
+        }
+
+        ReadRequest toRequest(long epoch) {
             List<K> partitionKeys = new ArrayList<>(getKeyCount());
             for (int index = start; index < end; index++) {
                 partitionKeys.add(keys.get((int) routes[index]));
             }
-            return new ReadRequest(getPartition(), timestamp, operation.withKeys(partitionKeys));
+            return new ReadRequest(getPartition(), epoch, timestamp, operation.withKeys(partitionKeys));
         }
 
         FrontierRead<K, V> getRead() {

@@ -1,6 +1,7 @@
 package io.stratagraph.front.transaction;
 
 import io.stratagraph.model.codec.ByteWriter;
+import io.stratagraph.protocol.cluster.ClusterView;
 import io.stratagraph.protocol.cluster.PartitionRouter;
 import io.stratagraph.protocol.cluster.PartitionRouter.Redirect;
 import io.stratagraph.protocol.storage.ReadBatch;
@@ -38,6 +39,7 @@ final class ReadBatcher {
         ByteWriter writer = new ByteWriter();
         List<FrontierRead<?, ?>.Part> parts = new ArrayList<>();
         int keyCount;
+        long epoch;
         long earliestDeadlineNanos;
 
         Batch(int partition) {
@@ -47,16 +49,18 @@ final class ReadBatcher {
 
     private final EventLoop loop;
     private final Rpc rpc;
+    private final ClusterView view;
     private final PartitionRouter router;
     private final List<Batch> batches = new ArrayList<>();
     private final Runnable flushTask = this::sendAll;
     private boolean isFlushScheduled;
     private long slowBatchCount;
 
-    ReadBatcher(NodeRuntime runtime, PartitionRouter router) {
+    ReadBatcher(NodeRuntime runtime, ClusterView view) {
         this.loop = runtime.getLoop();
         this.rpc = runtime.getRpc();
-        this.router = router;
+        this.view = view;
+        this.router = view.getRouter();
     }
 
     /** Sends {@code part} at the end of this loop iteration. */
@@ -65,9 +69,11 @@ final class ReadBatcher {
             batches.add(new Batch(batches.size()));
         }
         Batch batch = batches.get(part.getPartition());
-        if (batch.keyCount + part.getKeyCount() > FULL_BATCH_KEY_COUNT) {
+        long epoch = view.getEpoch(part.getTimestamp());
+        if (batch.epoch != epoch || batch.keyCount + part.getKeyCount() > FULL_BATCH_KEY_COUNT) {
             send(batch);
         }
+        batch.epoch = epoch;
         if (batch.parts.isEmpty() || part.getDeadlineNanos() - batch.earliestDeadlineNanos < 0) {
             batch.earliestDeadlineNanos = part.getDeadlineNanos();
         }
@@ -102,7 +108,7 @@ final class ReadBatcher {
             return;
         }
         List<FrontierRead<?, ?>.Part> parts = batch.parts;
-        ReadBatch request = new ReadBatch(batch.partition, batch.writer.toByteArray());
+        ReadBatch request = new ReadBatch(batch.partition, batch.epoch, batch.writer.toByteArray());
         batch.parts = new ArrayList<>(parts.size() + parts.size() / 2);
         batch.keyCount = 0;
         batch.writer.truncate(0);
@@ -152,12 +158,13 @@ final class ReadBatcher {
     }
 
     private void resend(FrontierRead<?, ?>.Part part) {
-        readAlone(part.toRequest(), part.getDeadlineNanos()).whenComplete((result, error) -> {
-            if (error != null) {
-                part.fail(Futures.unwrap(error));
-            } else if (part.acceptResult(result)) {
-                part.getRead().decodeAndComplete();
-            }
-        });
+        readAlone(part.toRequest(view.getEpoch(part.getTimestamp())), part.getDeadlineNanos())
+                .whenComplete((result, error) -> {
+                    if (error != null) {
+                        part.fail(Futures.unwrap(error));
+                    } else if (part.acceptResult(result)) {
+                        part.getRead().decodeAndComplete();
+                    }
+                });
     }
 }

@@ -88,7 +88,8 @@ final class Snapshot {
 
     /** Returns a snapshot that includes every write acknowledged until now. */
     CompletableFuture<Snapshot> openLatest() {
-        return view.getTimestamp().thenApply(latest -> new Snapshot(view, batcher, latest, deadlineNanos, counters));
+        return view.getSnapshotTimestamp()
+                .thenApply(latest -> new Snapshot(view, batcher, latest, deadlineNanos, counters));
     }
 
     /** Returns, for each of {@code ids}, its record or null if it is absent or does not match. */
@@ -123,7 +124,8 @@ final class Snapshot {
 
     /** Sends one request to the leader of {@code partition}, and fails if the leader refuses it. */
     CompletableFuture<ReadResult> readPartition(int partition, ReadOperation operation) {
-        return batcher.readAlone(new ReadRequest(partition, timestamp, operation), deadlineNanos)
+        return batcher.readAlone(
+                        new ReadRequest(partition, view.getEpoch(timestamp), timestamp, operation), deadlineNanos)
                 .thenApply(FrontierRead::requireServed);
     }
 

@@ -65,7 +65,7 @@ public final class TransactionManager {
         this.forwardsIntents = forwardsIntents;
         this.loop = runtime.getLoop();
         this.view = view;
-        this.batcher = new ReadBatcher(runtime, view.getRouter());
+        this.batcher = new ReadBatcher(runtime, view);
         this.coordinator = new CommitCoordinator(runtime, view);
         this.contendedWrites = new ContendedWrites(runtime, view, this);
         MeterRegistry registry = runtime.getMeterRegistry();
@@ -111,7 +111,7 @@ public final class TransactionManager {
      * it with {@link #commit} or {@link #rollBack}.
      */
     public CompletableFuture<GraphTransaction> begin(Mode mode, long deadlineNanos) {
-        return view.getTimestamp()
+        return view.getSnapshotTimestamp()
                 .thenApply(timestamp -> new GraphTransaction(
                         indexClient, new Snapshot(view, batcher, timestamp, deadlineNanos, new ReadCounters()), mode));
     }

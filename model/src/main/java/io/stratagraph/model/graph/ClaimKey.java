@@ -113,6 +113,10 @@ public final class ClaimKey {
         return bytes[0] == UNIQUE_VALUE;
     }
 
+    public boolean isEdgeId() {
+        return bytes[0] == EDGE_ID;
+    }
+
     public int getSlot() {
         return Slots.getSlot(hash);
     }

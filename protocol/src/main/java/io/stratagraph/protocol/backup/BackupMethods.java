@@ -47,7 +47,7 @@ public final class BackupMethods {
     }
 
     /** Asks for the snapshot at {@code timestamp} to be kept under {@code backupId}, which is random. */
-    public record PinRequest(long backupId, int partition, long timestamp) {}
+    public record PinRequest(long backupId, int partition, long epoch, long timestamp) {}
 
     /** If {@code isPinned}, {@code nodeName} holds the snapshot; otherwise it is a hint at the leader. */
     public record PinResponse(boolean isPinned, @Nullable String nodeName) {

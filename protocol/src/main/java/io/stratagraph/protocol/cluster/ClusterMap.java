@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * The replicated state of the metadata partition: membership, placement and schema.
  *
- * @param version grows by one with each change
+ * @param version grows with each change
  * @param clusterId assigned together with the first placement
  * @param featureVersion the formats that nodes may write
  * @param replicaCount the intended number of storage replicas per partition
@@ -27,6 +27,7 @@ public record ClusterMap(
         long version,
         ClusterId clusterId,
         FeatureVersion featureVersion,
+        Recovery recovery,
         int replicaCount,
         int indexReplicaCount,
         List<NodeInfo> nodes,
@@ -41,6 +42,7 @@ public record ClusterMap(
             0,
             ClusterId.UNASSIGNED,
             FeatureVersion.INITIAL,
+            Recovery.INITIAL,
             0,
             0,
             List.of(),
@@ -111,6 +113,10 @@ public record ClusterMap(
         return copy(fields -> fields.featureVersion = newFeatureVersion);
     }
 
+    public ClusterMap withRecovery(Recovery newRecovery) {
+        return copy(fields -> fields.recovery = newRecovery);
+    }
+
     public ClusterMap withReplicaCounts(int newReplicaCount, int newIndexReplicaCount) {
         return copy(fields -> {
             fields.replicaCount = newReplicaCount;
@@ -168,6 +174,7 @@ public record ClusterMap(
         long version;
         ClusterId clusterId;
         FeatureVersion featureVersion;
+        Recovery recovery;
         int replicaCount;
         int indexReplicaCount;
         List<NodeInfo> nodes;
@@ -181,6 +188,7 @@ public record ClusterMap(
             version = map.version;
             clusterId = map.clusterId;
             featureVersion = map.featureVersion;
+            recovery = map.recovery;
             replicaCount = map.replicaCount;
             indexReplicaCount = map.indexReplicaCount;
             nodes = map.nodes;
@@ -196,6 +204,7 @@ public record ClusterMap(
                     version,
                     clusterId,
                     featureVersion,
+                    recovery,
                     replicaCount,
                     indexReplicaCount,
                     nodes,

@@ -15,6 +15,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -34,11 +35,14 @@ public final class ClusterView implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(ClusterView.class);
     private static final long HEARTBEAT_NANOS = TimeUnit.SECONDS.toNanos(1);
     private static final long STARTING_HEARTBEAT_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
+    private static final long RECOVERY_POLL_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
+    private static final int MAX_RECOVERY_POLL_COUNT = 60;
     private static final long LEADER_CALL_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(5);
 
     private final NodeRuntime runtime;
     private final NodeConfig config;
     private final TimestampClient timestamps;
+    private final TransactionIds transactionIds = new TransactionIds();
     private final PartitionRouter router;
     private final ClusterSelector selector;
     private final List<Consumer<ClusterMap>> listeners = new ArrayList<>();
@@ -137,6 +141,40 @@ public final class ClusterView implements AutoCloseable {
      */
     public CompletableFuture<Long> getTimestamp() {
         return timestamps.getTimestampAbove(0);
+    }
+
+    /**
+     * Like {@link #getTimestamp}, for a client's snapshot. It waits a few seconds for the check after a restart, and fails
+     * as retryable during a repair, so no client has a snapshot of an epoch that is not serving yet.
+     */
+    public CompletableFuture<Long> getSnapshotTimestamp() {
+        return getSnapshotTimestamp(MAX_RECOVERY_POLL_COUNT);
+    }
+
+    private CompletableFuture<Long> getSnapshotTimestamp(int remainingPollCount) {
+        CompletableFuture<Long> timestamp = getTimestamp();
+        return timestamp.thenCompose(_ -> {
+            Recovery recovery = map.recovery();
+            if (recovery.isServing() || !map.isPlaced()) {
+                return timestamp;
+            }
+            if (remainingPollCount == 0 || recovery.phase() == Recovery.Phase.REPAIRING) {
+                throw StratagraphException.retryable(recovery.describePhase());
+            }
+            return runtime.getLoop()
+                    .delay(RECOVERY_POLL_NANOS)
+                    .thenCompose(_ -> getSnapshotTimestamp(remainingPollCount - 1));
+        });
+    }
+
+    /** Returns the recovery epoch for requests at {@code timestamp}, which this view has obtained: the map's or an ended one. */
+    public long getEpoch(long timestamp) {
+        return timestamp >= timestamps.getEpochStartTimestamp() ? map.recovery().epoch() : Recovery.FIRST_EPOCH;
+    }
+
+    /** Returns an id for an attempt at {@link #getLatestTimestamp}, or nothing until the view has a new timestamp. */
+    public OptionalLong allocateTransactionId() {
+        return transactionIds.allocateId(getLatestTimestamp());
     }
 
     /** Like {@link #getTimestamp}, and this and every later timestamp are above {@code floor}. */

@@ -38,8 +38,8 @@ public final class MetadataProtocol {
             int remainingReplicaCount,
             @Nullable String blockingReason) {}
 
-    /** Asks for a timestamp above {@code floor}, and for the map if it is newer than {@code mapVersion}. */
-    public record TimestampRequest(long floor, long mapVersion) {}
+    /** Asks for a timestamp above {@code floor}, and for the map unless the caller has it. */
+    public record TimestampRequest(long floor, long mapVersion, long mapEpoch) {}
 
     /**
      * One replica's answer.

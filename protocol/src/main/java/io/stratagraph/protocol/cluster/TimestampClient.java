@@ -49,6 +49,9 @@ final class TimestampClient {
     private @Nullable String leaderName;
     private long latestTimestamp;
 
+    /** The timestamps of the view's epoch are at least this, and those of earlier epochs are below it. */
+    private long epochStartTimestamp;
+
     TimestampClient(NodeRuntime runtime, ClusterView view) {
         this.loop = runtime.getLoop();
         this.rpc = runtime.getRpc();
@@ -73,6 +76,23 @@ final class TimestampClient {
 
     long getLatestTimestamp() {
         return latestTimestamp;
+    }
+
+    long getEpochStartTimestamp() {
+        return epochStartTimestamp;
+    }
+
+    private boolean changesEpoch(Grant grant) {
+        return grant.map() != null
+                && grant.map().recovery().epoch() != view.getMap().recovery().epoch();
+    }
+
+    /** Returns whether a concurrent round has brought a higher timestamp or map version from another epoch. */
+    private boolean isSuperseded(Grant grant) {
+        return changesEpoch(grant)
+                && (grant.timestamp() <= latestTimestamp
+                        || Objects.requireNonNull(grant.map()).version()
+                                <= view.getMap().version());
     }
 
     private void scheduleStart() {
@@ -135,8 +155,11 @@ final class TimestampClient {
                 replicas = new LinkedHashSet<>(knownVoters);
                 replicas.addAll(view.getMetadataCandidates());
             }
-            TimestampRequest request =
-                    new TimestampRequest(batch.floor, view.getMap().version());
+            // The latest timestamp matters only to a metadata partition that has lost its reservation.
+            TimestampRequest request = new TimestampRequest(
+                    Math.max(batch.floor, latestTimestamp),
+                    view.getMap().version(),
+                    view.getMap().recovery().epoch());
             long timeoutNanos = batch.backOff(MIN_ROUND_TIMEOUT_NANOS, MAX_ROUND_TIMEOUT_NANOS);
             for (String name : replicas) {
                 NodeAddress address = view.findAddress(name);
@@ -161,7 +184,7 @@ final class TimestampClient {
                 view.addReplicaHints(response.replicaHints());
                 for (Answer answer : answers) {
                     Grant grant = answer.response.grant();
-                    if (grant != null && isConfirmed(grant, answer.response.term())) {
+                    if (grant != null && !isSuperseded(grant) && isConfirmed(grant, answer.response.term())) {
                         acceptGrant(answer.nodeName, grant);
                         return;
                     }
@@ -197,6 +220,9 @@ final class TimestampClient {
             leaderName = nodeName;
             knownVoters = listVoterNames(grant);
             latestTimestamp = Math.max(latestTimestamp, grant.timestamp());
+            if (changesEpoch(grant)) {
+                epochStartTimestamp = grant.timestamp();
+            }
             finishBatch();
             if (grant.map() != null) {
                 view.install(grant.map(), answers.stream().map(Answer::nodeName).toList());

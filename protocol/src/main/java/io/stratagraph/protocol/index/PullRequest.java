@@ -6,19 +6,29 @@ import java.util.List;
  * Asks one storage node for the intent records of partitions that it leads.
  *
  * @param replicaName the index node whose durable positions these are; {@link #NO_REPLICA} for a front server
+ * @param epoch the caller's recovery epoch; a partition in another one is unavailable
  * @param readTimestamp {@link #NO_TIMESTAMP}, or the timestamp at which the pull counts as a read: the leader needs
  *     its timestamp lease, raises its highest read timestamp and reports its pending writes
  * @param maxRecordCount per partition; may be 0. The leader may return fewer to bound the size of the response
+ * @param nextIndexId above the id of every index that the replica has kept from an earlier epoch
  */
-public record PullRequest(String replicaName, long readTimestamp, int maxRecordCount, List<Partition> partitions) {
+public record PullRequest(
+        String replicaName,
+        long epoch,
+        long readTimestamp,
+        int maxRecordCount,
+        int nextIndexId,
+        List<Partition> partitions) {
     public static final String NO_REPLICA = "";
     public static final long NO_TIMESTAMP = 0;
 
     /**
      * The positions in the log of one partition.
      *
+     * @param positionEpoch the last recovery epoch in which the partition accepted {@code appliedPosition}. A partition
+     *     that loses data reuses positions for other records
      * @param appliedPosition the response starts with the record after it. Positions start at 1
      * @param durablePosition the replica needs no record up to it again, even after a crash
      */
-    public record Partition(int partitionId, long appliedPosition, long durablePosition) {}
+    public record Partition(int partitionId, long positionEpoch, long appliedPosition, long durablePosition) {}
 }

@@ -22,7 +22,7 @@ public record PullResponse(List<Partition> partitions) {
     public record Intents(long schemaVersion, long logEnd, List<IntentRecord> records, List<IntentRecord> pending)
             implements Partition {}
 
-    /** The record after the applied position is no longer in the log, so the replica must rebuild. */
+    /** The log has trimmed the record after the applied position or lost one up to it, so the replica must rebuild. */
     public record Trimmed(long logEnd) implements Partition {}
 
     /** The node does not lead the partition, or its timestamp lease does not cover the read timestamp yet. */

@@ -13,8 +13,10 @@ import java.util.List;
  * <p>Each read is its timestamp, its <b>template</b> and its keys. The template is the encoded {@link ReadOperation}
  * without keys: a front server encodes it once for all partitions, and a {@link ReadBatchDecoder} recognizes one that
  * recurs.
+ *
+ * @param epoch the recovery epoch of all the reads' snapshots
  */
-public record ReadBatch(int partition, byte[] reads) {
+public record ReadBatch(int partition, long epoch, byte[] reads) {
     static final Codec<ReadOperation> OPERATION_CODEC = Codecs.forType(ReadOperation.class);
 
     /** Returns a batch that holds only {@code operation}, which is not a scan. */

@@ -1,4 +1,4 @@
 package io.stratagraph.protocol.storage;
 
-/** A read of one partition at one snapshot. */
-public record ReadRequest(int partition, long readTimestamp, ReadOperation operation) {}
+/** A read of one partition at one snapshot, which is of the recovery {@code epoch}. */
+public record ReadRequest(int partition, long epoch, long readTimestamp, ReadOperation operation) {}

@@ -15,6 +15,7 @@ import io.stratagraph.runtime.Rpc;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -73,7 +74,13 @@ public final class CommitCoordinator {
                 return refuseCommit("Partition=%d has no leader".formatted(partition));
             }
         }
-        Attempt attempt = new Attempt(request, shares.size());
+        OptionalLong id = view.allocateTransactionId();
+        if (id.isEmpty()) {
+            return refuseCommit("The front server's latest timestamp has no transaction id left");
+        }
+        TransactionKey key =
+                new TransactionKey(id.getAsLong(), Math.max(request.startTimestamp(), view.getLatestTimestamp()));
+        Attempt attempt = new Attempt(request, key, shares.size());
         attempt.prepare(shares);
         return attempt.result;
     }
@@ -122,10 +129,9 @@ public final class CommitCoordinator {
         private int unansweredCount;
         private String unknownCause = "a participant no longer has a record of it";
 
-        Attempt(CommitRequest request, int participantCount) {
+        Attempt(CommitRequest request, TransactionKey key, int participantCount) {
             this.request = request;
-            this.key = new TransactionKey(
-                    loop.getRandom().nextLong(), Math.max(request.startTimestamp(), view.getLatestTimestamp()));
+            this.key = key;
             this.tally = new VoteTally(participantCount);
             this.unansweredCount = participantCount;
         }
@@ -151,7 +157,11 @@ public final class CommitCoordinator {
                 router.callLeader(
                                 partition,
                                 TransactionMethods.PREPARE,
-                                new PrepareRequest(partition, record, request.returnsIntents()),
+                                new PrepareRequest(
+                                        partition,
+                                        view.getEpoch(request.startTimestamp()),
+                                        record,
+                                        request.returnsIntents()),
                                 request.deadlineNanos() - fenceNanos,
                                 attemptTimeoutNanos,
                                 TransactionStatus::toRedirect)

@@ -5,7 +5,8 @@ import io.stratagraph.model.codec.Codec;
 /**
  * Identifies one attempt to commit. Attempts never share an id, so no prepare record counts for another attempt.
  *
- * @param id random
+ * @param id derived from the attempt timestamp and a sequence number, so that equal ids imply equal attempts and
+ *     participants need to compare only ids
  * @param attemptTimestamp a timestamp that was issued before the first prepare was sent, and is at least the start
  *     timestamp. Participants compare it with their low watermark
  */

@@ -47,15 +47,19 @@ public final class TransactionMethods {
     }
 
     /** {@code returnsIntents} applies to a transaction with a single participant, which this request commits. */
-    public record PrepareRequest(int partition, PrepareRecord record, boolean returnsIntents) {
+    public record PrepareRequest(int partition, long epoch, PrepareRecord record, boolean returnsIntents) {
         public static final Codec<PrepareRequest> CODEC = Codec.of(
                 (writer, request) -> {
                     writer.writeVarInt(request.partition);
+                    writer.writeLong(request.epoch);
                     PrepareRecord.CODEC.encode(writer, request.record);
                     writer.writeBoolean(request.returnsIntents);
                 },
                 reader -> new PrepareRequest(
-                        reader.readVarInt(), PrepareRecord.CODEC.decode(reader), reader.readBoolean()));
+                        reader.readVarInt(),
+                        reader.readLong(),
+                        PrepareRecord.CODEC.decode(reader),
+                        reader.readBoolean()));
     }
 
     /** A final decision for a participant that has reported a prepare record. */

@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
 final class GraphScanner {
     private static final int MAX_PAGE_BYTES = 1 << 20;
 
-    private record Page(int examinedCount, byte @Nullable [] cursor) {}
+    record Page(int examinedCount, byte @Nullable [] cursor) {}
 
     private final KeyLayout layout;
     private final NameDictionary names;
@@ -76,8 +76,7 @@ final class GraphScanner {
         return VertexRow.decode(ElementId.readFrom(layout.readOwner(key)), Slice.of(row), names, keys);
     }
 
-    private Page scanPage(
-            KeySpace space, byte @Nullable [] cursor, int maxExamined, BiConsumer<byte[], byte[]> visitor) {
+    Page scanPage(KeySpace space, byte @Nullable [] cursor, int maxExamined, BiConsumer<byte[], byte[]> visitor) {
         KeyRange range = new KeyRange(layout.getFirstKey(space), layout.getEndKey(space));
         if (cursor != null) {
             range = range.intersect(new KeyRange(cursor, range.toKey()));
@@ -90,10 +89,11 @@ final class GraphScanner {
                 if (count == maxCount || byteCount >= MAX_PAGE_BYTES) {
                     return new Page(count, entries.getKey());
                 }
+                byte[] key = entries.getKey();
                 byte[] value = entries.getValue();
-                visitor.accept(entries.getKey(), value);
+                visitor.accept(key, value);
                 count++;
-                byteCount += value.length;
+                byteCount += key.length + value.length;
             }
         }
         return new Page(count, null);

@@ -2,6 +2,7 @@ package io.stratagraph.storage.graph;
 
 import io.stratagraph.model.graph.IntentRecord;
 import io.stratagraph.model.schema.IndexDefinition;
+import io.stratagraph.protocol.audit.GraphAuditMethods;
 import io.stratagraph.protocol.storage.ReadOperation;
 import io.stratagraph.protocol.storage.ReadResult;
 import io.stratagraph.runtime.KeyValueSnapshot;
@@ -11,7 +12,7 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The vertices and edges of a partition at one timestamp, for scans that outlast the history: a snapshot of the state
+ * The graph of a partition at one timestamp, for scans that outlast the history: a snapshot of the state
  * store and a copy of the changes that it lacks or must undo. Its memory does not grow while it is open. Any thread may
  * scan it; it must be closed after the last scan has returned.
  */
@@ -21,6 +22,7 @@ public final class GraphSnapshot implements AutoCloseable {
     private final KeyValueSnapshot disk;
     private final NavigableMap<byte[], byte @Nullable []> overlay;
     private final GraphScanner scanner;
+    private final AuditReader auditReader;
 
     GraphSnapshot(
             KeyValueSnapshot disk,
@@ -30,6 +32,7 @@ public final class GraphSnapshot implements AutoCloseable {
         this.disk = disk;
         this.overlay = overlay;
         this.scanner = new GraphScanner(layout, names, this::openCursor, MAX_PAGE_ENTRIES);
+        this.auditReader = new AuditReader(this, scanner, layout, names);
     }
 
     /** Returns one page of a vertex or edge scan. Cursors are valid only for this snapshot. */
@@ -54,12 +57,21 @@ public final class GraphSnapshot implements AutoCloseable {
         return scanner.scanPostings(indexes, cursor, maxExamined, postings);
     }
 
+    /** {@code cursor} is null unless it continues a scan. */
+    public GraphAuditMethods.Records readForAudit(GraphAuditMethods.Read read, byte @Nullable [] cursor) {
+        return auditReader.readRecords(read, cursor);
+    }
+
     @Override
     public void close() {
         disk.close();
     }
 
-    private EntryCursor openCursor(KeyRange range) {
+    byte @Nullable [] getValue(byte[] key) {
+        return overlay.containsKey(key) ? overlay.get(key) : disk.get(key);
+    }
+
+    EntryCursor openCursor(KeyRange range) {
         return new OverlayCursor(
                 EntryCursor.of(disk.scan(range.fromKey(), range.toKey())),
                 overlay.subMap(range.fromKey(), range.toKey()).entrySet().iterator(),

@@ -218,10 +218,26 @@ public final class GraphStore implements AutoCloseable {
      * {@link Long#MAX_VALUE} selects all applied commits.
      */
     public GraphSnapshot pin(long timestamp) {
+        return pinSpaces(
+                timestamp,
+                KeySpace.VERTEX,
+                KeySpace.OUT_EDGE,
+                KeySpace.IN_EDGE,
+                KeySpace.EDGE_BY_TARGET,
+                KeySpace.CLAIM);
+    }
+
+    /** Like {@link #pin} for all applied commits, and cheaper. Only the vertices of the result may be read. */
+    public GraphSnapshot pinNewestVertices() {
+        return pinSpaces(Long.MAX_VALUE, KeySpace.VERTEX);
+    }
+
+    private GraphSnapshot pinSpaces(long timestamp, KeySpace... spaces) {
         store.checkReadable(timestamp);
         NavigableMap<byte[], byte @Nullable []> overlay = Overlay.create();
-        store.addSnapshotChanges(overlay, KeySpace.VERTEX, timestamp);
-        store.addSnapshotChanges(overlay, KeySpace.OUT_EDGE, timestamp);
+        for (KeySpace space : spaces) {
+            store.addSnapshotChanges(overlay, space, timestamp);
+        }
         return new GraphSnapshot(engine.getStateStore().createSnapshot(), overlay, layout, names.copy());
     }
 

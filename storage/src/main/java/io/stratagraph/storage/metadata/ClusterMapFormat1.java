@@ -7,6 +7,7 @@ import io.stratagraph.protocol.cluster.ClusterMap;
 import io.stratagraph.protocol.cluster.Decommission;
 import io.stratagraph.protocol.cluster.NodeInfo;
 import io.stratagraph.protocol.cluster.PartitionPlacement;
+import io.stratagraph.protocol.cluster.Recovery;
 import io.stratagraph.protocol.cluster.ShardPlacement;
 import java.util.List;
 
@@ -38,6 +39,7 @@ record ClusterMapFormat1(
                 version,
                 ClusterId.UNASSIGNED,
                 FeatureVersion.INITIAL,
+                Recovery.INITIAL,
                 replicaCount,
                 indexReplicaCount,
                 nodes,

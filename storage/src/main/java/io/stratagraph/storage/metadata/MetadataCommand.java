@@ -9,7 +9,10 @@ import io.stratagraph.protocol.cluster.ClusterMap;
  * format version: a changed layout, of {@link ClusterMap} too, must be a new command at the end of that clause.
  */
 sealed interface MetadataCommand
-        permits MetadataCommand.ReserveTimestamps, MetadataCommand.ReplaceMapFormat1, MetadataCommand.ReplaceMap {
+        permits MetadataCommand.ReserveTimestamps,
+                MetadataCommand.ReplaceMapFormat1,
+                MetadataCommand.ReplaceMap,
+                MetadataCommand.RaiseMapVersion {
     Codec<MetadataCommand> CODEC = Codecs.forType(MetadataCommand.class);
 
     /** Allows the leader to issue timestamps up to {@code limit}; every later leader starts above it. */
@@ -20,4 +23,7 @@ sealed interface MetadataCommand
 
     /** Has no effect unless the version of {@code map} follows that of the stored map. */
     record ReplaceMap(ClusterMap map) implements MetadataCommand {}
+
+    /** Makes the map newer than one that a node has kept from lost entries. */
+    record RaiseMapVersion(long version) implements MetadataCommand {}
 }

@@ -7,6 +7,7 @@ import io.stratagraph.model.schema.Schema;
 import io.stratagraph.protocol.cluster.ClusterMap;
 import io.stratagraph.protocol.cluster.ClusterStatus;
 import io.stratagraph.protocol.cluster.ClusterStatus.NodeReport;
+import io.stratagraph.protocol.cluster.ClusterView;
 import io.stratagraph.protocol.cluster.Decommission;
 import io.stratagraph.protocol.cluster.MetadataProtocol.DecommissionProgress;
 import io.stratagraph.protocol.cluster.MetadataProtocol.Grant;
@@ -15,6 +16,7 @@ import io.stratagraph.protocol.cluster.MetadataProtocol.TimestampRequest;
 import io.stratagraph.protocol.cluster.MetadataProtocol.Voter;
 import io.stratagraph.protocol.cluster.NodeConfig;
 import io.stratagraph.protocol.cluster.NodeInfo;
+import io.stratagraph.protocol.cluster.Recovery;
 import io.stratagraph.raft.ListedIncarnation;
 import io.stratagraph.raft.RaftGroup;
 import io.stratagraph.runtime.Cancellable;
@@ -45,6 +47,7 @@ final class MetadataLeader {
     private final Supplier<MetadataState> stateSupplier;
     private final TimestampOracle oracle;
     private final PlacementController placement;
+    private final RecoveryCoordinator recovery;
     private final Cancellable placementTimer;
     private final NameConflicts nameConflicts = new NameConflicts();
 
@@ -60,23 +63,26 @@ final class MetadataLeader {
 
     MetadataLeader(
             NodeRuntime runtime,
-            NodeConfig config,
+            ClusterView view,
             RaftGroup group,
             Supplier<MetadataState> stateSupplier,
             Duration rebuildDelay) {
         this.loop = runtime.getLoop();
         this.membership = runtime.getRpc().getMembership();
-        this.config = config;
+        this.config = view.getConfig();
         this.group = group;
         this.stateSupplier = stateSupplier;
         this.oracle = new TimestampOracle(stateSupplier.get().reservedTimestamp(), loop.getNanos());
         this.placement = new PlacementController(rebuildDelay);
+        this.recovery =
+                new RecoveryCoordinator(runtime, view, () -> stateSupplier.get().map(), this::updateMap);
         this.placementTimer = loop.scheduleRepeating(PlacementController.TICK.toNanos(), this::updatePlacement);
     }
 
     void close() {
         closed = true;
         placementTimer.cancel();
+        recovery.close();
         livenessChecks.values().forEach(check -> check.completeExceptionally(createNotLeaderError(config)));
     }
 
@@ -87,6 +93,14 @@ final class MetadataLeader {
         MetadataState state = stateSupplier.get();
         if (needsInitialization(state.map())) {
             return updateMap(UnaryOperator.identity()).thenCompose(ignored -> grantTimestamp(request));
+        }
+        CompletableFuture<Void> adoption = recovery.findPendingAdoption();
+        if (adoption != null) {
+            return adoption.thenCompose(ignored -> grantTimestamp(request));
+        }
+        if (hasLostMap(request, state.map())) {
+            return replicateCommand(new MetadataCommand.RaiseMapVersion(request.mapVersion() + 1))
+                    .thenCompose(ignored -> grantTimestamp(request));
         }
         long timestamp = oracle.issueTimestamp(request.floor(), state.reservedTimestamp(), loop.getNanos());
         if (oracle.needsReservation(state.reservedTimestamp()) && reservation.isDone()) {
@@ -108,6 +122,16 @@ final class MetadataLeader {
             voters.add(new Voter(name, listed.incarnation(), listed.otherIndex()));
         }
         return voters;
+    }
+
+    /** Returns whether the caller has a map from entries that were lost, and would not replace it by {@code map}. */
+    private static boolean hasLostMap(TimestampRequest request, ClusterMap map) {
+        return request.mapVersion() >= map.version()
+                && request.mapEpoch() != map.recovery().epoch();
+    }
+
+    void requestRecovery(int partition) {
+        recovery.requestRecovery(partition);
     }
 
     CompletableFuture<Long> handleHeartbeat(Heartbeat heartbeat) {
@@ -136,6 +160,10 @@ final class MetadataLeader {
     }
 
     CompletableFuture<Boolean> setSchema(Schema schema) {
+        Recovery current = stateSupplier.get().map().recovery();
+        if (!current.isServing()) {
+            throw StratagraphException.retryable(current.describePhase());
+        }
         return updateMap(map -> schema.version() == map.schema().version() + 1 ? map.withSchema(schema) : map)
                 .thenApply(map -> map.schema().equals(schema));
     }
@@ -196,6 +224,7 @@ final class MetadataLeader {
     }
 
     private void updatePlacement() {
+        recovery.resumeRecovery();
         ClusterMap map = stateSupplier.get().map();
         ClusterMap next = placement.tick(map);
         if (!updateInFlight && !next.equals(map)) {

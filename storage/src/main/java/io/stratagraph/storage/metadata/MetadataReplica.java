@@ -1,11 +1,12 @@
 package io.stratagraph.storage.metadata;
 
 import io.stratagraph.protocol.cluster.ClusterMap;
-import io.stratagraph.protocol.cluster.NodeConfig;
+import io.stratagraph.protocol.cluster.ClusterView;
 import io.stratagraph.raft.KeyValueSnapshots;
 import io.stratagraph.raft.RaftGroup;
 import io.stratagraph.raft.RaftHost;
 import io.stratagraph.raft.StateMachine;
+import io.stratagraph.raft.UnanimousElection;
 import io.stratagraph.runtime.KeyValueStore;
 import io.stratagraph.runtime.NodeRuntime;
 import io.stratagraph.runtime.WriteBatch;
@@ -18,7 +19,7 @@ import org.jspecify.annotations.Nullable;
 final class MetadataReplica implements StateMachine {
     private final NodeRuntime runtime;
     private final Duration rebuildDelay;
-    private final NodeConfig config;
+    private final ClusterView view;
     private final KeyValueStore store;
     private final byte[] stateKey;
     private final KeyValueSnapshots snapshots;
@@ -35,7 +36,7 @@ final class MetadataReplica implements StateMachine {
     /** Opens the replica, whose state lies under {@code keyPrefix} in {@code store}. */
     MetadataReplica(
             NodeRuntime runtime,
-            NodeConfig config,
+            ClusterView view,
             RaftHost host,
             KeyValueStore store,
             byte[] keyPrefix,
@@ -43,7 +44,7 @@ final class MetadataReplica implements StateMachine {
             Duration rebuildDelay) {
         this.runtime = runtime;
         this.rebuildDelay = rebuildDelay;
-        this.config = config;
+        this.view = view;
         this.store = store;
         this.stateKey = Arrays.copyOf(keyPrefix, keyPrefix.length + 1);
         this.snapshots = KeyValueSnapshots.open(runtime.getLoop(), store, keyPrefix);
@@ -105,8 +106,13 @@ final class MetadataReplica implements StateMachine {
     }
 
     @Override
+    public void onUnanimousElection(long index, UnanimousElection election) {
+        state = state.applyUnanimousElection(election);
+    }
+
+    @Override
     public void onLeaderReady(long term) {
-        leader = new MetadataLeader(runtime, config, group, () -> state, rebuildDelay);
+        leader = new MetadataLeader(runtime, view, group, () -> state, rebuildDelay);
     }
 
     @Override

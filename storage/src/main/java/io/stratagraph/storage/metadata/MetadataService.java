@@ -9,6 +9,7 @@ import io.stratagraph.protocol.cluster.MetadataProtocol.TimestampRequest;
 import io.stratagraph.protocol.cluster.MetadataProtocol.TimestampResponse;
 import io.stratagraph.protocol.cluster.NodeConfig;
 import io.stratagraph.protocol.cluster.NodeInfo;
+import io.stratagraph.protocol.cluster.RecoveryMethods;
 import io.stratagraph.raft.RaftGroup;
 import io.stratagraph.raft.RaftHost;
 import io.stratagraph.runtime.KeyValueStore;
@@ -30,6 +31,7 @@ import org.jspecify.annotations.Nullable;
 public final class MetadataService {
     private static final byte REPLICA_KEY_SUFFIX = 0;
     private static final byte DIRECTORY_KEY_SUFFIX = 1;
+    private static final byte STORED_MAP_KEY_SUFFIX = 2;
     private static final Codec<Directory> DIRECTORY_CODEC = Codecs.forType(Directory.class);
 
     /** The metadata replicas since {@code mapVersion}, which is 0 on a node that has never seen a placed map. */
@@ -51,6 +53,7 @@ public final class MetadataService {
     private final Duration rebuildDelay;
     private final byte[] replicaPrefix;
     private final byte[] directoryKey;
+    private final StoredMap storedMap;
     private Directory directory;
     private @Nullable MetadataReplica replica;
 
@@ -74,6 +77,7 @@ public final class MetadataService {
         this.rebuildDelay = rebuildDelay;
         this.replicaPrefix = appendByte(keyPrefix, REPLICA_KEY_SUFFIX);
         this.directoryKey = appendByte(keyPrefix, DIRECTORY_KEY_SUFFIX);
+        this.storedMap = new StoredMap(store, appendByte(keyPrefix, STORED_MAP_KEY_SUFFIX), config.name());
         byte[] stored = store.get(directoryKey);
         this.directory = stored == null ? new Directory(0, List.of()) : DIRECTORY_CODEC.fromBytes(stored);
         view.addReplicaHints(directory.replicas());
@@ -92,6 +96,13 @@ public final class MetadataService {
     }
 
     private void registerHandlers(Rpc rpc) {
+        rpc.register(RecoveryMethods.GET_STORED_MAP, (peer, request) -> {
+            view.addReplicaHints(request.metadataReplicas());
+            return CompletableFuture.completedFuture(storedMap.getMap());
+        });
+        rpc.registerOneWay(
+                RecoveryMethods.REQUEST_RECOVERY,
+                (peer, partition) -> requireLeader().requestRecovery(partition));
         rpc.register(MetadataProtocol.GET_TIMESTAMP, (peer, request) -> answerTimestamp(request));
         rpc.register(
                 MetadataProtocol.HEARTBEAT, (peer, heartbeat) -> requireLeader().handleHeartbeat(heartbeat));
@@ -143,6 +154,7 @@ public final class MetadataService {
     }
 
     private void applyMap(ClusterMap map) {
+        storedMap.storeIfConfirmed(map);
         Directory next = Directory.of(map);
         if (!next.replicas().equals(directory.replicas())) {
             directory = next;
@@ -151,7 +163,7 @@ public final class MetadataService {
         }
         if (replica == null && isListed()) {
             openReplica(List.of());
-        } else if (replica != null && !isListed()) {
+        } else if (replica != null && !isListed() && map.recovery().isMapConfirmed()) {
             host.removeGroup(ClusterMap.METADATA_PARTITION);
             replica.deleteState();
             replica = null;
@@ -163,7 +175,7 @@ public final class MetadataService {
     }
 
     private void openReplica(List<String> initialVoters) {
-        replica = new MetadataReplica(runtime, config, host, store, replicaPrefix, initialVoters, rebuildDelay);
+        replica = new MetadataReplica(runtime, view, host, store, replicaPrefix, initialVoters, rebuildDelay);
     }
 
     private static byte[] appendByte(byte[] prefix, byte suffix) {

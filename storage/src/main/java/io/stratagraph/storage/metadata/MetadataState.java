@@ -4,6 +4,7 @@ import io.stratagraph.model.codec.ByteReader;
 import io.stratagraph.model.codec.Codec;
 import io.stratagraph.model.codec.Codecs;
 import io.stratagraph.protocol.cluster.ClusterMap;
+import io.stratagraph.raft.UnanimousElection;
 import java.util.List;
 
 /** The whole replicated state of the metadata partition, which is stored as one value. */
@@ -24,7 +25,13 @@ record MetadataState(long appliedIndex, long reservedTimestamp, ClusterMap map) 
                 new MetadataState(index, Math.max(reservedTimestamp, limit), map);
             case MetadataCommand.ReplaceMapFormat1(ClusterMapFormat1 next) -> replaceMap(index, next.toClusterMap());
             case MetadataCommand.ReplaceMap(ClusterMap next) -> replaceMap(index, next);
+            case MetadataCommand.RaiseMapVersion(long version) ->
+                new MetadataState(index, reservedTimestamp, map.withVersion(Math.max(map.version(), version)));
         };
+    }
+
+    MetadataState applyUnanimousElection(UnanimousElection election) {
+        return new MetadataState(appliedIndex, reservedTimestamp, RecoveryRules.markUnconfirmed(map, election));
     }
 
     private MetadataState replaceMap(long index, ClusterMap next) {

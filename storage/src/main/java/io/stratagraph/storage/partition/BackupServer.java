@@ -2,6 +2,7 @@ package io.stratagraph.storage.partition;
 
 import io.stratagraph.model.StratagraphException;
 import io.stratagraph.model.query.VertexQuery;
+import io.stratagraph.protocol.audit.GraphAuditMethods;
 import io.stratagraph.protocol.backup.BackupMethods;
 import io.stratagraph.protocol.backup.BackupMethods.ElementKind;
 import io.stratagraph.protocol.backup.BackupMethods.Page;
@@ -15,7 +16,7 @@ import io.stratagraph.storage.graph.GraphSnapshot;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
-/** Serves {@link BackupMethods}. Pages are read and encoded off the event loop. */
+/** Serves {@link BackupMethods} and {@link GraphAuditMethods}. Pages are read and encoded off the event loop. */
 final class BackupServer {
     private static final int MAX_PAGE_RECORD_COUNT = 16_000;
 
@@ -32,11 +33,12 @@ final class BackupServer {
     void registerHandlers(Rpc rpc) {
         rpc.register(BackupMethods.PIN, (_, request) -> pin(request));
         rpc.register(BackupMethods.READ_PAGE, (_, request) -> readPage(request));
+        rpc.register(GraphAuditMethods.READ, (_, request) -> readForAudit(request));
         rpc.registerOneWay(BackupMethods.UNPIN, (_, backupId) -> scans.close(backupId));
     }
 
     private CompletableFuture<PinResponse> pin(PinRequest request) {
-        PartitionLeader leader = host.findLeader(request.partition());
+        PartitionLeader leader = host.findServingLeader(request.partition(), request.epoch());
         if (leader == null) {
             return CompletableFuture.completedFuture(new PinResponse(false, host.getLeaderHint(request.partition())));
         }
@@ -47,7 +49,7 @@ final class BackupServer {
             if (refusal != null) {
                 return new PinResponse(false, host.getLeaderHint(request.partition()));
             }
-            scans.open(request.backupId(), leader.term.state, request.timestamp());
+            scans.open(request.backupId(), leader.term.state, graph -> graph.pin(request.timestamp()));
             return new PinResponse(true, nodeName);
         });
     }
@@ -60,6 +62,15 @@ final class BackupServer {
                             .formatted(nodeName, request.partition()));
         }
         return scans.readPage(scan, () -> encodePage(scan.snapshot, request));
+    }
+
+    private CompletableFuture<GraphAuditMethods.Records> readForAudit(GraphAuditMethods.Request request) {
+        SnapshotScans.Scan scan = scans.find(request.pinId(), request.partition());
+        if (scan == null) {
+            throw StratagraphException.retryable("Node=%s no longer has the audit's snapshot of partition=%d"
+                    .formatted(nodeName, request.partition()));
+        }
+        return scans.readPage(scan, () -> scan.snapshot.readForAudit(request.read(), request.cursor()));
     }
 
     private static Page encodePage(GraphSnapshot snapshot, PageRequest request) {

@@ -6,6 +6,7 @@ import io.stratagraph.model.codec.ByteWriter;
 import io.stratagraph.model.codec.Codec;
 import io.stratagraph.model.codec.Codecs;
 import io.stratagraph.model.schema.Schema;
+import io.stratagraph.protocol.cluster.RecoveryMethods;
 import io.stratagraph.protocol.transaction.AbortReason;
 import io.stratagraph.protocol.transaction.TransactionKey;
 import java.util.ArrayList;
@@ -20,7 +21,8 @@ sealed interface Command
                 Command.RaiseWatermark,
                 Command.SetSchema,
                 Command.TrimIntents,
-                Command.RaiseFeatureVersion {
+                Command.RaiseFeatureVersion,
+                Command.AdvanceRecovery {
     int FORMAT_VERSION = 1;
 
     /** Creates a prepare record, or commits a transaction with a single participant, unless it has a record. */
@@ -57,6 +59,9 @@ sealed interface Command
 
     /** Makes every later command apply by the rules of {@code version}, unless a higher one is active. */
     record RaiseFeatureVersion(FeatureVersion version) implements Command {}
+
+    /** Changes the recovery epoch or the status in it, unless the {@link EpochState} refuses {@code step}. */
+    record AdvanceRecovery(RecoveryMethods.Step step) implements Command {}
 
     /** The encoding of log entries. */
     final class Entries {

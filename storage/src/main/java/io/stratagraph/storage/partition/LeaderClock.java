@@ -61,6 +61,10 @@ final class LeaderClock {
         return UNAVAILABLE;
     }
 
+    long getHighestTimestamp() {
+        return Math.max(maxTimestamp, proposedLease);
+    }
+
     void observe(long timestamp) {
         maxTimestamp = Math.max(maxTimestamp, timestamp);
     }

@@ -50,6 +50,10 @@ final class LeaderTerm {
         return context.loop().getNanos();
     }
 
+    List<String> getVoters() {
+        return group.getConfiguration().voters();
+    }
+
     boolean isEnded() {
         return isEnded;
     }
@@ -66,6 +70,10 @@ final class LeaderTerm {
 
     /** Logs the feature version and then the schema of {@code map}, each if it is newer. */
     void proposeMapChanges(ClusterMap map) {
+        if (!state.getEpochState().servesEpoch(map.recovery().epoch())) {
+            // The map of another epoch may have a schema that the metadata partition has lost.
+            return;
+        }
         if (!proposedFeatureVersion.includes(map.featureVersion())) {
             proposedFeatureVersion = map.featureVersion();
             batcher.append(new Command.RaiseFeatureVersion(proposedFeatureVersion));
@@ -80,12 +88,16 @@ final class LeaderTerm {
     /** Describes the commit that was just applied, and that appended the intent records after {@code intentStart}. */
     TransactionStatus createCommittedStatus(long commitTimestamp, long intentStart) {
         IntentLog log = state.getIntentLog();
-        boolean hasIntents = intentStart < log.getEnd() && intentStart >= log.getTrimmedPosition();
+        boolean hasIntents =
+                state.getEpochState().isOpen() && intentStart < log.getEnd() && intentStart >= log.getTrimmedPosition();
         return new TransactionStatus.Committed(
                 commitTimestamp,
                 hasIntents
                         ? new IntentBatch(
-                                state.getPartition(), intentStart + 1, log.readAfter(intentStart, Integer.MAX_VALUE))
+                                state.getPartition(),
+                                state.getEpochState().getEpoch(),
+                                intentStart + 1,
+                                log.readAfter(intentStart, Integer.MAX_VALUE))
                         : null);
     }
 

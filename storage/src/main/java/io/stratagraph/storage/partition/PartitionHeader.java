@@ -19,7 +19,8 @@ record PartitionHeader(
         long trimmedIntentPosition,
         long intentLogEnd,
         Schema schema,
-        FeatureVersion featureVersion) {
+        FeatureVersion featureVersion,
+        EpochState.Stored epochState) {
 
     private static final Codec<PartitionHeader> VERSIONED_CODEC = Codecs.forType(PartitionHeader.class)
             .withEarlierFormats(
@@ -47,14 +48,16 @@ record PartitionHeader(
                     trimmedIntentPosition,
                     intentLogEnd,
                     schema,
-                    FeatureVersion.INITIAL);
+                    FeatureVersion.INITIAL,
+                    EpochState.Stored.INITIAL);
         }
     }
 
     static PartitionHeader load(PartitionKeys keys, KeyValueReader store) {
         byte[] stored = store.get(keys.getPrefix(Section.HEADER));
         if (stored == null) {
-            return new PartitionHeader(0, 0, 0, 0, 0, 0, 0, Schema.EMPTY, FeatureVersion.INITIAL);
+            return new PartitionHeader(
+                    0, 0, 0, 0, 0, 0, 0, Schema.EMPTY, FeatureVersion.INITIAL, EpochState.Stored.INITIAL);
         }
         return VERSIONED_CODEC.fromBytes(stored);
     }

@@ -1,6 +1,7 @@
 package io.stratagraph.storage.partition;
 
 import io.micrometer.core.instrument.Gauge;
+import io.stratagraph.model.StratagraphException;
 import io.stratagraph.model.codec.KeyPrefixes;
 import io.stratagraph.protocol.cluster.ClusterMap;
 import io.stratagraph.protocol.cluster.ClusterView;
@@ -31,6 +32,9 @@ import org.slf4j.LoggerFactory;
 
 /** The data partition replicas of one node. Opens and removes them as the cluster map says, and runs their timers. */
 public final class PartitionHost implements AutoCloseable {
+    /** Follows "Partition=N" in the refusal of a request from an earlier recovery epoch. */
+    static final String ENDED_EPOCH_CAUSE = "serves no snapshot from before a majority of replicas restarted";
+
     private static final Logger LOG = LoggerFactory.getLogger(PartitionHost.class);
     private static final long MAINTENANCE_PERIOD_NANOS = TimeUnit.SECONDS.toNanos(1);
 
@@ -94,13 +98,14 @@ public final class PartitionHost implements AutoCloseable {
         return context.engine().describeMigration();
     }
 
-    /** Returns whether every replica that the cluster map assigns to this node is open and active. */
+    /** Returns whether every replica that the cluster map assigns to this node is open, active and serving. */
     public boolean isReady() {
         ClusterMap map = context.view().getMap();
         return map.isPlaced()
+                && map.recovery().isServing()
                 && map.partitions().stream().filter(this::isAssigned).allMatch(placement -> {
                     PartitionReplica replica = replicas.get(placement.id());
-                    return replica != null && replica.getGroup().isActive();
+                    return replica != null && replica.isReady();
                 });
     }
 
@@ -142,6 +147,26 @@ public final class PartitionHost implements AutoCloseable {
         return replica.getLeader();
     }
 
+    /**
+     * Returns the leader of {@code partition} if it is on this node and serves {@code epoch}. Throws {@code RETRYABLE} if it
+     * serves a later one. While it serves none, requests are retried as during an election.
+     */
+    @Nullable
+    PartitionLeader findServingLeader(int partition, long epoch) {
+        PartitionLeader leader = findLeader(partition);
+        if (leader == null || leader.term.state.getEpochState().servesEpoch(epoch)) {
+            return leader;
+        }
+        if (leader.term.state.getEpochState().servesEpochAfter(epoch)) {
+            throw StratagraphException.retryable("Partition=%d %s".formatted(partition, ENDED_EPOCH_CAUSE));
+        }
+        return null;
+    }
+
+    void countRequests(int partition, int requestCount) {
+        replicas.get(partition).requestCount += requestCount;
+    }
+
     @Nullable
     String getLeaderHint(int partition) {
         PartitionReplica replica = replicas.get(partition);
@@ -168,13 +193,14 @@ public final class PartitionHost implements AutoCloseable {
                         new PartitionReplica(
                                 context, raftHost, partition, placement.initialVoters(), this::startCheckpoint));
             } else if (!isAssigned(placement)
+                    && map.recovery().isMapConfirmed()
                     && (replicas.containsKey(partition)
                             || storedGroupIds.contains(partition)
                             || (!isStoreChecked && hasStoredState(partition)))) {
                 removeReplica(partition);
             }
         }
-        isStoreChecked |= map.isPlaced();
+        isStoreChecked |= map.isPlaced() && map.recovery().isMapConfirmed();
         forEachLeader(leader -> leader.term.proposeMapChanges(map));
     }
 
@@ -193,8 +219,12 @@ public final class PartitionHost implements AutoCloseable {
         PartitionReplica replica = replicas.remove(partition);
         (replica == null ? CompletableFuture.<Void>completedFuture(null) : replica.close())
                 .thenCompose(_ -> {
-                    KeyValueSnapshots.open(context.loop(), context.store(), new PartitionKeys(partition).getPrefix())
-                            .deleteState();
+                    // Only the replica's own instance can stop a snapshot install that is still writing.
+                    KeyValueSnapshots snapshots = replica == null
+                            ? KeyValueSnapshots.open(
+                                    context.loop(), context.store(), new PartitionKeys(partition).getPrefix())
+                            : replica.getSnapshots();
+                    snapshots.deleteState();
                     return context.store().flush();
                 })
                 .thenRun(() -> context.loop().execute(() -> {

@@ -13,6 +13,7 @@ final class PartitionLeader {
     final PrepareService prepares;
     final ResolveService resolutions;
     final PullService pulls;
+    final RecoveryService recovery;
 
     private final TimestampSamples attemptSamples = new TimestampSamples();
     private long proposedWatermark;
@@ -23,14 +24,20 @@ final class PartitionLeader {
         prepares = new PrepareService(term);
         resolutions = new ResolveService(term);
         pulls = new PullService(term);
+        recovery = new RecoveryService(term);
         proposedWatermark = state.getLowWatermark();
     }
 
     void start() {
         term.state.getGraph().setLeader(true);
+        followMap();
+        resolutions.adoptPreparedTransactions();
+        recovery.requestRecoveryIfRestarted();
+    }
+
+    private void followMap() {
         term.proposeMapChanges(term.context.view().getMap());
         term.clock.fetchTimestamp();
-        resolutions.adoptPreparedTransactions();
     }
 
     /** Applies the entry at {@code index} from the objects that were proposed, and answers their requests. */
@@ -50,6 +57,7 @@ final class PartitionLeader {
                 case Command.Resolve resolve -> resolutions.onResolveApplied(resolve, intentStart);
                 case Command.ExtendLease lease -> term.clock.onLeaseApplied(lease.timestamp());
                 case Command.RaiseWatermark watermark -> continueClaimExpiry(watermark);
+                case Command.AdvanceRecovery _ -> followMap();
                 case Command.SetSchema _, Command.TrimIntents _, Command.RaiseFeatureVersion _ -> {}
             }
         }
@@ -78,8 +86,13 @@ final class PartitionLeader {
         if (expiredAttempt > 0 && expiredAttempt >= proposedWatermark) {
             proposedWatermark = expiredAttempt + 1;
             term.batcher.appendLazily(new Command.RaiseWatermark(proposedWatermark));
+            if (expiredAttempt > term.context.view().getLatestTimestamp()) {
+                // A rejected attempt can be from an epoch whose timestamps the metadata partition has lost.
+                term.context.view().advancePast(proposedWatermark);
+            }
         }
         pulls.trimConsumedRecords();
+        recovery.requestRecoveryIfRestarted();
     }
 
     void close() {

@@ -1,9 +1,11 @@
 package io.stratagraph.storage.partition;
 
+import io.stratagraph.protocol.cluster.RecoveryMethods;
 import io.stratagraph.raft.KeyValueSnapshots;
 import io.stratagraph.raft.RaftGroup;
 import io.stratagraph.raft.RaftHost;
 import io.stratagraph.raft.StateMachine;
+import io.stratagraph.raft.UnanimousElection;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
@@ -64,6 +66,16 @@ final class PartitionReplica implements StateMachine {
         return group;
     }
 
+    KeyValueSnapshots getSnapshots() {
+        return snapshots;
+    }
+
+    /** Returns whether the replica is active, and its partition is not known to wait for a recovery epoch. */
+    boolean isReady() {
+        return group.isActive()
+                && (loaded == null || loaded.state.getEpochState().getStatus() == RecoveryMethods.Status.SERVING);
+    }
+
     @Nullable
     PartitionLeader getLeader() {
         return leader;
@@ -97,6 +109,11 @@ final class PartitionReplica implements StateMachine {
         if (!transaction.getRecord().hasSingleParticipant()) {
             state.getGraph().prefetch(List.of(), transaction.getMutations());
         }
+    }
+
+    @Override
+    public void onUnanimousElection(long index, UnanimousElection election) {
+        Objects.requireNonNull(loaded).state.applyUnanimousElection(election);
     }
 
     @Override

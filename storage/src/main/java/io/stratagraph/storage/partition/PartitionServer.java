@@ -6,6 +6,7 @@ import io.stratagraph.model.StratagraphException;
 import io.stratagraph.model.graph.IntentRecord;
 import io.stratagraph.model.schema.IndexDefinition;
 import io.stratagraph.protocol.cluster.PartitionRouter.Redirect;
+import io.stratagraph.protocol.cluster.RecoveryMethods;
 import io.stratagraph.protocol.index.IndexMethods;
 import io.stratagraph.protocol.index.PostingScanRequest;
 import io.stratagraph.protocol.index.PostingScanResponse;
@@ -23,6 +24,7 @@ import io.stratagraph.protocol.transaction.TransactionMethods.ResolveRequest;
 import io.stratagraph.protocol.transaction.TransactionStatus;
 import io.stratagraph.runtime.NodeRuntime;
 import io.stratagraph.runtime.Rpc;
+import io.stratagraph.storage.graph.GraphStore;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -51,7 +53,8 @@ final class PartitionServer {
                 TransactionMethods.PREPARE,
                 (peer, request) -> callLeader(
                         request.partition(),
-                        leader -> leader.prepares.prepare(peer, request.record(), request.returnsIntents())));
+                        leader -> leader.prepares.prepare(
+                                peer, request.epoch(), request.record(), request.returnsIntents())));
         rpc.register(
                 TransactionMethods.FENCE,
                 (_, request) -> callLeader(request.partition(), leader -> leader.prepares.fence(request.key())));
@@ -67,25 +70,54 @@ final class PartitionServer {
                 (_, partition) -> completedFuture(getResolvedTimestamp(partition)));
         rpc.register(
                 StorageMethods.GET_EDGE_ORDER_PROGRESS, (_, request) -> completedFuture(getEdgeOrderProgress(request)));
+        rpc.register(RecoveryMethods.ADVANCE, (_, request) -> completedFuture(advanceRecovery(request)));
         rpc.register(IndexMethods.PULL, (_, request) -> completedFuture(pull(request)));
         rpc.register(IndexMethods.SCAN_POSTINGS, (_, request) -> scanPostings(request));
         rpc.registerOneWay(IndexMethods.CLOSE_SCAN, (_, scanId) -> scans.close(scanId));
     }
 
     private CompletableFuture<ReadResult> read(ReadRequest request) {
-        PartitionLeader leader = host.findLeader(request.partition());
-        return leader == null
-                ? completedFuture(new ReadResult.NotLeader(host.getLeaderHint(request.partition())))
-                : leader.reads.read(request.operation(), request.readTimestamp());
+        return serveRead(
+                request.partition(),
+                request.epoch(),
+                leader -> leader.reads.read(request.operation(), request.readTimestamp()),
+                refusal -> refusal);
     }
 
+    /** Only a redirect answers a whole batch. Its reads are then sent one by one, and each gets its own refusal. */
     private CompletableFuture<ReadBatchResponse> readBatch(ReadBatch batch) {
-        PartitionReplica replica = host.findReplica(batch.partition());
+        return serveRead(
+                batch.partition(),
+                batch.epoch(),
+                leader -> leader.reads.readBatch(
+                        batch.reads(), readCount -> host.countRequests(batch.partition(), readCount - 1)),
+                _ -> ReadBatchResponse.encodeResults(
+                        List.of(new ReadResult.NotLeader(host.getLeaderHint(batch.partition())))));
+    }
+
+    /** Counts one request. */
+    private <R> CompletableFuture<R> serveRead(
+            int partition,
+            long epoch,
+            Function<PartitionLeader, CompletableFuture<R>> read,
+            Function<ReadResult, R> encodeRefusal) {
+        PartitionLeader leader;
+        try {
+            leader = host.findServingLeader(partition, epoch);
+        } catch (StratagraphException e) {
+            return completedFuture(encodeRefusal.apply(new ReadResult.Refused(e.getCode(), e.getDetail())));
+        }
+        return leader == null
+                ? completedFuture(encodeRefusal.apply(new ReadResult.NotLeader(host.getLeaderHint(partition))))
+                : read.apply(leader);
+    }
+
+    private RecoveryMethods.StepResponse advanceRecovery(RecoveryMethods.StepRequest request) {
+        PartitionReplica replica = host.findReplica(request.partition());
         PartitionLeader leader = replica == null ? null : replica.getLeader();
-        return replica == null || leader == null
-                ? completedFuture(ReadBatchResponse.encodeResults(
-                        List.of(new ReadResult.NotLeader(host.getLeaderHint(batch.partition())))))
-                : leader.reads.readBatch(batch.reads(), readCount -> replica.requestCount += readCount);
+        return leader == null
+                ? new RecoveryMethods.NotLeader(host.getLeaderHint(request.partition()))
+                : leader.recovery.advanceRecovery(request.step());
     }
 
     private CompletableFuture<TransactionStatus> callLeader(
@@ -144,7 +176,7 @@ final class PartitionServer {
             throw StratagraphException.retryable("Partition=%d has not finished the change to schemaVersion=%d"
                     .formatted(request.partitionId(), request.schemaVersion()));
         }
-        return readPostings(scans.open(request.scanId(), leader.term.state, Long.MAX_VALUE), request);
+        return readPostings(scans.open(request.scanId(), leader.term.state, GraphStore::pinNewestVertices), request);
     }
 
     private CompletableFuture<PostingScanResponse> readPostings(SnapshotScans.Scan scan, PostingScanRequest request) {

@@ -4,11 +4,13 @@ import io.stratagraph.model.FeatureVersion;
 import io.stratagraph.model.Version;
 import io.stratagraph.model.graph.IntentRecord;
 import io.stratagraph.model.schema.Schema;
+import io.stratagraph.protocol.cluster.RecoveryMethods;
 import io.stratagraph.protocol.transaction.AbortReason;
 import io.stratagraph.protocol.transaction.PrepareRecord;
 import io.stratagraph.protocol.transaction.TransactionKey;
 import io.stratagraph.protocol.transaction.TransactionMethods.ResolveRequest;
 import io.stratagraph.protocol.transaction.TransactionStatus;
+import io.stratagraph.raft.UnanimousElection;
 import io.stratagraph.runtime.WriteBatch;
 import io.stratagraph.storage.graph.DirtyState;
 import io.stratagraph.storage.graph.GraphStore;
@@ -30,6 +32,7 @@ final class PartitionState implements AutoCloseable {
     private final PreparedTable prepared;
     private final OutcomeTable outcomes;
     private final IntentLog intentLog;
+    private final EpochState epochState;
     private final Consumer<IntentRecord> intentSink;
 
     private long appliedIndex;
@@ -60,6 +63,7 @@ final class PartitionState implements AutoCloseable {
         highestCommitTimestamp = header.highestCommitTimestamp();
         schema = header.schema();
         featureVersion = header.featureVersion();
+        epochState = new EpochState(header.epochState());
         prepared = new PreparedTable(keys, context.store());
         outcomes = new OutcomeTable(keys, context.store());
         intentLog = new IntentLog(
@@ -93,12 +97,29 @@ final class PartitionState implements AutoCloseable {
                     graph.setSchema(schema);
                 }
             }
+            case Command.AdvanceRecovery advance -> applyRecoveryStep(advance.step());
             case Command.TrimIntents trim -> intentLog.trim(trim.position());
             case Command.RaiseFeatureVersion raise -> {
                 if (!featureVersion.includes(raise.version())) {
                     featureVersion = raise.version();
                 }
             }
+        }
+    }
+
+    /** Stops serving, because the election may have lost committed entries. */
+    void applyUnanimousElection(UnanimousElection election) {
+        epochState.applyRestart(election.epoch(), intentLog.getEnd(), schema.nextIndexId());
+    }
+
+    private void applyRecoveryStep(RecoveryMethods.Step step) {
+        if (!epochState.acceptsStep(step)) {
+            return;
+        }
+        epochState.applyStep(step, intentLog.getEnd(), schema.nextIndexId());
+        if (step.status() == RecoveryMethods.Status.REPAIRING) {
+            // The record of an earlier attempt may be lost, so its coordinator must not be told that it aborted.
+            lowWatermark = Math.max(lowWatermark, step.timestamp());
         }
     }
 
@@ -145,6 +166,7 @@ final class PartitionState implements AutoCloseable {
         PrepareRecord record = transaction.getRecord();
         graph.apply(new Version(commitTimestamp, transaction.getId()), transaction.getMutations(), intentSink);
         outcomes.addCommit(record.key(), commitTimestamp, record.participants());
+        epochState.recordCommit(transaction.getId(), record.participants());
         highestCommitTimestamp = Math.max(highestCommitTimestamp, commitTimestamp);
     }
 
@@ -197,7 +219,8 @@ final class PartitionState implements AutoCloseable {
                         intentLog.getTrimmedPosition(),
                         intentLog.getEnd(),
                         schema,
-                        featureVersion)
+                        featureVersion,
+                        epochState.toStored())
                 .writeTo(keys, batch);
         prepared.writeChanges(batch);
         outcomes.writeChanges(batch);
@@ -214,6 +237,10 @@ final class PartitionState implements AutoCloseable {
 
     GraphStore getGraph() {
         return graph;
+    }
+
+    EpochState getEpochState() {
+        return epochState;
     }
 
     IntentLog getIntentLog() {
@@ -246,6 +273,12 @@ final class PartitionState implements AutoCloseable {
 
     long getHighestAttemptTimestamp() {
         return highestAttemptTimestamp;
+    }
+
+    /** Returns the highest timestamp in the state, apart from those of unresolved transactions and of expiries. */
+    long getHighestTimestamp() {
+        return Math.max(
+                Math.max(leaseTimestamp, lowWatermark), Math.max(highestAttemptTimestamp, highestCommitTimestamp));
     }
 
     long getHighestCommitTimestamp() {

@@ -50,7 +50,8 @@ final class PrepareService {
         this.term = term;
     }
 
-    CompletableFuture<TransactionStatus> prepare(RpcPeer coordinator, PrepareRecord record, boolean returnsIntents) {
+    CompletableFuture<TransactionStatus> prepare(
+            RpcPeer coordinator, long epoch, PrepareRecord record, boolean returnsIntents) {
         CompletableFuture<TransactionStatus> known = findAnswer(record.key());
         if (known != null) {
             return known;
@@ -63,7 +64,7 @@ final class PrepareService {
         List<Mutation> mutations = record.decodeMutations();
         Vote vote = openVote(record.key());
         vote.returnsIntents = returnsIntents;
-        Admission admission = new Admission(vote, coordinator, record, conditions, mutations);
+        Admission admission = new Admission(vote, coordinator, epoch, record, conditions, mutations);
         CompletableFuture<Void> loaded = record.getByteCount() < LARGE_TRANSACTION_BYTES && !createsVertex(mutations)
                 ? null
                 : term.state.getGraph().prefetch(conditions, mutations);
@@ -165,6 +166,7 @@ final class PrepareService {
     private final class Admission implements WaitList.Waiter {
         private final Vote vote;
         private final RpcPeer coordinator;
+        private final long epoch;
         private final PrepareRecord record;
         private final List<ReadCondition> conditions;
         private final List<Mutation> mutations;
@@ -174,11 +176,13 @@ final class PrepareService {
         Admission(
                 Vote vote,
                 RpcPeer coordinator,
+                long epoch,
                 PrepareRecord record,
                 List<ReadCondition> conditions,
                 List<Mutation> mutations) {
             this.vote = vote;
             this.coordinator = coordinator;
+            this.epoch = epoch;
             this.record = record;
             this.conditions = conditions;
             this.mutations = mutations;
@@ -188,6 +192,10 @@ final class PrepareService {
         @Override
         public void run() {
             if (term.isEnded()) {
+                return;
+            }
+            if (!term.state.getEpochState().servesEpoch(epoch)) {
+                reject(record.key(), vote, AbortReason.EXPIRED, PartitionHost.ENDED_EPOCH_CAUSE);
                 return;
             }
             long schemaVersion = term.getProposedSchemaVersion();

@@ -28,6 +28,14 @@ final class PullService {
 
     /** Never waits: the pending writes that a read would wait for are returned with the log end, in one step. */
     PullResponse.Partition pull(PullRequest request, PullRequest.Partition partition) {
+        EpochState epochState = term.state.getEpochState();
+        if (!epochState.servesEpoch(request.epoch())) {
+            return new PullResponse.Unavailable(null);
+        }
+        if (!epochState.containsPosition(
+                partition.positionEpoch(), partition.appliedPosition(), request.nextIndexId())) {
+            return new PullResponse.Trimmed(term.state.getIntentLog().getEnd());
+        }
         if (!request.replicaName().equals(PullRequest.NO_REPLICA)) {
             durablePositions.put(request.replicaName(), partition.durablePosition());
         }

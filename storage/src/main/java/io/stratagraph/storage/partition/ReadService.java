@@ -112,7 +112,10 @@ final class ReadService {
             requests.add(
                     batch.getReadCount() == 1 || admitRead(batch, read)
                             ? new ReadRequest(
-                                    term.state.getPartition(), batch.getTimestamp(read), batch.createOperation(read))
+                                    term.state.getPartition(),
+                                    term.state.getEpochState().getEpoch(),
+                                    batch.getTimestamp(read),
+                                    batch.createOperation(read))
                             : null);
         }
         List<CompletableFuture<ReadResult>> results = new ArrayList<>();

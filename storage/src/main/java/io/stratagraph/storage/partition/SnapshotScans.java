@@ -6,6 +6,7 @@ import io.stratagraph.protocol.index.PostingScanRequest;
 import io.stratagraph.runtime.EventLoop;
 import io.stratagraph.runtime.Futures;
 import io.stratagraph.storage.graph.GraphSnapshot;
+import io.stratagraph.storage.graph.GraphStore;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.LinkedHashMap;
@@ -14,6 +15,7 @@ import java.util.Map;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -39,8 +41,8 @@ final class SnapshotScans {
         private int queuedPageCount;
         private boolean isClosed;
 
-        private Scan(PartitionState state, long timestamp) {
-            snapshot = state.getGraph().pin(timestamp);
+        private Scan(PartitionState state, GraphSnapshot snapshot) {
+            this.snapshot = snapshot;
             schema = state.getSchema();
             intentLogEnd = state.getIntentLog().getEnd();
         }
@@ -67,13 +69,13 @@ final class SnapshotScans {
         return scans.get(new ScanKey(scanId, partition));
     }
 
-    /** Pins {@code state} at {@code timestamp}, unless the scan has a snapshot already. */
-    Scan open(long scanId, PartitionState state, long timestamp) {
+    /** Applies {@code pinGraph} to the graph of {@code state}, unless the scan has a snapshot already. */
+    Scan open(long scanId, PartitionState state, Function<GraphStore, GraphSnapshot> pinGraph) {
         return scans.computeIfAbsent(new ScanKey(scanId, state.getPartition()), _ -> {
             if (scans.size() >= MAX_SCAN_COUNT) {
                 throw StratagraphException.retryable("The node has maxOpenScans=" + MAX_SCAN_COUNT);
             }
-            Scan scan = new Scan(state, timestamp);
+            Scan scan = new Scan(state, pinGraph.apply(state.getGraph()));
             scan.lastUsedNanos = loop.getNanos();
             return scan;
         });

@@ -147,7 +147,7 @@ public final class PlacementAgent implements AutoCloseable {
     }
 
     private Optional<Step> findStep(RaftGroup group) {
-        if (!group.isLeaderReady()) {
+        if (!group.isLeaderReady() || !view.getMap().recovery().isMapConfirmed()) {
             return Optional.empty();
         }
         GroupReconciler reconciler = createReconciler(group);

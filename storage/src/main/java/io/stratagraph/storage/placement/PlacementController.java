@@ -68,7 +68,7 @@ public final class PlacementController {
     /** Advances time by one {@link #TICK} and returns the map that should follow {@code map}, or {@code map} itself. */
     public ClusterMap tick(ClusterMap map) {
         tickCount++;
-        if (!map.isPlaced()) {
+        if (!map.isPlaced() || !map.recovery().isMapConfirmed()) {
             return map;
         }
         trackPlacements(map);

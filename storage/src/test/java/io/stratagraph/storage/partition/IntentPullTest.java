@@ -69,7 +69,8 @@ class IntentPullTest {
         assertThat(cluster.await(((CommitResult.Committed) result).intents()))
                 .hasSize(2)
                 .usingRecursiveFieldByFieldElementComparator()
-                .contains(new IntentBatch(0, 2, pullIntents(1, 0).records()));
+                .contains(new IntentBatch(
+                        0, client.getEpoch(), 2, pullIntents(1, 0).records()));
     }
 
     @Test
@@ -122,6 +123,7 @@ class IntentPullTest {
         cluster.nodes.forEach(cluster::start);
         cluster.waitUntilReady();
         cluster.moveLeader(0, wiped);
+        client.getTimestamp();
 
         assertThat(expected).hasSize(1_801);
         assertThat(pullIntents(0, 0).records()).usingRecursiveComparison().isEqualTo(expected);
@@ -166,12 +168,14 @@ class IntentPullTest {
                 .toArray(Mutation[]::new));
     }
 
-    private static PullRequest createRequest(long readTimestamp, long appliedPosition, long durablePosition) {
+    private PullRequest createRequest(long readTimestamp, long appliedPosition, long durablePosition) {
         return new PullRequest(
                 StorageCluster.INDEX_NODE_NAME,
+                client.getEpoch(),
                 readTimestamp,
                 10_000,
-                List.of(new PullRequest.Partition(0, appliedPosition, durablePosition)));
+                0,
+                List.of(new PullRequest.Partition(0, client.getEpoch(), appliedPosition, durablePosition)));
     }
 
     private PullResponse.Partition pull(PullRequest request) {

@@ -114,7 +114,10 @@ class IsolationTest {
         cluster.simulation.runUntil(() -> !cluster.getLeader(0).equals(deposed));
         client.commit(setValue(first, 11));
         ReadRequest request = new ReadRequest(
-                0, client.getTimestamp(), new ReadOperation.Vertices(VertexQuery.WHOLE, List.of(first)));
+                0,
+                client.getEpoch(),
+                client.getTimestamp(),
+                new ReadOperation.Vertices(VertexQuery.WHOLE, List.of(first)));
         cluster.simulation.getNetwork().partition(List.of(deposed), cluster.getOtherNodes(deposed));
         CompletableFuture<ReadResult> read = client.call(deposed, StorageMethods.READ, request);
         cluster.runForMillis(10);

@@ -95,7 +95,11 @@ final class StorageClient {
     }
 
     long getTimestamp() {
-        return cluster.await(submit(view::getTimestamp));
+        return cluster.await(submit(view::getSnapshotTimestamp));
+    }
+
+    long getEpoch() {
+        return view.getMap().recovery().epoch();
     }
 
     void setSchema(Schema schema) {
@@ -131,7 +135,8 @@ final class StorageClient {
 
     CompletableFuture<ReadResult> startRead(ElementId id, VertexQuery query, long readTimestamp) {
         int partition = StorageCluster.getPartition(id);
-        ReadRequest request = new ReadRequest(partition, readTimestamp, new ReadOperation.Vertices(query, List.of(id)));
+        ReadRequest request =
+                new ReadRequest(partition, getEpoch(), readTimestamp, new ReadOperation.Vertices(query, List.of(id)));
         return submit(() -> view.getRouter()
                 .callLeader(partition, StorageMethods.READ, request, getDeadlineNanos(), ReadResult::toRedirect));
     }
@@ -155,7 +160,7 @@ final class StorageClient {
             ReadBatch.writeRead(reads, readTimestamp, ReadBatch.encodeTemplate(template), 1);
             ReadBatch.writeKey(reads, id);
         }
-        ReadBatch batch = new ReadBatch(StorageCluster.getPartition(ids[0]), reads.toByteArray());
+        ReadBatch batch = new ReadBatch(StorageCluster.getPartition(ids[0]), getEpoch(), reads.toByteArray());
         return submit(() -> view.getRouter()
                 .callLeader(
                         batch.partition(),
@@ -187,7 +192,8 @@ final class StorageClient {
                 participants,
                 PrepareRecord.MUTATIONS_CODEC.toBytes(List.of(mutation)),
                 PrepareRecord.CONDITIONS_CODEC.toBytes(conditions));
-        return callLeader(partition, TransactionMethods.PREPARE, new PrepareRequest(partition, record, false));
+        return callLeader(
+                partition, TransactionMethods.PREPARE, new PrepareRequest(partition, getEpoch(), record, false));
     }
 
     TransactionStatus prepare(TransactionKey key, int[] participants, Mutation mutation) {

@@ -183,10 +183,10 @@ final class ElasticCluster {
         assertThat(acknowledgedIds).isNotEmpty();
         Map<Integer, List<ElementId>> idsByPartition = acknowledgedIds.stream()
                 .collect(Collectors.groupingBy(id -> getMap().getPartitionOfSlot(id.getSlot())));
-        long timestamp = simulation.await(view.getTimestamp());
+        long timestamp = simulation.await(view.getSnapshotTimestamp());
         idsByPartition.forEach((partition, ids) -> {
-            ReadRequest request =
-                    new ReadRequest(partition, timestamp, new ReadOperation.Vertices(VertexQuery.WHOLE, ids));
+            ReadRequest request = new ReadRequest(
+                    partition, view.getEpoch(timestamp), timestamp, new ReadOperation.Vertices(VertexQuery.WHOLE, ids));
             ReadResult result = simulation.await(view.getRouter()
                     .callLeader(partition, StorageMethods.READ, request, getDeadlineNanos(), ReadResult::toRedirect));
             assertThat(AnswerDecoder.decodeVertices(result, ids)).hasSameSizeAs(ids);
@@ -226,7 +226,7 @@ final class ElasticCluster {
         List<Mutation> mutations = ids.stream()
                 .<Mutation>map(id -> new Mutation.CreateVertex(new VertexRecord(id, "account", Map.of())))
                 .toList();
-        view.getTimestamp()
+        view.getSnapshotTimestamp()
                 .thenCompose(timestamp -> coordinator.commit(new CommitRequest(
                         timestamp, getMap().schema().version(), mutations, List.of(), getDeadlineNanos())))
                 .whenComplete((result, error) -> {

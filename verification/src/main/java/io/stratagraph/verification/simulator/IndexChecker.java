@@ -82,6 +82,7 @@ final class IndexChecker {
                 SearchRequest request = new SearchRequest(
                         shard.id(),
                         index.id(),
+                        map.recovery().epoch(),
                         timestamp,
                         KeyRanges.of(new KeyRange(new byte[0], new byte[] {-1})),
                         null,

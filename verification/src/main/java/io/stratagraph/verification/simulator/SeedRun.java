@@ -8,6 +8,7 @@ import io.stratagraph.verification.simulator.cluster.FrontProcess;
 import io.stratagraph.verification.simulator.cluster.SimulatedCluster;
 import io.stratagraph.verification.simulator.cluster.SimulatedLayout;
 import io.stratagraph.verification.simulator.fault.FaultInjector;
+import io.stratagraph.verification.simulator.history.Baseline;
 import io.stratagraph.verification.simulator.history.CommitObserver;
 import io.stratagraph.verification.simulator.history.History;
 import io.stratagraph.verification.simulator.history.HistoryChecker;
@@ -64,8 +65,15 @@ public final class SeedRun {
     private final SchemaOperator schemaOperator;
     private final IndexChecker indexChecker;
 
-    /** @param trace receives a line for each phase, fault and message; null for no trace */
-    public SeedRun(long seed, @Nullable Consumer<String> trace) {
+    private final boolean losesMajority;
+    private Baseline baseline = Baseline.EMPTY;
+
+    /**
+     * @param losesMajority whether a majority of replicas is lost first, and the history is checked from its recovery on
+     * @param trace receives a line for each phase, fault and message; null for no trace
+     */
+    public SeedRun(long seed, boolean losesMajority, @Nullable Consumer<String> trace) {
+        this.losesMajority = losesMajority;
         simulation = new Simulation(seed);
         random = simulation.getRandom();
         log = trace == null
@@ -94,6 +102,13 @@ public final class SeedRun {
         waitForSchema();
         inspectReplicas();
         executeOperation(workload.createAccounts());
+        if (losesMajority) {
+            log.accept("phase: lost majority");
+            baseline = new MajorityLossPhase(cluster, clients, commits, schemaOperator, this::sendRandomRequest, log)
+                    .run();
+            executeOperation(workload.readEverything());
+        }
+
         FaultInjector faults = runWithFaults();
         log.accept("phase: recovery");
         cluster.waitUntilEmpty("these requests have not ended", RECOVERY_TIMEOUT, clients::getRunningRequests);
@@ -121,7 +136,7 @@ public final class SeedRun {
     private FaultInjector runWithFaults() {
         log.accept("phase: faults");
         Duration period = Duration.ofMillis(random.nextInt(2000, 8000));
-        FaultInjector faults = new FaultInjector(cluster, line -> log.accept("fault: " + line));
+        FaultInjector faults = new FaultInjector(cluster, true, line -> log.accept("fault: " + line));
         faults.scheduleFaults(random.nextInt(MIN_FAULT_COUNT, MAX_FAULT_COUNT + 1), period);
         for (int burst = 0; burst < BURST_COUNT; burst++) {
             long startNanos = random.nextLong(period.toNanos() - BURST_NANOS);
@@ -172,9 +187,10 @@ public final class SeedRun {
         indexChecker.waitUntilExact();
         indexChecker.comparePostings(
                 runQuery(transaction -> transaction.findVertices(Accounts.ALL_VERTICES, null, Integer.MAX_VALUE)));
+        GraphChecker.requireNoDifference(cluster);
         executeOperation(workload.dropEverything());
         executeOperation(workload.readEverything());
-        new HistoryChecker(history, commits, runQuery(RecordedTransaction::readReceipts)).check();
+        new HistoryChecker(history, baseline, commits, runQuery(RecordedTransaction::readReceipts)).check();
     }
 
     private <T> T runQuery(Function<RecordedTransaction, CompletableFuture<T>> query) {

@@ -27,6 +27,11 @@ public final class SimulatorCommand implements Callable<Integer> {
     @Option(names = "--max-failures", description = "Stop after this many failed seeds (default: ${DEFAULT-VALUE}).")
     private int maxFailureCount = 10;
 
+    @Option(
+            names = "--lose-majority",
+            description = "Begin each seed with the loss and recovery of a majority of replicas.")
+    private boolean losesMajority;
+
     @Option(names = "--trace", description = "Print every fault, message and log line, and the stack of a failure.")
     private boolean isTraced;
 
@@ -70,10 +75,10 @@ public final class SimulatorCommand implements Callable<Integer> {
                 failureCount.get() < maxFailureCount && (index = startedCount.getAndIncrement()) < seedCount; ) {
             long seed = firstSeed + index;
             try {
-                addResult(new SeedRun(seed, isTraced ? System.out::println : null).run());
+                addResult(new SeedRun(seed, losesMajority, isTraced ? System.out::println : null).run());
             } catch (AssertionError | RuntimeException | StackOverflowError e) {
                 failureCount.incrementAndGet();
-                System.out.println("FAILED --seed " + seed + ": " + e);
+                System.out.println("FAILED --seed " + seed + (losesMajority ? " --lose-majority" : "") + ": " + e);
                 if (isTraced) {
                     e.printStackTrace(System.out);
                 }

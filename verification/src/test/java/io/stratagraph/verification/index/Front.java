@@ -27,6 +27,8 @@ import io.stratagraph.model.schema.IndexType;
 import io.stratagraph.model.schema.KeyFormat;
 import io.stratagraph.model.schema.Schema;
 import io.stratagraph.model.schema.SchemaSpec;
+import io.stratagraph.protocol.audit.AuditReport;
+import io.stratagraph.protocol.audit.GraphAudit;
 import io.stratagraph.protocol.cluster.ClusterView;
 import io.stratagraph.protocol.cluster.MetadataProtocol;
 import io.stratagraph.protocol.cluster.NodeConfig;
@@ -229,6 +231,10 @@ public final class Front {
         VerificationReport report = verify();
         assertThat(report.rebuilding()).isEmpty();
         assertThat(report.replicas()).allMatch(replica -> replica.state() == VerificationReport.State.EXACT);
+    }
+
+    AuditReport verifyGraph() {
+        return run(() -> GraphAudit.verifyGraph(runtime, view));
     }
 
     RepairReport repair() {

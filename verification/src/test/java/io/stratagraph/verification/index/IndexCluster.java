@@ -23,7 +23,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Predicate;
 
-/** Three simulated storage nodes, and index shards of two replicas: {@code index1} and {@code index2} hold shard 0. */
+/** Simulated storage nodes, three by default, and shards of two replicas: {@code index1} and {@code index2} hold shard 0. */
 public final class IndexCluster {
     static final int MAX_INTENT_COUNT = 30_000;
 
@@ -49,11 +49,17 @@ public final class IndexCluster {
     }
 
     public IndexCluster(long seed, int partitionCount, int shardCount) {
-        simulation = new Simulation(seed);
-        shape = new ClusterShape(STORAGE_NODE_COUNT, 2 * shardCount, partitionCount, STORAGE_NODE_COUNT, 2);
-        for (int i = 1; i <= STORAGE_NODE_COUNT; i++) {
+        this(seed, new ClusterShape(STORAGE_NODE_COUNT, 2 * shardCount, partitionCount, STORAGE_NODE_COUNT, 2));
+    }
+
+    IndexCluster(long seed, ClusterShape shape) {
+        this.simulation = new Simulation(seed);
+        this.shape = shape;
+        for (int i = 1; i <= shape.storageNodeCount(); i++) {
             storageNodes.add(simulation.addNode("storage" + i));
-            metadataVoters.put("storage" + i, storageNodes.getLast().getAddress());
+            if (i <= shape.replicaCount()) {
+                metadataVoters.put("storage" + i, storageNodes.getLast().getAddress());
+            }
         }
         for (int i = 1; i <= shape.indexNodeCount(); i++) {
             indexNodes.add(simulation.addNode("index" + i));
@@ -117,7 +123,7 @@ public final class IndexCluster {
         simulation.runFor(Duration.ofSeconds(seconds));
     }
 
-    private void startStorageNode(SimulatedNode node) {
+    void startStorageNode(SimulatedNode node) {
         NodeRuntime runtime = startRuntime(node);
         StorageNode process = new StorageNode(
                 runtime,

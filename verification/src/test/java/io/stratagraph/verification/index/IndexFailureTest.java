@@ -172,8 +172,15 @@ class IndexFailureTest {
         for (int round = 0; round < 20; round++) {
             front.setAll(VERTEX_COUNT, "round" + round);
         }
-        SearchRequest request =
-                new SearchRequest(0, 0, front.run(front.view::getTimestamp), KeyRanges.ALL_VALUES, null, false, 1);
+        SearchRequest request = new SearchRequest(
+                0,
+                0,
+                front.view.getMap().recovery().epoch(),
+                front.run(front.view::getTimestamp),
+                KeyRanges.ALL_VALUES,
+                null,
+                false,
+                1);
         CompletableFuture<?> search = front.startCall(replica, IndexMethods.SEARCH, request);
 
         replica.resume();
@@ -218,7 +225,10 @@ class IndexFailureTest {
         List<IntentRecord> forged = List.of(
                 new IntentRecord(0, ElementId.of(7), IndexType.STRING.encodeKey("initial7"), false, 1),
                 new IntentRecord(0, ElementId.of(8), IndexType.STRING.encodeKey("orphan"), true, 1));
-        cluster.simulation.await(front.startCall(replica, IndexMethods.PUSH, new IntentBatch(0, position + 1, forged)));
+        cluster.simulation.await(front.startCall(
+                replica,
+                IndexMethods.PUSH,
+                new IntentBatch(0, front.view.getMap().recovery().epoch(), position + 1, forged)));
         for (long id = 100; id < 120; id++) {
             front.set(id, "changed");
         }

@@ -40,9 +40,9 @@ class IndexTraceTest {
         front.set(0, "B");
         IntentBatch log = readLog(cluster.getLeader(0));
 
-        pushIntents(new IntentBatch(0, 2, log.records().subList(1, 3)));
+        pushIntents(new IntentBatch(0, log.epoch(), 2, log.records().subList(1, 3)));
         cluster.runForSeconds(70);
-        pushIntents(new IntentBatch(0, 1, log.records().subList(0, 1)));
+        pushIntents(new IntentBatch(0, log.epoch(), 1, log.records().subList(0, 1)));
 
         front.assertAllReplicasExact();
         pulls.release();
@@ -209,11 +209,17 @@ class IndexTraceTest {
     }
 
     private IntentBatch readLog(SimulatedNode leader) {
+        long epoch = front.view.getMap().recovery().epoch();
         PullRequest request = new PullRequest(
-                PullRequest.NO_REPLICA, PullRequest.NO_TIMESTAMP, 1000, List.of(new PullRequest.Partition(0, 0, 0)));
+                PullRequest.NO_REPLICA,
+                epoch,
+                PullRequest.NO_TIMESTAMP,
+                1000,
+                0,
+                List.of(new PullRequest.Partition(0, epoch, 0, 0)));
         PullResponse response = cluster.simulation.await(front.startCall(leader, IndexMethods.PULL, request));
         return new IntentBatch(
-                0, 1, ((PullResponse.Intents) response.partitions().getFirst()).records());
+                0, epoch, 1, ((PullResponse.Intents) response.partitions().getFirst()).records());
     }
 
     private void pushIntents(IntentBatch batch) {

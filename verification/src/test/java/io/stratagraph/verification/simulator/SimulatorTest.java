@@ -13,7 +13,7 @@ class SimulatorTest {
     void promisesHoldUnderRandomFaults() {
         LongStream.rangeClosed(1, SEED_COUNT).parallel().forEach(seed -> {
             try {
-                new SeedRun(seed, null).run();
+                new SeedRun(seed, false, null).run();
             } catch (AssertionError | RuntimeException e) {
                 throw new AssertionError("seed=" + seed + " failed", e);
             }
@@ -24,8 +24,8 @@ class SimulatorTest {
     void seedReplaysExactlyWithAndWithoutTracing() {
         LongStream.rangeClosed(1, 12)
                 .parallel()
-                .forEach(seed -> assertThat(new SeedRun(seed, line -> {}).run())
+                .forEach(seed -> assertThat(new SeedRun(seed, false, line -> {}).run())
                         .as("seed=%d", seed)
-                        .isEqualTo(new SeedRun(seed, null).run()));
+                        .isEqualTo(new SeedRun(seed, false, null).run()));
     }
 }

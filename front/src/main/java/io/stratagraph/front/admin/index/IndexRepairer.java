@@ -71,7 +71,8 @@ public final class IndexRepairer {
     private CompletableFuture<Long> replayIntents(String nodeName, int shardId, int partitionId) {
         return client.getStatus(nodeName, shardId).thenCompose(status -> {
             long position = status.appliedPositions().getOrDefault(partitionId, 0L);
-            return pullIntents(partitionId, position).thenCompose(response -> {
+            long epoch = view.getMap().recovery().epoch();
+            return pullIntents(partitionId, epoch, position).thenCompose(response -> {
                 if (!(response.partitions().getFirst() instanceof PullResponse.Intents intents)) {
                     return CompletableFuture.completedFuture(0L);
                 }
@@ -79,7 +80,7 @@ public final class IndexRepairer {
                 return client.call(
                                 nodeName,
                                 IndexMethods.PUSH,
-                                new IntentBatch(partitionId, position + 1, intents.records()))
+                                new IntentBatch(partitionId, epoch, position + 1, intents.records()))
                         .thenCompose(ignored -> position + count >= intents.logEnd() || count == 0
                                 ? CompletableFuture.completedFuture(count)
                                 : replayIntents(nodeName, shardId, partitionId).thenApply(rest -> count + rest));
@@ -87,12 +88,14 @@ public final class IndexRepairer {
         });
     }
 
-    private CompletableFuture<PullResponse> pullIntents(int partitionId, long position) {
+    private CompletableFuture<PullResponse> pullIntents(int partitionId, long epoch, long position) {
         PullRequest request = new PullRequest(
                 PullRequest.NO_REPLICA,
+                epoch,
                 PullRequest.NO_TIMESTAMP,
                 REPLAY_BATCH_SIZE,
-                List.of(new PullRequest.Partition(partitionId, position, 0)));
+                0,
+                List.of(new PullRequest.Partition(partitionId, epoch, position, 0)));
         return view.getRouter()
                 .callLeader(
                         partitionId,

@@ -23,7 +23,7 @@ public final class SchemaStore {
 
     /** Returns a schema with every change that was committed before this call. */
     public CompletableFuture<Schema> read() {
-        return view.getTimestamp().thenApply(timestamp -> view.getMap().schema());
+        return view.getSnapshotTimestamp().thenApply(timestamp -> view.getMap().schema());
     }
 
     /**

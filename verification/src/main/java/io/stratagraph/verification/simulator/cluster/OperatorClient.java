@@ -1,13 +1,18 @@
 package io.stratagraph.verification.simulator.cluster;
 
 import io.stratagraph.model.StratagraphException;
+import io.stratagraph.protocol.cluster.ClusterMap;
+import io.stratagraph.protocol.cluster.Decommission;
+import io.stratagraph.protocol.cluster.MajorityRecovery;
 import io.stratagraph.runtime.Futures;
 import io.stratagraph.simulation.Simulation;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
 
 /** Repeats an idempotent operator command, through any running front server, until it succeeds. */
 public final class OperatorClient {
@@ -16,6 +21,7 @@ public final class OperatorClient {
     private final SimulatedCluster cluster;
     private final Simulation simulation;
     private final RandomGenerator random;
+    private String lastRefusal = "none";
 
     public OperatorClient(SimulatedCluster cluster) {
         this.cluster = cluster;
@@ -29,6 +35,53 @@ public final class OperatorClient {
         return result;
     }
 
+    public String getLastRefusal() {
+        return lastRefusal;
+    }
+
+    /** Runs {@code node decommission} for {@code lostNodes} and {@code cluster recover}, both with {@code --accept-data-loss}. */
+    public CompletableFuture<?> acceptDataLoss(List<String> lostNodes) {
+        return resumePartitions(lostNodes)
+                .thenCompose(_ -> resumePartitions(List.of()))
+                .thenCompose(_ -> Futures.collectAll(lostNodes.stream()
+                        .map(nodeName -> decommissionNode(nodeName, () -> lostNodes))
+                        .toList()));
+    }
+
+    /** Runs {@code node decommission} until the node is removed. No election waits for the {@code leavingNodes}. */
+    public CompletableFuture<Void> decommissionNode(String nodeName, Supplier<List<String>> leavingNodes) {
+        return callWithRetries(front -> pollRecovery(front, leavingNodes.get(), List.of())
+                .thenCompose(_ -> front.view().decommissionNode(nodeName))
+                .thenAccept(progress -> {
+                    if (progress.state() != Decommission.State.REMOVED) {
+                        throw StratagraphException.retryable("Not removed yet: " + progress);
+                    }
+                }));
+    }
+
+    private CompletableFuture<Void> resumePartitions(List<String> lostNodes) {
+        List<Integer> partitions = IntStream.range(
+                        ClusterMap.METADATA_PARTITION,
+                        cluster.getLayout().shape().partitionCount())
+                .boxed()
+                .toList();
+        return callWithRetries(front -> pollRecovery(front, lostNodes, partitions));
+    }
+
+    /** Fails as retryable while an outage remains. */
+    private CompletableFuture<Void> pollRecovery(
+            FrontProcess front, List<String> lostNodes, List<Integer> acceptedPartitions) {
+        return front.view()
+                .createMajorityRecovery()
+                .poll(new MajorityRecovery.Request(
+                        lostNodes, acceptedPartitions, TimeUnit.NANOSECONDS.toSeconds(simulation.getNanos())))
+                .thenAccept(progress -> {
+                    if (!progress.outages().isEmpty()) {
+                        throw StratagraphException.retryable("Not resumed yet: " + progress);
+                    }
+                });
+    }
+
     private <T> void runAttempt(Function<FrontProcess, CompletableFuture<T>> step, CompletableFuture<T> result) {
         List<FrontProcess> fronts = cluster.getRunningFronts();
         if (fronts.isEmpty()) {
@@ -40,7 +93,9 @@ public final class OperatorClient {
         call.whenComplete((value, error) -> {
             if (error == null) {
                 result.complete(value);
-            } else if (!(Futures.unwrap(error) instanceof StratagraphException)) {
+            } else if (Futures.unwrap(error) instanceof StratagraphException refusal) {
+                lastRefusal = refusal.getDetail();
+            } else {
                 simulation.reportFailure("An operator command failed without an error code: " + error, error);
             }
         });

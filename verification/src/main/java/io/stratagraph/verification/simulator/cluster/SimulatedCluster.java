@@ -83,6 +83,10 @@ public final class SimulatedCluster {
         nodes.remove(node);
     }
 
+    public boolean isConfiguredVoter(ClusterNode node) {
+        return metadataVoters.containsKey(node.toString());
+    }
+
     public Simulation getSimulation() {
         return simulation;
     }

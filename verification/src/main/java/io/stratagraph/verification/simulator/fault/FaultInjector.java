@@ -48,12 +48,14 @@ public final class FaultInjector implements SimulatedNetwork.Interceptor {
     private boolean isStopped;
     private int faultCount;
 
-    public FaultInjector(SimulatedCluster cluster, Consumer<String> log) {
+    /** Unless {@code mayLoseReplicas}, no fault destroys the data of a storage node. */
+    public FaultInjector(SimulatedCluster cluster, boolean mayLoseReplicas, Consumer<String> log) {
         this.cluster = cluster;
         this.simulation = cluster.getSimulation();
         this.random = simulation.getRandom();
         this.log = log;
-        LossBudget budget = new LossBudget(cluster);
+        LossBudget budget = new LossBudget(
+                cluster, mayLoseReplicas ? cluster.getLayout().shape().replicaCount() / 2 : 0);
         this.diskFaults = new DiskFaults(cluster, random, budget);
         this.membershipFaults = new MembershipFaults(cluster, budget);
         this.interception = simulation.getNetwork().addInterceptor(this);

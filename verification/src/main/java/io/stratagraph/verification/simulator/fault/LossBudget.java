@@ -8,16 +8,18 @@ import java.util.List;
 
 /**
  * Keeps data loss within the limit of P1: the storage nodes that are broken, leaving, or not ready again since they
- * lost data are fewer than half of the replica count. Index nodes may all lose their data at once.
+ * lost data are at most {@code maxLostCount}. Index nodes may all lose their data at once.
  */
 final class LossBudget {
     private final SimulatedCluster cluster;
+    private final int maxLostCount;
     private final List<ClusterNode> recoveringNodes = new ArrayList<>();
 
     /** Nodes that a fault in progress may take out of service, and that no other disk fault touches meanwhile. */
     private final List<ClusterNode> reservedNodes = new ArrayList<>();
 
-    LossBudget(SimulatedCluster cluster) {
+    LossBudget(SimulatedCluster cluster, int maxLostCount) {
+        this.maxLostCount = maxLostCount;
         this.cluster = cluster;
     }
 
@@ -29,8 +31,7 @@ final class LossBudget {
         long otherLostCount = cluster.getNodes(NodeRole.STORAGE).stream()
                 .filter(node -> !node.equals(victim) && (recoveringNodes.contains(node) || isReserved(node)))
                 .count();
-        return victim.getRole() == NodeRole.INDEX
-                || otherLostCount < cluster.getLayout().shape().replicaCount() / 2;
+        return victim.getRole() == NodeRole.INDEX || otherLostCount < maxLostCount;
     }
 
     /** Counts the stopped {@code node} as lost until it is ready. */

@@ -1,8 +1,5 @@
 package io.stratagraph.verification.simulator.fault;
 
-import io.stratagraph.model.StratagraphException;
-import io.stratagraph.protocol.cluster.Decommission;
-import io.stratagraph.protocol.cluster.MajorityRecovery;
 import io.stratagraph.simulation.SimulatedNode;
 import io.stratagraph.verification.simulator.cluster.ClusterNode;
 import io.stratagraph.verification.simulator.cluster.OperatorClient;
@@ -49,32 +46,27 @@ final class MembershipFaults {
         return () -> {};
     }
 
+    /** A restarted front server finds the cluster only through its {@code --metadata} option, which no fault updates. */
+    private boolean isLastConfiguredVoter(ClusterNode victim) {
+        return cluster.getNodes().stream()
+                .filter(cluster::isConfiguredVoter)
+                .allMatch(node -> node.equals(victim) || leavingNodes.contains(node));
+    }
+
     /** A running node counts as lost too, because it is declared lost if another fault takes it down meanwhile. */
     private @Nullable Runnable replaceNode(ClusterNode victim, Runnable failure) {
         boolean isMember = cluster.getReadyFronts().stream()
                 .anyMatch(front -> front.view().getMap().findNode(victim.toString()) != null);
-        if (!isMember || !budget.canLose(victim) || addNode(victim) == null) {
+        if (!isMember || isLastConfiguredVoter(victim) || !budget.canLose(victim) || addNode(victim) == null) {
             return null;
         }
         budget.reserve(victim);
         victim.getMachine().expectFailure("was decommissioned");
         leavingNodes.add(victim);
         failure.run();
-        operator.callWithRetries(front -> front.view()
-                        .createMajorityRecovery()
-                        .poll(new MajorityRecovery.Request(
-                                leavingNodes.stream().map(ClusterNode::toString).toList(), List.of(), 0))
-                        .thenCompose(recovery -> {
-                            if (!recovery.outages().isEmpty()) {
-                                throw StratagraphException.retryable("Not resumed yet: " + recovery);
-                            }
-                            return front.view().decommissionNode(victim.toString());
-                        })
-                        .thenAccept(progress -> {
-                            if (progress.state() != Decommission.State.REMOVED) {
-                                throw StratagraphException.retryable("Not removed yet: " + progress);
-                            }
-                        }))
+        operator.decommissionNode(
+                        victim.toString(),
+                        () -> leavingNodes.stream().map(ClusterNode::toString).toList())
                 .thenRun(() -> cluster.getSimulation().schedule(0, () -> {
                     leavingNodes.remove(victim);
                     cluster.removeNode(victim);

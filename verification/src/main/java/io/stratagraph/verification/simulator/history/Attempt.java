@@ -25,6 +25,7 @@ public final class Attempt {
 
     private final int number;
     private final Request request;
+    private final long epoch;
     private final long snapshotTimestamp;
     private final Schema schema;
     private final @Nullable Attempt predecessor;
@@ -32,10 +33,17 @@ public final class Attempt {
     private final List<ElementId> createdVertexIds = new ArrayList<>();
     private boolean hasReceipt;
 
-    Attempt(int number, Request request, long snapshotTimestamp, Schema schema, @Nullable Attempt predecessor) {
+    Attempt(
+            int number,
+            Request request,
+            long epoch,
+            long snapshotTimestamp,
+            Schema schema,
+            @Nullable Attempt predecessor) {
         this.predecessor = predecessor;
         this.number = number;
         this.request = request;
+        this.epoch = epoch;
         this.snapshotTimestamp = snapshotTimestamp;
         this.schema = schema;
     }
@@ -108,6 +116,10 @@ public final class Attempt {
 
     Request getRequest() {
         return request;
+    }
+
+    long getEpoch() {
+        return epoch;
     }
 
     long getSnapshotTimestamp() {

@@ -3,6 +3,7 @@ package io.stratagraph.verification.simulator.history;
 import io.stratagraph.model.Version;
 import io.stratagraph.model.graph.Mutation;
 import io.stratagraph.model.graph.VertexRecord;
+import io.stratagraph.protocol.cluster.Recovery;
 import io.stratagraph.protocol.transaction.PrepareRecord;
 import io.stratagraph.protocol.transaction.TransactionMethods;
 import io.stratagraph.protocol.transaction.TransactionStatus;
@@ -11,9 +12,11 @@ import io.stratagraph.simulation.SimulatedNetwork;
 import io.stratagraph.storage.StorageNode;
 import java.util.Collections;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -34,6 +37,16 @@ public final class CommitObserver implements SimulatedNetwork.Interceptor {
     private final Map<Integer, Long> transactionIds = new HashMap<>();
     private final Map<Long, PrepareRecord> undecided = new LinkedHashMap<>();
 
+    private final Set<Long> ignoredIds = new HashSet<>();
+    private long firstCheckedEpoch = Recovery.FIRST_EPOCH;
+
+    /** Forgets all transactions so far, and ignores later ones with a snapshot from before {@code epoch}. */
+    public void ignoreEpochsBefore(long epoch) {
+        firstCheckedEpoch = epoch;
+        ignoredIds.addAll(transactions.keySet());
+        undecided.clear();
+    }
+
     @Override
     public boolean intercept(SimulatedMessage message) {
         int methodId = message.getMethod().id();
@@ -43,7 +56,9 @@ public final class CommitObserver implements SimulatedNetwork.Interceptor {
         Object response = message.isRequest() ? null : message.decodeBody().orElse(null);
         switch (message.decodeRequest().orElseThrow()) {
             case TransactionMethods.PrepareRequest prepare -> {
-                if (message.isRequest()) {
+                if (prepare.epoch() < firstCheckedEpoch) {
+                    ignoredIds.add(prepare.record().key().id());
+                } else if (message.isRequest()) {
                     observePrepare(prepare.record());
                 }
                 observeStatus(prepare.record().key().id(), prepare.partition(), response);
@@ -51,7 +66,8 @@ public final class CommitObserver implements SimulatedNetwork.Interceptor {
             case TransactionMethods.FenceRequest fence ->
                 observeStatus(fence.key().id(), fence.partition(), response);
             case TransactionMethods.ResolveRequest resolve -> {
-                if (resolve.commitTimestamp() != TransactionMethods.ResolveRequest.ABORTED) {
+                if (resolve.commitTimestamp() != TransactionMethods.ResolveRequest.ABORTED
+                        && !ignoredIds.contains(resolve.transactionId())) {
                     observeCommit(resolve.transactionId(), resolve.commitTimestamp());
                 }
             }
@@ -94,6 +110,9 @@ public final class CommitObserver implements SimulatedNetwork.Interceptor {
     }
 
     private void observeStatus(long transactionId, int partition, @Nullable Object status) {
+        if (ignoredIds.contains(transactionId)) {
+            return;
+        }
         Transaction transaction = getTransaction(transactionId);
         if (status instanceof TransactionStatus.Committed committed) {
             observeCommit(transactionId, committed.commitTimestamp());

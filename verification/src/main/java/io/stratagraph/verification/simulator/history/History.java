@@ -27,10 +27,11 @@ public final class History {
         return request;
     }
 
-    public Attempt startAttempt(Request request, GraphTransaction transaction) {
+    public Attempt startAttempt(Request request, GraphTransaction transaction, long epoch) {
         Attempt attempt = new Attempt(
                 attempts.size(),
                 request,
+                epoch,
                 transaction.getTimestamp(),
                 transaction.getSchema(),
                 lastAttempts.get(transaction));
@@ -56,7 +57,7 @@ public final class History {
         return requests;
     }
 
-    List<Attempt> getAttempts() {
-        return attempts;
+    List<Attempt> getAttemptsSince(long epoch) {
+        return attempts.stream().filter(attempt -> attempt.getEpoch() >= epoch).toList();
     }
 }

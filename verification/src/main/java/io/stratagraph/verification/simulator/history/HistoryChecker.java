@@ -19,12 +19,14 @@ import java.util.stream.Collectors;
  */
 public final class HistoryChecker {
     private final History history;
+    private final Baseline baseline;
     private final CommitObserver commits;
     private final Set<Integer> receipts;
 
     /** @param receipts the numbers of the attempts whose receipts exist after all requests have ended */
-    public HistoryChecker(History history, CommitObserver commits, Set<Integer> receipts) {
+    public HistoryChecker(History history, Baseline baseline, CommitObserver commits, Set<Integer> receipts) {
         this.history = history;
+        this.baseline = baseline;
         this.commits = commits;
         this.receipts = receipts;
     }
@@ -33,12 +35,13 @@ public final class HistoryChecker {
     public void check() {
         checkOutcomes();
         checkRealTimeOrder();
-        new SerialReplay(history.getAttempts(), this::isCommitted, commits::findVersion).run();
+        new SerialReplay(history.getAttemptsSince(baseline.epoch()), this::isCommitted, commits::findVersion)
+                .run(baseline.toModel());
     }
 
     private void checkOutcomes() {
         Set<Request> committedRequests = new HashSet<>();
-        for (Attempt attempt : history.getAttempts()) {
+        for (Attempt attempt : history.getAttemptsSince(baseline.epoch())) {
             Request request = attempt.getRequest();
             ErrorCode errorCode = request.getErrorCode();
             if (!isCommitted(attempt)) {
@@ -52,9 +55,9 @@ public final class HistoryChecker {
                 throw new Violation("P5: an attempt committed, although its request was retried: " + attempt);
             }
         }
-        for (Request request : history.getRequests()) {
-            Attempt attempt = request.getAcknowledgedAttempt();
-            Attempt writer = attempt == null ? null : attempt.findLastWriter();
+        for (Request request : listAcknowledgedRequests()) {
+            Attempt writer =
+                    Objects.requireNonNull(request.getAcknowledgedAttempt()).findLastWriter();
             if (writer != null && !isCommitted(writer)) {
                 throw new Violation("P1: an acknowledged write is lost: " + writer);
             }
@@ -62,11 +65,10 @@ public final class HistoryChecker {
     }
 
     private void checkRealTimeOrder() {
-        ArrayDeque<Request> acknowledged = history.getRequests().stream()
-                .filter(Request::isSuccessful)
+        ArrayDeque<Request> acknowledged = listAcknowledgedRequests().stream()
                 .sorted(Comparator.comparingLong(Request::getEndNanos))
                 .collect(Collectors.toCollection(ArrayDeque::new));
-        List<Attempt> attempts = new ArrayList<>(history.getAttempts());
+        List<Attempt> attempts = new ArrayList<>(history.getAttemptsSince(baseline.epoch()));
         attempts.sort(Comparator.comparingLong(attempt -> attempt.getRequest().getStartNanos()));
         Attempt latest = null;
         for (Attempt attempt : attempts) {
@@ -87,6 +89,14 @@ public final class HistoryChecker {
     private long getTimestamp(Attempt attempt) {
         Version version = commits.findVersion(attempt);
         return version == null ? attempt.getSnapshotTimestamp() : version.commitTimestamp();
+    }
+
+    private List<Request> listAcknowledgedRequests() {
+        return history.getRequests().stream()
+                .filter(Request::isSuccessful)
+                .filter(request ->
+                        Objects.requireNonNull(request.getAcknowledgedAttempt()).getEpoch() >= baseline.epoch())
+                .toList();
     }
 
     private boolean isCommitted(Attempt attempt) {

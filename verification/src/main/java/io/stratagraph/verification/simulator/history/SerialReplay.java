@@ -63,8 +63,8 @@ final class SerialReplay {
                 .thenComparingLong(Event::transactionId));
     }
 
-    void run() {
-        Collection<Candidate> candidates = List.of(new Candidate(new GraphModel(), List.of()));
+    void run(GraphModel initialState) {
+        Collection<Candidate> candidates = List.of(new Candidate(initialState, List.of()));
         for (int index = 0; index < events.size(); index++) {
             Event event = events.get(index);
             Collection<Candidate> next = candidates.size() == 1 ? new ArrayList<>() : new LinkedHashSet<>();

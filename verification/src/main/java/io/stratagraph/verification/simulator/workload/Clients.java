@@ -46,6 +46,11 @@ public final class Clients {
     private final RandomGenerator random;
     private final Map<Request, FrontProcess> runningRequests = new LinkedHashMap<>();
 
+    /** The last recovery epoch whose attempts run without waiting for {@code release}. */
+    private long lastUnheldEpoch = Long.MAX_VALUE;
+
+    private CompletableFuture<?> release = CompletableFuture.completedFuture(null);
+
     public Clients(SimulatedCluster cluster, History history) {
         this.cluster = cluster;
         this.history = history;
@@ -72,6 +77,12 @@ public final class Clients {
     /** Returns a future that completes with the finished request, or never if {@code front} dies first. */
     public CompletableFuture<Request> send(FrontProcess front, Operation operation) {
         return send(front, operation, Style.ORDINARY, null);
+    }
+
+    /** Makes every attempt with a snapshot after {@code epoch} wait for {@code newRelease} before it reads or writes. */
+    public void holdAttemptsAfter(long epoch, CompletableFuture<?> newRelease) {
+        lastUnheldEpoch = epoch;
+        release = newRelease;
     }
 
     /** Returns the unfinished requests whose front server is alive. */
@@ -121,7 +132,13 @@ public final class Clients {
 
     private CompletableFuture<Integer> runAttempt(
             FrontProcess front, Request request, Operation operation, Style style, GraphTransaction transaction) {
-        Attempt attempt = history.startAttempt(request, transaction);
+        long epoch = front.view().getEpoch(transaction.getTimestamp());
+        if (epoch > lastUnheldEpoch && !release.isDone()) {
+            return release.thenComposeAsync(
+                    ignored -> runAttempt(front, request, operation, style, transaction),
+                    front.runtime().getLoop());
+        }
+        Attempt attempt = history.startAttempt(request, transaction, epoch);
         Supplier<CompletableFuture<Void>> thinkTime = () -> style == Style.SLOW || style == Style.INTERACTIVE
                 ? front.runtime().getLoop().delay(random.nextLong(1L << random.nextInt(18, MAX_THINK_TIME_BITS)))
                 : CompletableFuture.completedFuture(null);

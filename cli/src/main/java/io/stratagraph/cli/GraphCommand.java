@@ -1,0 +1,58 @@
+package io.stratagraph.cli;
+
+import io.stratagraph.front.admin.GraphOperations;
+import io.stratagraph.protocol.audit.AuditReport;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.ExitCode;
+import picocli.CommandLine.Mixin;
+
+/** The commands that audit claims and edge halves. */
+@Command(
+        name = "graph",
+        description = "Check that unique claims and edge halves agree between partitions, and repair them.")
+final class GraphCommand {
+    @Command(
+            name = "verify",
+            description =
+                    "Compare both halves of every edge, and every unique value and edge id with its claim. Exits with 1 on a difference.")
+    int verifyGraph(@Mixin EndpointOptions endpoint, @Mixin OutputOptions output) {
+        AuditReport report = runAudit(endpoint, GraphOperations.VERIFY);
+        output.printResult(report, formatReport(report, "Found %d differences; `graph repair` removes them."));
+        return report.countDifferences() == 0 ? ExitCode.OK : ExitCode.SOFTWARE;
+    }
+
+    @Command(
+            name = "repair",
+            description =
+                    "Remove the differences that `graph verify` finds. An edge without a vertex is removed, and the second holder of a unique value loses it.")
+    void repairGraph(@Mixin EndpointOptions endpoint, @Mixin OutputOptions output) {
+        AuditReport report = runAudit(endpoint, GraphOperations.REPAIR);
+        output.printResult(report, formatReport(report, "Repaired %d differences; the front server's log names each."));
+    }
+
+    private static AuditReport runAudit(EndpointOptions endpoint, String operation) {
+        return Json.MAPPER.convertValue(
+                endpoint.createClient().callJsonWithoutTimeout(operation, Map.of()), AuditReport.class);
+    }
+
+    private static String formatReport(AuditReport report, String summaryFormat) {
+        List<String> lines = new ArrayList<>();
+        lines.add("Checked %d edge halves and %d claims.".formatted(report.edgeHalfCount(), report.claimCount()));
+        lines.add(
+                report.countDifferences() == 0
+                        ? "No differences."
+                        : summaryFormat.formatted(report.countDifferences()));
+        report.differenceCounts().forEach((kind, count) -> {
+            if (count > 0) {
+                lines.add(kind + ": " + count);
+                report.examples().stream()
+                        .filter(example -> example.kind() == kind)
+                        .forEach(example -> lines.add("  " + example.description()));
+            }
+        });
+        return String.join("\n", lines);
+    }
+}

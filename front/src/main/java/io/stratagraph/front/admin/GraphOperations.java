@@ -1,0 +1,23 @@
+package io.stratagraph.front.admin;
+
+import io.stratagraph.front.server.AdminOperation;
+import io.stratagraph.front.server.access.Role;
+import io.stratagraph.protocol.audit.AuditReport;
+import io.stratagraph.protocol.audit.GraphAudit;
+import io.stratagraph.protocol.cluster.ClusterView;
+import io.stratagraph.runtime.NodeRuntime;
+import java.util.List;
+
+/** The operator commands that audit claims and edge halves. Each returns an {@link AuditReport}. */
+public final class GraphOperations {
+    public static final String VERIFY = "graph/verify";
+    public static final String REPAIR = "graph/repair";
+
+    private GraphOperations() {}
+
+    public static List<AdminOperation> create(NodeRuntime runtime, ClusterView view) {
+        return List.of(
+                JsonOperation.of(VERIFY, Role.ADMIN, () -> GraphAudit.verifyGraph(runtime, view)),
+                JsonOperation.of(REPAIR, Role.ADMIN, () -> GraphAudit.repairGraph(runtime, view)));
+    }
+}

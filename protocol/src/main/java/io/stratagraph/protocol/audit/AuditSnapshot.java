@@ -1,0 +1,141 @@
+package io.stratagraph.protocol.audit;
+
+import io.stratagraph.model.ElementId;
+import io.stratagraph.model.graph.ClaimKey;
+import io.stratagraph.model.graph.Direction;
+import io.stratagraph.model.graph.EdgeKey;
+import io.stratagraph.model.graph.EdgeRecord;
+import io.stratagraph.model.graph.VertexRecord;
+import io.stratagraph.protocol.audit.GraphAuditMethods.Claim;
+import io.stratagraph.protocol.audit.GraphAuditMethods.Read;
+import io.stratagraph.protocol.audit.GraphAuditMethods.Records;
+import io.stratagraph.protocol.backup.PinnedSnapshot;
+import io.stratagraph.protocol.cluster.ClusterMap;
+import io.stratagraph.protocol.cluster.ClusterView;
+import io.stratagraph.runtime.Futures;
+import io.stratagraph.runtime.NodeRuntime;
+import io.stratagraph.runtime.Rpc;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
+import java.util.function.ToIntFunction;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** Sends the reads of {@link GraphAuditMethods} to the nodes that keep one snapshot of all partitions. */
+final class AuditSnapshot {
+    private static final long READ_TIMEOUT_NANOS = TimeUnit.MINUTES.toNanos(2);
+
+    private final Rpc rpc;
+    private final ClusterView view;
+    private final ClusterMap map;
+    private final PinnedSnapshot pinned;
+
+    private AuditSnapshot(Rpc rpc, ClusterView view, ClusterMap map, PinnedSnapshot pinned) {
+        this.rpc = rpc;
+        this.view = view;
+        this.map = map;
+        this.pinned = pinned;
+    }
+
+    /** Keeps the snapshot at {@code timestamp}, which {@code view} has just returned, until {@code body} completes. */
+    static <T> CompletableFuture<T> runWithSnapshot(
+            NodeRuntime runtime, ClusterView view, long timestamp, Function<AuditSnapshot, CompletableFuture<T>> body) {
+        ClusterMap map = view.getMap();
+        return PinnedSnapshot.pinAllPartitions(runtime, view, timestamp)
+                .thenCompose(pinned -> Futures.callSafely(
+                                () -> body.apply(new AuditSnapshot(runtime.getRpc(), view, map, pinned)))
+                        .whenComplete((_, _) -> PinnedSnapshot.unpinAllPartitions(runtime, view, pinned.id())));
+    }
+
+    long getTimestamp() {
+        return pinned.timestamp();
+    }
+
+    ClusterMap getMap() {
+        return map;
+    }
+
+    /** Passes each page of {@code scan} to {@code visitor}, and reads the next once the visit has completed. */
+    CompletableFuture<Void> scanPartition(
+            int partition, Read scan, Function<Records, CompletableFuture<Void>> visitor) {
+        CompletableFuture<Void> result = new CompletableFuture<>();
+        visitPage(partition, scan, null, visitor, result);
+        return result;
+    }
+
+    CompletableFuture<List<VertexRecord>> getVertices(Stream<ElementId> ids, List<String> propertyKeys) {
+        return lookUp(
+                ids.distinct(),
+                ElementId::getSlot,
+                batch -> new GraphAuditMethods.GetVertices(batch, propertyKeys),
+                Records::vertices);
+    }
+
+    CompletableFuture<List<EdgeRecord>> getHalves(Direction half, Stream<EdgeKey> keys, boolean includesProperties) {
+        return lookUp(
+                keys.distinct(),
+                key -> key.getVertex(half).getSlot(),
+                batch -> new GraphAuditMethods.GetHalves(half, batch, includesProperties),
+                Records::edges);
+    }
+
+    CompletableFuture<List<Claim>> getClaims(Stream<ClaimKey> keys) {
+        return lookUp(keys.distinct(), ClaimKey::getSlot, GraphAuditMethods.GetClaims::new, Records::claims);
+    }
+
+    CompletableFuture<List<EdgeRecord>> findUnmatchedEdges(Direction half, List<EdgeRecord> edges) {
+        return lookUp(
+                edges.stream(),
+                edge -> edge.key().getVertex(half).getSlot(),
+                batch -> new GraphAuditMethods.FindUnmatchedEdges(half, batch),
+                Records::edges);
+    }
+
+    private void visitPage(
+            int partition,
+            Read scan,
+            byte @Nullable [] cursor,
+            Function<Records, CompletableFuture<Void>> visitor,
+            CompletableFuture<Void> result) {
+        sendRead(partition, scan, cursor)
+                .thenCompose(page -> visitor.apply(page).thenApply(_ -> page))
+                .whenComplete((page, error) -> {
+                    if (error != null) {
+                        result.completeExceptionally(error);
+                    } else if (page.cursor() == null) {
+                        result.complete(null);
+                    } else {
+                        visitPage(partition, scan, page.cursor(), visitor, result);
+                    }
+                });
+    }
+
+    private <K, V> CompletableFuture<List<V>> lookUp(
+            Stream<K> keys,
+            ToIntFunction<K> getSlot,
+            Function<List<K>, Read> createRead,
+            Function<Records, List<V>> getValues) {
+        Map<Integer, List<K>> batches = keys.collect(Collectors.groupingBy(
+                key -> map.getPartitionOfSlot(getSlot.applyAsInt(key)), TreeMap::new, Collectors.toList()));
+        return Futures.collectAll(batches.entrySet().stream()
+                        .map(batch -> sendRead(batch.getKey(), createRead.apply(batch.getValue()), null))
+                        .toList())
+                .thenApply(results ->
+                        results.stream().map(getValues).flatMap(List::stream).toList());
+    }
+
+    private CompletableFuture<Records> sendRead(int partition, Read read, byte @Nullable [] cursor) {
+        String nodeName = pinned.nodeNames().get(partition);
+        return rpc.call(
+                        view.getRouter().getAddress(nodeName),
+                        GraphAuditMethods.READ,
+                        new GraphAuditMethods.Request(pinned.id(), partition, read, cursor),
+                        READ_TIMEOUT_NANOS)
+                .exceptionallyCompose(error -> PinnedSnapshot.convertFailure(nodeName, error));
+    }
+}

@@ -1,0 +1,220 @@
+package io.stratagraph.protocol.audit;
+
+import io.stratagraph.model.StratagraphException;
+import io.stratagraph.protocol.audit.GraphAuditMethods.Read;
+import io.stratagraph.protocol.audit.GraphAuditMethods.Records;
+import io.stratagraph.protocol.cluster.ClusterView;
+import io.stratagraph.protocol.cluster.PartitionPlacement;
+import io.stratagraph.protocol.transaction.CommitCoordinator;
+import io.stratagraph.protocol.transaction.CommitRequest;
+import io.stratagraph.protocol.transaction.CommitResult;
+import io.stratagraph.runtime.Futures;
+import io.stratagraph.runtime.NodeRuntime;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.EnumMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * One pass over the whole graph that checks the {@link EdgeInvariant} and then the {@link ClaimInvariant}.
+ *
+ * <p>It scans one pinned snapshot page by page and looks up each record's counterpart in the same snapshot, so its
+ * memory does not grow with the graph. It then reads each batch of violations again at a new snapshot, and repairs them
+ * in a serializable transaction at that snapshot, so clients may write meanwhile.
+ */
+public final class GraphAudit {
+    private static final Logger LOG = LoggerFactory.getLogger(GraphAudit.class);
+    private static final int CONCURRENT_SCAN_COUNT = 16;
+    private static final int MAX_BATCH_SIZE = 256;
+    private static final int MAX_BATCH_BYTES = 1 << 20;
+    private static final int MAX_BATCH_ATTEMPT_COUNT = 20;
+    private static final long RETRY_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+    private static final long COMMIT_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(10);
+
+    private final NodeRuntime runtime;
+    private final ClusterView view;
+    private final boolean commitsRepairs;
+    private final Supplier<CompletableFuture<Long>> timestampSource;
+    private final Map<Difference.Kind, Long> differenceCounts = new EnumMap<>(Difference.Kind.class);
+    private final List<Difference> examples = new ArrayList<>();
+
+    private GraphAudit(
+            NodeRuntime runtime,
+            ClusterView view,
+            boolean commitsRepairs,
+            Supplier<CompletableFuture<Long>> timestampSource) {
+        this.runtime = runtime;
+        this.view = view;
+        this.commitsRepairs = commitsRepairs;
+        this.timestampSource = timestampSource;
+        for (Difference.Kind kind : Difference.Kind.values()) {
+            differenceCounts.put(kind, 0L);
+        }
+    }
+
+    /** Reports the differences and changes nothing. */
+    public static CompletableFuture<AuditReport> verifyGraph(NodeRuntime runtime, ClusterView view) {
+        return new GraphAudit(runtime, view, false, view::getSnapshotTimestamp).checkInvariants((_, _) -> 0);
+    }
+
+    /** Repairs and reports the differences. An edge with one half gets the other. */
+    public static CompletableFuture<AuditReport> repairGraph(NodeRuntime runtime, ClusterView view) {
+        return new GraphAudit(runtime, view, true, view::getSnapshotTimestamp).checkInvariants((_, _) -> 0);
+    }
+
+    /**
+     * Repairs a cluster that serves no clients.
+     *
+     * @param timestampSource returns a new timestamp of {@code view}
+     * @param partitionAgeOrder an edge follows its side in the partition that is later in this order
+     */
+    public static CompletableFuture<AuditReport> recoverGraph(
+            NodeRuntime runtime,
+            ClusterView view,
+            Supplier<CompletableFuture<Long>> timestampSource,
+            Comparator<Integer> partitionAgeOrder) {
+        return new GraphAudit(runtime, view, true, timestampSource).checkInvariants(partitionAgeOrder);
+    }
+
+    /** Edges come first, because their repair decides which of them hold an id. */
+    private CompletableFuture<AuditReport> checkInvariants(Comparator<Integer> partitionAgeOrder) {
+        return new Pass<>(new EdgeInvariant(partitionAgeOrder), Records::edges)
+                .run()
+                .thenCompose(halfCount -> checkClaims()
+                        .thenApply(claimCount -> new AuditReport(halfCount, claimCount, differenceCounts, examples)));
+    }
+
+    /** A value that a second holder loses may have a claim in another index of its property, so the pass repeats. */
+    private CompletableFuture<Long> checkClaims() {
+        long earlierCount = countSecondHolders();
+        return new Pass<>(new ClaimInvariant(), Records::claims)
+                .run()
+                .thenCompose(claimCount -> !commitsRepairs || countSecondHolders() == earlierCount
+                        ? CompletableFuture.completedFuture(claimCount)
+                        : checkClaims());
+    }
+
+    private long countSecondHolders() {
+        return differenceCounts.getOrDefault(Difference.Kind.SECOND_HOLDER, 0L);
+    }
+
+    private <T> CompletableFuture<T> runWithNewSnapshot(Function<AuditSnapshot, CompletableFuture<T>> body) {
+        return timestampSource
+                .get()
+                .thenCompose(timestamp -> AuditSnapshot.runWithSnapshot(runtime, view, timestamp, body));
+    }
+
+    private CompletableFuture<Void> executePlan(AuditSnapshot snapshot, RepairPlan plan) {
+        CommitRequest request = new CommitRequest(
+                snapshot.getTimestamp(),
+                snapshot.getMap().schema().version(),
+                commitsRepairs ? plan.mutations() : List.of(),
+                List.copyOf(plan.conditions()),
+                runtime.getLoop().getNanos() + COMMIT_TIMEOUT_NANOS);
+        return new CommitCoordinator(runtime, view).commit(request).thenAccept(result -> {
+            switch (result) {
+                case CommitResult.Committed _ -> plan.differences().forEach(this::recordDifference);
+                case CommitResult.Aborted abort ->
+                    throw StratagraphException.retryable("A repair was aborted: " + abort.message());
+                case CommitResult.Unknown unknown -> {
+                    LOG.warn("A repair of differences={} has an unknown outcome", plan.differences());
+                    throw StratagraphException.retryable(unknown.message());
+                }
+            }
+        });
+    }
+
+    private void recordDifference(Difference difference) {
+        if (commitsRepairs) {
+            LOG.info("Repaired {}: {}", difference.kind(), difference.description());
+        }
+        differenceCounts.merge(difference.kind(), 1L, Long::sum);
+        if (examples.size() < AuditReport.MAX_EXAMPLE_COUNT) {
+            examples.add(difference);
+        }
+    }
+
+    /** The check of one invariant. */
+    private final class Pass<V> {
+        private final Invariant<V> invariant;
+        private final Function<Records, List<?>> getCountedRecords;
+        private final List<V> batch = new ArrayList<>();
+        private int batchByteCount;
+        private long recordCount;
+
+        /** Batches run one after another, so that repairs do not conflict with each other. */
+        private CompletableFuture<Void> lastBatch = CompletableFuture.completedFuture(null);
+
+        Pass(Invariant<V> invariant, Function<Records, List<?>> getCountedRecords) {
+            this.invariant = invariant;
+            this.getCountedRecords = getCountedRecords;
+        }
+
+        /** Returns the number of counted records. */
+        CompletableFuture<Long> run() {
+            return runWithNewSnapshot(this::scanPartitions)
+                    .thenCompose(_ -> submitBatch())
+                    .thenApply(_ -> recordCount);
+        }
+
+        private CompletableFuture<List<Void>> scanPartitions(AuditSnapshot snapshot) {
+            List<CompletableFuture<Void>> queues = new ArrayList<>(
+                    Collections.nCopies(CONCURRENT_SCAN_COUNT, CompletableFuture.completedFuture(null)));
+            for (PartitionPlacement partition : snapshot.getMap().partitions()) {
+                int queue = partition.id() % CONCURRENT_SCAN_COUNT;
+                for (Read scan : invariant.listScans(snapshot)) {
+                    queues.set(
+                            queue,
+                            queues.get(queue)
+                                    .thenCompose(_ -> snapshot.scanPartition(
+                                            partition.id(), scan, page -> checkPage(snapshot, scan, page))));
+                }
+            }
+            return Futures.collectAll(queues);
+        }
+
+        private CompletableFuture<Void> checkPage(AuditSnapshot snapshot, Read scan, Records page) {
+            recordCount += getCountedRecords.apply(page).size();
+            return invariant.findViolations(snapshot, scan, page).thenCompose(violations -> {
+                for (V violation : violations) {
+                    batch.add(violation);
+                    batchByteCount += invariant.estimateByteCount(violation);
+                    if (batch.size() == MAX_BATCH_SIZE || batchByteCount >= MAX_BATCH_BYTES) {
+                        submitBatch();
+                    }
+                }
+                return lastBatch;
+            });
+        }
+
+        private CompletableFuture<Void> submitBatch() {
+            List<V> violations = List.copyOf(batch);
+            batch.clear();
+            batchByteCount = 0;
+            if (!violations.isEmpty()) {
+                lastBatch = lastBatch.thenCompose(_ -> runBatch(violations, 1));
+            }
+            return lastBatch;
+        }
+
+        private CompletableFuture<Void> runBatch(List<V> violations, int attemptNumber) {
+            return runWithNewSnapshot(snapshot ->
+                            invariant.planRepair(snapshot, violations).thenCompose(plan -> executePlan(snapshot, plan)))
+                    .exceptionallyCompose(error -> attemptNumber < MAX_BATCH_ATTEMPT_COUNT
+                                    && Futures.unwrap(error) instanceof StratagraphException refusal
+                                    && refusal.getCode().isTransient()
+                            ? runtime.getLoop()
+                                    .delay(RETRY_DELAY_NANOS)
+                                    .thenCompose(_ -> runBatch(violations, attemptNumber + 1))
+                            : CompletableFuture.failedFuture(error));
+        }
+    }
+}

@@ -1,0 +1,79 @@
+package io.stratagraph.protocol.audit;
+
+import io.stratagraph.model.ElementId;
+import io.stratagraph.model.codec.ValueCodec;
+import io.stratagraph.model.graph.ClaimKey;
+import io.stratagraph.model.graph.Direction;
+import io.stratagraph.model.graph.EdgeKey;
+import io.stratagraph.model.graph.EdgeRecord;
+import io.stratagraph.model.graph.VertexRecord;
+import io.stratagraph.model.query.VertexQuery;
+import io.stratagraph.protocol.backup.BackupMethods;
+import io.stratagraph.runtime.RpcMethod;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** The reads of an audit, which a storage node serves from a snapshot that {@link BackupMethods#PIN} keeps. */
+public final class GraphAuditMethods {
+    public static final RpcMethod<Request, Records> READ = RpcMethod.of(62, "audit.read", Request.class, Records.class);
+
+    private GraphAuditMethods() {}
+
+    /** {@code cursor} continues a scan, and is null otherwise. */
+    public record Request(long pinId, int partition, Read read, byte @Nullable [] cursor) {}
+
+    /** A scan returns one page. A look-up omits what is absent. */
+    public sealed interface Read {}
+
+    /** Returns the vertices that match {@code query}. */
+    public record ScanVertices(VertexQuery query) implements Read {}
+
+    /** Returns the halves of one direction, or only those of edges with a supplied id. */
+    public record ScanHalves(Direction half, boolean requiresSuppliedId) implements Read {}
+
+    /** Returns the claims that never expire. */
+    public record ScanClaims() implements Read {}
+
+    /** Returns the vertices with the properties of {@code propertyKeys}. */
+    public record GetVertices(List<ElementId> ids, List<String> propertyKeys) implements Read {}
+
+    /** Returns the halves of one direction. Takes time linear in the degree for incoming halves of an ordered label. */
+    public record GetHalves(Direction half, List<EdgeKey> keys, boolean includesProperties) implements Read {}
+
+    /** Returns the claims of {@code keys}. */
+    public record GetClaims(List<ClaimKey> keys) implements Read {}
+
+    /** Returns those of {@code edges} whose {@code half} is absent, has other properties, or has no vertex. */
+    public record FindUnmatchedEdges(Direction half, List<EdgeRecord> edges) implements Read {}
+
+    /** A stored claim. */
+    public record Claim(ClaimKey key, byte[] value) {}
+
+    /** The result of a {@link Read}; {@code cursor} is null unless a scan has another page. */
+    public record Records(
+            List<VertexRecord> vertices, List<EdgeRecord> edges, List<Claim> claims, byte @Nullable [] cursor) {
+        public static Records ofVertices(List<VertexRecord> vertices, byte @Nullable [] cursor) {
+            return new Records(vertices, List.of(), List.of(), cursor);
+        }
+
+        public static Records ofEdges(List<EdgeRecord> edges, byte @Nullable [] cursor) {
+            return new Records(List.of(), edges, List.of(), cursor);
+        }
+
+        public static Records ofClaims(List<Claim> claims, byte @Nullable [] cursor) {
+            return new Records(List.of(), List.of(), claims, cursor);
+        }
+    }
+
+    /** Returns whether two halves of an edge have the same property keys, and values with the same encoding. */
+    public static boolean haveSameProperties(EdgeRecord left, EdgeRecord right) {
+        return left.properties().keySet().equals(right.properties().keySet())
+                && left.properties().entrySet().stream()
+                        .allMatch(property -> Arrays.equals(
+                                ValueCodec.INSTANCE.toBytes(property.getValue()),
+                                ValueCodec.INSTANCE.toBytes(Objects.requireNonNull(
+                                        right.properties().get(property.getKey())))));
+    }
+}

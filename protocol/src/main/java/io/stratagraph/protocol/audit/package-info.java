@@ -1,0 +1,2 @@
+/** Compares and reconciles what different partitions store about one element: edge halves and claims. */
+package io.stratagraph.protocol.audit;

@@ -1,0 +1,85 @@
+package io.stratagraph.protocol.cluster;
+
+import io.stratagraph.model.schema.Schema;
+import io.stratagraph.protocol.cluster.PartitionRouter.Redirect;
+import io.stratagraph.runtime.RpcMethod;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** The calls with which the metadata leader takes the data partitions into a new {@link Recovery#epoch}. */
+public final class RecoveryMethods {
+    /** Tells the metadata leader that the partition with the given id has stopped serving. */
+    public static final RpcMethod<Integer, Void> REQUEST_RECOVERY =
+            RpcMethod.of(36, "recovery.request", Integer.class, Void.class);
+
+    /** Returns the last confirmed map that a storage node has stored, or {@link ClusterMap#EMPTY}. */
+    public static final RpcMethod<StoredMapRequest, ClusterMap> GET_STORED_MAP =
+            RpcMethod.of(37, "recovery.getStoredMap", StoredMapRequest.class, ClusterMap.class);
+
+    /** Proposes a step unless it would have no effect, and reports the applied state without waiting for it. */
+    public static final RpcMethod<StepRequest, StepResponse> ADVANCE =
+            RpcMethod.of(63, "recovery.advance", StepRequest.class, StepResponse.class);
+
+    private RecoveryMethods() {}
+
+    /** Also names the metadata replicas, because the receiver may know only lost ones. */
+    public record StoredMapRequest(List<NodeInfo> metadataReplicas) {}
+
+    /** What a data partition does. The order of the constants is stored. */
+    public enum Status {
+        /** Serves the requests of its epoch. */
+        SERVING,
+
+        /** Had an election without an active majority. Only resolves transactions, and waits for a new epoch. */
+        RESTARTED,
+
+        /** Has entered an epoch that it does not serve yet. Only resolves transactions. */
+        SUSPENDED,
+
+        /** Serves the requests of its epoch, of which only the repair has snapshots. */
+        REPAIRING
+    }
+
+    /**
+     * A change of a partition's status. It is part of the partition's log.
+     *
+     * @param timestamp for {@link Status#REPAIRING}, a timestamp above those of all earlier epochs
+     */
+    public record Step(long epoch, Status status, long timestamp, int partitionCount) {}
+
+    /** Without a {@code step}, only asks for the report. */
+    public record StepRequest(int partition, @Nullable Step step) {}
+
+    /** The answer to {@link #ADVANCE}. */
+    public sealed interface StepResponse {
+        default @Nullable Redirect toRedirect() {
+            return this instanceof NotLeader notLeader ? new Redirect(notLeader.leaderHint()) : null;
+        }
+    }
+
+    /** The node does not lead the partition. */
+    public record NotLeader(@Nullable String leaderHint) implements StepResponse {}
+
+    /**
+     * A leader's applied state.
+     *
+     * @param needsRepair whether the operator accepted data loss or a repair began, and no repair has finished since
+     * @param highestTimestamp at least every timestamp that the partition has stored, leased or served
+     * @param commitDigests by partition id, a digest of the commits in which both partitions took part
+     */
+    public record Report(
+            long epoch,
+            Status status,
+            boolean hasPendingTransactions,
+            boolean needsRepair,
+            long highestTimestamp,
+            long highestCommitTimestamp,
+            Schema schema,
+            List<String> voters,
+            long[] commitDigests)
+            implements StepResponse {
+        public long getCommitDigest(int partition) {
+            return partition < commitDigests.length ? commitDigests[partition] : 0;
+        }
+    }
+}

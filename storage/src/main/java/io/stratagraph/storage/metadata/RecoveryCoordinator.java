@@ -1,0 +1,246 @@
+package io.stratagraph.storage.metadata;
+
+import io.stratagraph.model.StratagraphException;
+import io.stratagraph.protocol.audit.GraphAudit;
+import io.stratagraph.protocol.cluster.ClusterMap;
+import io.stratagraph.protocol.cluster.ClusterView;
+import io.stratagraph.protocol.cluster.NodeRole;
+import io.stratagraph.protocol.cluster.Recovery;
+import io.stratagraph.protocol.cluster.RecoveryMethods;
+import io.stratagraph.protocol.cluster.RecoveryMethods.Report;
+import io.stratagraph.protocol.cluster.RecoveryMethods.Status;
+import io.stratagraph.protocol.cluster.RecoveryMethods.Step;
+import io.stratagraph.runtime.EventLoop;
+import io.stratagraph.runtime.Futures;
+import io.stratagraph.runtime.NodeRuntime;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
+import java.util.function.IntFunction;
+import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Takes the cluster into a new {@link Recovery#epoch} after any Raft group had an election without an active majority.
+ * It runs on the metadata leader. After any failure, this leader or the next starts again with a higher epoch.
+ *
+ * <ol>
+ *   <li>If the metadata partition restarted, it adopts the newest map that a storage node has stored.
+ *   <li>Once every partition has a leader, it puts the new epoch into the map, which stops new transactions.
+ *   <li>Every partition logs the epoch, refuses the requests of earlier ones, and resolves its transactions.
+ *   <li>Timestamps continue above all that the partitions report, and the map gets their newest schema.
+ *   <li>If a partition has lost commits, a {@link GraphAudit} reconciles claims and edge halves.
+ *   <li>The partitions resume, and then the map lets transactions start.
+ * </ol>
+ */
+final class RecoveryCoordinator {
+    private static final Logger LOG = LoggerFactory.getLogger(RecoveryCoordinator.class);
+    private static final long STORED_MAP_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
+    private static final long PROBE_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(3);
+    private static final long STEP_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(30);
+    private static final long POLL_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
+    private static final long RETRY_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+
+    private final NodeRuntime runtime;
+    private final EventLoop loop;
+    private final ClusterView view;
+    private final Supplier<ClusterMap> mapSupplier;
+    private final Function<UnaryOperator<ClusterMap>, CompletableFuture<ClusterMap>> mapUpdater;
+    private final CompletableFuture<Void> firstAdoption = new CompletableFuture<>();
+    private boolean isRunning;
+    private boolean isClosed;
+
+    /** {@code mapSupplier} returns the stored map, and {@code mapUpdater} commits a change of it. */
+    RecoveryCoordinator(
+            NodeRuntime runtime,
+            ClusterView view,
+            Supplier<ClusterMap> mapSupplier,
+            Function<UnaryOperator<ClusterMap>, CompletableFuture<ClusterMap>> mapUpdater) {
+        this.runtime = runtime;
+        this.loop = runtime.getLoop();
+        this.view = view;
+        this.mapSupplier = mapSupplier;
+        this.mapUpdater = mapUpdater;
+    }
+
+    /** Returns what must complete before the map is handed out, or null. Nodes then rarely see an outdated placement. */
+    @Nullable
+    CompletableFuture<Void> findPendingAdoption() {
+        ClusterMap map = mapSupplier.get();
+        if (map.recovery().isMapConfirmed() || !map.isPlaced() || firstAdoption.isDone()) {
+            return null;
+        }
+        startRecovery();
+        return firstAdoption;
+    }
+
+    /** Runs a recovery if the map says that one is unfinished. */
+    void resumeRecovery() {
+        if (!mapSupplier.get().recovery().isServing()) {
+            startRecovery();
+        }
+    }
+
+    /** Runs a recovery, unless one is running or every partition turns out to serve the map's epoch. */
+    void requestRecovery(int partition) {
+        if (!isRunning) {
+            LOG.info("Partition={} has restarted and waits for a new recovery epoch", partition);
+        }
+        startRecovery();
+    }
+
+    private void startRecovery() {
+        if (!isRunning && mapSupplier.get().isPlaced()) {
+            isRunning = true;
+            runAttempt();
+        }
+    }
+
+    void close() {
+        isClosed = true;
+        firstAdoption.complete(null);
+    }
+
+    private void runAttempt() {
+        adoptStoredMaps()
+                .thenCompose(_ -> getTimestamp())
+                .thenCompose(_ -> callAllPartitions(
+                        partition -> callPartition(partition, null, loop.getNanos() + PROBE_TIMEOUT_NANOS)))
+                .thenCompose(
+                        reports -> isServing(reports) ? CompletableFuture.completedFuture(null) : runEpoch(reports))
+                .whenComplete((_, error) -> {
+                    if (error == null || isClosed) {
+                        isRunning = false;
+                    } else {
+                        LOG.warn(
+                                "The recovery starts again after: {}",
+                                Futures.unwrap(error).toString());
+                        loop.schedule(RETRY_DELAY_NANOS, this::runAttempt);
+                    }
+                });
+    }
+
+    private boolean isServing(List<Report> reports) {
+        Recovery recovery = mapSupplier.get().recovery();
+        return recovery.isServing()
+                && reports.stream()
+                        .allMatch(report -> report.epoch() == recovery.epoch() && report.status() == Status.SERVING);
+    }
+
+    private long chooseEpoch(List<Report> reports) {
+        Recovery recovery = mapSupplier.get().recovery();
+        long highestEpoch = reports.stream()
+                .mapToLong(Report::epoch)
+                .reduce(Math.max(recovery.epoch(), recovery.baseEpoch()), Math::max);
+        return Recovery.createNextEpoch(highestEpoch, loop.getRandom().nextLong());
+    }
+
+    /** Asks for the stored maps again, because the nodes that elected the leaders may have started since. */
+    private CompletableFuture<Void> runEpoch(List<Report> probes) {
+        long epoch = chooseEpoch(probes);
+        return adoptStoredMaps()
+                .thenCompose(_ -> mapUpdater.apply(map -> RecoveryRules.placeVoters(map, probes)))
+                .thenCompose(_ -> setPhase(epoch, Recovery.Phase.CHECKING))
+                .thenCompose(_ -> advancePartitions(epoch, Status.SUSPENDED, 0))
+                .thenCompose(reports -> mapUpdater
+                        .apply(map -> RecoveryRules.adoptNewestSchema(map, reports))
+                        .thenCompose(_ -> view.advancePast(reports.stream()
+                                .mapToLong(Report::highestTimestamp)
+                                .reduce(0, Math::max)))
+                        .thenCompose(timestamp -> repairIfDamaged(epoch, timestamp, reports)))
+                .thenCompose(_ -> advancePartitions(epoch, Status.SERVING, 0))
+                .thenCompose(_ -> setPhase(epoch, Recovery.Phase.SERVING));
+    }
+
+    private CompletableFuture<Void> repairIfDamaged(long epoch, long timestamp, List<Report> reports) {
+        List<Integer> damagedPartitions = RecoveryRules.findDamagedPartitions(reports);
+        if (damagedPartitions.isEmpty()) {
+            return CompletableFuture.completedFuture(null);
+        }
+        LOG.warn("Writes to partitions={} may be lost; reconciling claims and edge halves", damagedPartitions);
+        return mapUpdater
+                .apply(RecoveryRules::dropBuildingUniqueIndexes)
+                .thenCompose(_ -> setPhase(epoch, Recovery.Phase.REPAIRING))
+                .thenCompose(_ -> advancePartitions(epoch, Status.REPAIRING, timestamp))
+                .thenCompose(_ -> GraphAudit.recoverGraph(
+                        runtime, view, this::getTimestamp, RecoveryRules.createAgeOrder(reports)))
+                .thenAccept(report ->
+                        LOG.warn("Reconciled claims and edge halves: differenceCounts={}", report.differenceCounts()));
+    }
+
+    private CompletableFuture<Void> setPhase(long epoch, Recovery.Phase phase) {
+        return mapUpdater
+                .apply(map -> map.withRecovery(Recovery.of(epoch, phase)))
+                .thenCompose(_ -> getTimestamp())
+                .thenRun(() -> LOG.info("Recovery epoch={} has phase={}", epoch, phase));
+    }
+
+    /** Also brings the stored map to the view, by which requests are routed. */
+    private CompletableFuture<Long> getTimestamp() {
+        return isClosed
+                ? CompletableFuture.failedFuture(MetadataLeader.createNotLeaderError(view.getConfig()))
+                : view.getTimestamp();
+    }
+
+    /** A node that does not answer is left out, which {@link RecoveryRules#placeVoters} makes safe. */
+    private CompletableFuture<Void> adoptStoredMaps() {
+        ClusterMap current = mapSupplier.get();
+        if (current.recovery().isMapConfirmed()) {
+            return CompletableFuture.completedFuture(null);
+        }
+        RecoveryMethods.StoredMapRequest request = new RecoveryMethods.StoredMapRequest(
+                MetadataService.Directory.of(current).replicas());
+        return Futures.collectAll(current.getNodes(NodeRole.STORAGE).stream()
+                        .map(node -> runtime.getRpc()
+                                .call(node.address(), RecoveryMethods.GET_STORED_MAP, request, STORED_MAP_TIMEOUT_NANOS)
+                                .exceptionally(_ -> ClusterMap.EMPTY))
+                        .toList())
+                .thenCompose(storedMaps ->
+                        mapUpdater.apply(map -> storedMaps.stream().reduce(map, RecoveryRules::adoptIfNewer)))
+                .thenAccept(_ -> firstAdoption.complete(null));
+    }
+
+    /** Completes when every partition has {@code status} in {@code epoch} and no pending transaction. */
+    private CompletableFuture<List<Report>> advancePartitions(long epoch, Status status, long timestamp) {
+        Step step = new Step(epoch, status, timestamp, mapSupplier.get().getPartitionCount());
+        long deadlineNanos = loop.getNanos() + STEP_TIMEOUT_NANOS;
+        return callAllPartitions(partition -> advancePartition(partition, step, deadlineNanos));
+    }
+
+    private CompletableFuture<Report> advancePartition(int partition, Step step, long deadlineNanos) {
+        return callPartition(partition, step, deadlineNanos).thenCompose(report -> {
+            boolean isInEpoch = report.epoch() == step.epoch() && report.status() != Status.RESTARTED;
+            if (isInEpoch && report.status() == step.status() && !report.hasPendingTransactions()) {
+                return CompletableFuture.completedFuture(report);
+            }
+            boolean canEnterEpoch = step.status() == Status.SUSPENDED && report.epoch() < step.epoch();
+            if (isClosed || !(isInEpoch || canEnterEpoch)) {
+                throw StratagraphException.retryable("Partition=%d has status=%s in epoch=%d, and cannot take %s"
+                        .formatted(partition, report.status(), report.epoch(), step));
+            }
+            return loop.delay(POLL_DELAY_NANOS).thenCompose(_ -> advancePartition(partition, step, deadlineNanos));
+        });
+    }
+
+    private CompletableFuture<List<Report>> callAllPartitions(IntFunction<CompletableFuture<Report>> call) {
+        return Futures.collectAll(IntStream.range(0, mapSupplier.get().getPartitionCount())
+                .mapToObj(call)
+                .toList());
+    }
+
+    private CompletableFuture<Report> callPartition(int partition, @Nullable Step step, long deadlineNanos) {
+        return view.getRouter()
+                .callLeader(
+                        partition,
+                        RecoveryMethods.ADVANCE,
+                        new RecoveryMethods.StepRequest(partition, step),
+                        deadlineNanos,
+                        RecoveryMethods.StepResponse::toRedirect)
+                .thenApply(Report.class::cast);
+    }
+}

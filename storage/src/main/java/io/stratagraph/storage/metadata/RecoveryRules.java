@@ -1,0 +1,123 @@
+package io.stratagraph.storage.metadata;
+
+import io.stratagraph.model.schema.IndexDefinition;
+import io.stratagraph.model.schema.Schema;
+import io.stratagraph.protocol.cluster.ClusterMap;
+import io.stratagraph.protocol.cluster.Decommission;
+import io.stratagraph.protocol.cluster.NodeInfo;
+import io.stratagraph.protocol.cluster.PartitionPlacement;
+import io.stratagraph.protocol.cluster.Recovery;
+import io.stratagraph.protocol.cluster.RecoveryMethods.Report;
+import io.stratagraph.raft.UnanimousElection;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/** The decisions of a {@link RecoveryCoordinator}. Performs no I/O. Lists of reports are indexed by partition id. */
+final class RecoveryRules {
+    private RecoveryRules() {}
+
+    /** Returns the map that follows an election of the metadata partition without an active majority. */
+    static ClusterMap markUnconfirmed(ClusterMap map, UnanimousElection election) {
+        Recovery previous = map.recovery();
+        ClusterMap next = map.withVersion(map.version() + 1)
+                .withRecovery(new Recovery(
+                        Recovery.createNextEpoch(previous.epoch(), election.id()),
+                        Recovery.Phase.LOCATING,
+                        previous.isMapConfirmed() ? previous.epoch() : previous.baseEpoch(),
+                        previous.isMapConfirmed() ? map.version() : previous.baseMapVersion()));
+        return election.epoch() == 0 ? next : clearInitialVoters(next);
+    }
+
+    /**
+     * Returns the unconfirmed {@code map} with the nodes, placements and schema of {@code stored}, if that is newer. The
+     * metadata partition keeps its placement, which belongs to the configuration in its own log.
+     */
+    static ClusterMap adoptIfNewer(ClusterMap map, ClusterMap stored) {
+        Recovery recovery = map.recovery();
+        long storedEpoch = stored.recovery().epoch();
+        boolean isNewer = storedEpoch == recovery.baseEpoch()
+                ? stored.version() > recovery.baseMapVersion()
+                : storedEpoch > recovery.baseEpoch();
+        if (recovery.isMapConfirmed() || !isNewer) {
+            return map;
+        }
+        ClusterMap adopted = stored.withVersion(map.version())
+                .withRecovery(new Recovery(recovery.epoch(), recovery.phase(), storedEpoch, stored.version()))
+                .withPlacements(map.metadata(), stored.partitions(), stored.shards());
+        for (NodeInfo node : map.nodes()) {
+            if (stored.findDecommissionState(node.name()) != Decommission.State.REMOVED) {
+                adopted = adopted.withNode(node);
+            } else if (map.metadata().replicas().contains(node.name())) {
+                adopted = adopted.withNode(node).withDecommission(node.name(), Decommission.State.LOST);
+            }
+        }
+        return adopted;
+    }
+
+    /**
+     * Returns {@code map} with every voter among its partition's replicas, as retiring if the map omits it. A group that
+     * has lost a move can have its only copy on such a node.
+     */
+    static ClusterMap placeVoters(ClusterMap map, List<Report> reports) {
+        List<PartitionPlacement> partitions = new ArrayList<>();
+        for (PartitionPlacement partition : map.partitions()) {
+            List<String> omitted = reports.get(partition.id()).voters().stream()
+                    .filter(name -> !partition.replicas().contains(name) && map.findNode(name) != null)
+                    .toList();
+            partitions.add(new PartitionPlacement(
+                    partition.id(),
+                    partition.initialVoters(),
+                    Stream.concat(partition.replicas().stream(), omitted.stream())
+                            .toList(),
+                    Stream.concat(partition.retiring().stream(), omitted.stream())
+                            .toList()));
+        }
+        return map.withPlacements(map.metadata(), partitions, map.shards());
+    }
+
+    /** Returns the partitions that were declared to need a repair, or that lack a commit which another one has. */
+    static List<Integer> findDamagedPartitions(List<Report> reports) {
+        Comparator<Integer> ageOrder = createAgeOrder(reports);
+        return IntStream.range(0, reports.size())
+                .filter(partition -> reports.get(partition).needsRepair()
+                        || IntStream.range(0, reports.size())
+                                .anyMatch(other -> reports.get(partition).getCommitDigest(other)
+                                                != reports.get(other).getCommitDigest(partition)
+                                        && ageOrder.compare(partition, other) <= 0))
+                .boxed()
+                .toList();
+    }
+
+    /** A partition loses the end of its log, so of two that disagree, the one with the later commit is the intact one. */
+    static Comparator<Integer> createAgeOrder(List<Report> reports) {
+        return Comparator.comparingLong(partition -> reports.get(partition).highestCommitTimestamp());
+    }
+
+    /** Returns {@code map} with the newest schema that it or any partition has. */
+    static ClusterMap adoptNewestSchema(ClusterMap map, List<Report> reports) {
+        return map.withSchema(reports.stream()
+                .map(Report::schema)
+                .reduce(map.schema(), (newest, schema) -> schema.version() > newest.version() ? schema : newest));
+    }
+
+    /** A build would not return to the claims that were lost behind its cursor. */
+    static ClusterMap dropBuildingUniqueIndexes(ClusterMap map) {
+        Schema schema = map.schema();
+        List<IndexDefinition> kept = schema.indexes().stream()
+                .filter(index -> !(index.unique() && index.isBuilding()))
+                .toList();
+        return kept.equals(schema.indexes()) ? map : map.withSchema(schema.withIndexes(kept));
+    }
+
+    /** The lost entries may have said that a group exists, and empty disks must not create it again. */
+    private static ClusterMap clearInitialVoters(ClusterMap map) {
+        List<PartitionPlacement> partitions = map.partitions().stream()
+                .map(partition ->
+                        new PartitionPlacement(partition.id(), List.of(), partition.replicas(), partition.retiring()))
+                .toList();
+        return map.withPlacements(map.metadata(), partitions, map.shards());
+    }
+}

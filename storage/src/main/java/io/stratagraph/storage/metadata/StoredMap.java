@@ -1,0 +1,45 @@
+package io.stratagraph.storage.metadata;
+
+import io.stratagraph.protocol.cluster.ClusterMap;
+import io.stratagraph.protocol.cluster.Placement;
+import io.stratagraph.runtime.KeyValueStore;
+import io.stratagraph.runtime.WriteBatch;
+import java.util.List;
+
+/** The last confirmed cluster map that a storage node has seen, from which the metadata partition regains lost changes. */
+final class StoredMap {
+    private final KeyValueStore store;
+    private final byte[] key;
+    private final String nodeName;
+    private ClusterMap map;
+
+    StoredMap(KeyValueStore store, byte[] key, String nodeName) {
+        this.store = store;
+        this.key = key;
+        this.nodeName = nodeName;
+        byte[] stored = store.get(key);
+        this.map = stored == null
+                ? ClusterMap.EMPTY
+                : MetadataState.fromBytes(stored).map();
+    }
+
+    ClusterMap getMap() {
+        return map;
+    }
+
+    /** A map that gives this node other replicas is flushed at once, and any other with the next checkpoint. */
+    void storeIfConfirmed(ClusterMap next) {
+        if (!next.recovery().isMapConfirmed()) {
+            return;
+        }
+        store.write(new WriteBatch().put(key, new MetadataState(0, 0, next).toBytes()));
+        if (!listOwnPartitions(next).equals(listOwnPartitions(map))) {
+            store.flush();
+        }
+        map = next;
+    }
+
+    private List<Integer> listOwnPartitions(ClusterMap source) {
+        return source.findPlacements(nodeName).stream().map(Placement::id).toList();
+    }
+}

@@ -1,0 +1,338 @@
+package io.stratagraph.verification.index;
+
+import static io.stratagraph.verification.index.Front.KEY;
+import static io.stratagraph.verification.index.Front.LABEL;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.stratagraph.model.ElementId;
+import io.stratagraph.model.Timestamps;
+import io.stratagraph.model.graph.Direction;
+import io.stratagraph.model.graph.EdgeKey;
+import io.stratagraph.model.graph.EdgeRecord;
+import io.stratagraph.model.graph.VertexRecord;
+import io.stratagraph.model.query.AdjacencyQuery;
+import io.stratagraph.model.query.Operator;
+import io.stratagraph.model.query.PropertyFilter;
+import io.stratagraph.model.query.VertexQuery;
+import io.stratagraph.model.schema.IndexDefinition;
+import io.stratagraph.model.schema.IndexType;
+import io.stratagraph.model.schema.SchemaSpec;
+import io.stratagraph.protocol.audit.GraphAuditMethods;
+import io.stratagraph.protocol.cluster.ClusterMap;
+import io.stratagraph.protocol.cluster.ClusterShape;
+import io.stratagraph.protocol.cluster.Decommission;
+import io.stratagraph.protocol.index.IndexMethods;
+import io.stratagraph.protocol.transaction.TransactionMethods;
+import io.stratagraph.simulation.SimulatedNode;
+import io.stratagraph.simulation.Simulation;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/**
+ * The traces that each rule of a recovery prevents. Every partition has one replica, so one old disk is a lost majority:
+ * {@code storage1} holds the metadata partition and partition 0, and {@code storage2} holds partition 1.
+ */
+class RecoveryTraceTest {
+    private static final String EMAIL = "email";
+    private static final SchemaSpec.Index EMAIL_INDEX = Front.createIndex(EMAIL, IndexType.STRING, true);
+
+    private final IndexCluster cluster = new IndexCluster(1, new ClusterShape(2, 2, 2, 1, 2));
+    private final Simulation simulation = cluster.simulation;
+    private final SimulatedNode storage1 = cluster.storageNodes.get(0);
+    private final SimulatedNode storage2 = cluster.storageNodes.get(1);
+    private final Front front = cluster.addFront(false);
+    private long nextNumber;
+
+    @BeforeEach
+    void applySchema() {
+        assertThat(front.applySchema(Front.STRING_INDEX, EMAIL_INDEX)).isEmpty();
+    }
+
+    @Test
+    void releasesClaimOfLostVertex() {
+        String email = allocateEmail(0);
+        loseWrites(storage2, () -> addVertex(1, EMAIL, email));
+
+        ElementId owner = addVertex(0, EMAIL, email);
+
+        assertThat(findByEmail(email)).containsExactly(owner.getLong());
+        assertNoDifference();
+    }
+
+    @Test
+    void restoresLostClaimOfSurvivingVertex() {
+        String email = allocateEmail(1);
+        loseWrites(storage2, () -> addVertex(0, EMAIL, email));
+
+        assertThatThrownBy(() -> addVertex(0, EMAIL, email)).hasMessageContaining("CONSTRAINT_VIOLATION");
+        assertNoDifference();
+    }
+
+    @Test
+    void removesValueFromFormerOwnerWhoseReleaseWasLost() {
+        String email = allocateEmail(0);
+        ElementId formerOwner = addVertex(1, EMAIL, email);
+        ElementId owner = addVertex(0, KEY, "a");
+        loseWrites(
+                storage2,
+                () -> front.write(transaction -> {
+                    transaction.setProperty(formerOwner, EMAIL, List.of());
+                    transaction.setProperty(owner, EMAIL, Front.toProperties(email));
+                }));
+
+        assertThat(findByEmail(email)).containsExactly(owner.getLong());
+        assertThat(readVertex(front, formerOwner).getValues(EMAIL)).isEmpty();
+        assertNoDifference();
+    }
+
+    @Test
+    void edgesFollowTheirIntactHalf() {
+        ElementId intact = addVertex(0, KEY, "a");
+        ElementId damaged = addVertex(1, KEY, "b");
+        EdgeRecord removed = createEdge(damaged, intact);
+        EdgeRecord changed = createEdge(damaged, intact);
+        EdgeRecord added = createEdge(damaged, intact);
+        EdgeRecord addedBackwards = createEdge(intact, damaged);
+        front.write(transaction -> List.of(removed, changed).forEach(transaction::addEdge));
+        loseWrites(storage2, () -> {
+            ElementId lost = addVertex(1, KEY, "c");
+            front.write(transaction -> {
+                transaction.removeEdge(removed);
+                transaction.updateEdge(changed, Map.of("amount", 2L));
+                List.of(added, addedBackwards, createEdge(lost, intact), createEdge(intact, lost))
+                        .forEach(transaction::addEdge);
+            });
+        });
+
+        List<EdgeRecord> expected = List.of(added, new EdgeRecord(changed.key(), Map.of("amount", 2L)));
+        assertThat(readEdges(damaged, Direction.OUT)).containsExactlyInAnyOrderElementsOf(expected);
+        assertThat(readEdges(intact, Direction.IN)).containsExactlyInAnyOrderElementsOf(expected);
+        assertThat(readEdges(intact, Direction.OUT)).containsExactly(addedBackwards);
+        assertThat(readEdges(damaged, Direction.IN)).containsExactly(addedBackwards);
+        assertNoDifference();
+    }
+
+    @Test
+    void indexRebuildsEvenIfNewLogHasPassedItsPosition() {
+        loseWrites(storage2, () -> {
+            ElementId lost = addVertex(1, KEY, "lost");
+            cluster.runForSeconds(30);
+            assertThat(front.find("lost")).containsExactly(lost.getLong());
+            cluster.indexNodes.forEach(SimulatedNode::kill);
+        });
+        List<Long> expected = List.of(
+                addVertex(1, KEY, "new").getLong(), addVertex(1, KEY, "new").getLong());
+
+        cluster.indexNodes.forEach(cluster::startIndexNode);
+        cluster.waitUntilReady();
+
+        assertThat(front.find("new")).containsExactlyInAnyOrderElementsOf(expected);
+        front.assertAllReplicasExact();
+    }
+
+    @Test
+    void powerFailureWithoutLossScansNothing() {
+        ElementId vertex = addVertex(1, KEY, "a");
+        addVertex(0, EMAIL, allocateEmail(1));
+        IndexCluster.HeldMessages auditReads = cluster.hold(GraphAuditMethods.READ, _ -> true);
+        IndexCluster.HeldMessages postingScans = cluster.hold(IndexMethods.SCAN_POSTINGS, _ -> true);
+
+        cluster.storageNodes.forEach(SimulatedNode::crash);
+        cluster.storageNodes.forEach(cluster::startStorageNode);
+        cluster.waitUntilReady();
+
+        assertThat(front.find("a")).containsExactly(vertex.getLong());
+        assertThat(auditReads.messages()).isEmpty();
+        assertThat(postingScans.messages()).isEmpty();
+    }
+
+    @Test
+    void refusesRequestsUntilInterruptedRepairHasFinished() {
+        String email = allocateEmail(1);
+        IndexCluster.HeldMessages auditReads = cluster.hold(GraphAuditMethods.READ, _ -> true);
+        loseWrites(storage2, () -> addVertex(0, EMAIL, email));
+        assertThatThrownBy(() -> addVertex(0, EMAIL, email))
+                .hasMessageContaining("RETRYABLE: A partition has lost writes");
+
+        auditReads.interception().cancel();
+        cluster.storageNodes.forEach(SimulatedNode::crash);
+        cluster.storageNodes.forEach(cluster::startStorageNode);
+        cluster.waitUntilReady();
+
+        assertThatThrownBy(() -> addVertex(0, EMAIL, email)).hasMessageContaining("CONSTRAINT_VIOLATION");
+    }
+
+    @Test
+    void delayedPrepareDoesNotCommitAfterOtherVoteWasLost() {
+        EdgeRecord edge = createEdge(addVertex(0, KEY, "a"), addVertex(1, KEY, "b"));
+        Front pausedFront = cluster.addFront(false);
+        IndexCluster.HeldMessages prepares = cluster.hold(
+                TransactionMethods.PREPARE, message -> message.getTarget().equals(storage1));
+        loseWrites(storage2, () -> {
+            pausedFront.startWrite(transaction -> transaction.addEdge(edge));
+            simulation.runFor(Duration.ofMillis(100));
+            pausedFront.node.pause();
+        });
+        assertThat(prepares.messages()).isNotEmpty();
+
+        prepares.release();
+        pausedFront.node.resume();
+        cluster.runForSeconds(5);
+
+        assertNoDifference();
+    }
+
+    @Test
+    void snapshotFromBeforeLossCannotAttachEdgeToLostVertex() {
+        ElementId intact = addVertex(0, KEY, "a");
+        CompletableFuture<Void> recovered = new CompletableFuture<>();
+        List<CompletableFuture<?>> writes = new ArrayList<>();
+        loseWrites(storage2, () -> {
+            ElementId lost = addVertex(1, KEY, "b");
+            writes.add(front.startTransaction(transaction -> transaction
+                    .getReader()
+                    .readVertices(List.of(intact, lost), VertexQuery.WHOLE)
+                    .thenCompose(_ -> recovered)
+                    .thenRun(() -> transaction.addEdge(createEdge(intact, lost)))));
+        });
+
+        front.getLoop().execute(() -> recovered.complete(null));
+
+        assertThatThrownBy(() -> simulation.await(writes.getFirst())).hasMessageContaining("No vertex has id");
+        assertNoDifference();
+    }
+
+    @Test
+    void metadataRegainsTimestampsAndSchemaFromOtherNodes() {
+        ElementId vertex = addVertex(1, KEY, "old");
+        loseWrites(storage1, () -> {
+            storage1.adjustClock(Duration.ofHours(1), 1);
+            cluster.runForSeconds(2);
+            front.applySchema(Front.STRING_INDEX, EMAIL_INDEX, Front.createIndex("phone", IndexType.STRING, true));
+            front.set(vertex.getLong(), "new");
+            front.node.kill();
+            cluster.indexNodes.forEach(SimulatedNode::kill);
+        });
+
+        Front newFront = cluster.addFront(false);
+
+        assertThat(readVertex(newFront, vertex).getValues(KEY)).isEqualTo(Front.toProperties("new"));
+        assertThat(newFront.view
+                        .getMap()
+                        .schema()
+                        .findIndex(LABEL, "phone")
+                        .isReadyAt(newFront.view.getLatestTimestamp()))
+                .isTrue();
+    }
+
+    @Test
+    void readAtLostTimestampDoesNotHideLaterCommits() {
+        ElementId vertex = addVertex(1, KEY, "old");
+        Front cutOffFront = cluster.addFront(false);
+        CompletableFuture<Void> recovered = new CompletableFuture<>();
+        loseWrites(storage1, () -> {
+            List<SimulatedNode> others = Stream.concat(Stream.of(storage2, front.node), cluster.indexNodes.stream())
+                    .toList();
+            simulation.getNetwork().partition(List.of(storage1), others);
+            storage1.adjustClock(Duration.ofHours(1), 1);
+            cutOffFront.startTransaction(transaction -> recovered.thenCompose(
+                    _ -> transaction.getReader().readVertices(List.of(vertex), VertexQuery.WHOLE)));
+            simulation.runUntil(() -> cutOffFront.view.getLatestTimestamp() > Timestamps.fromMillis(3_600_000));
+            storage1.pause();
+            simulation.getNetwork().heal();
+            simulation.getNetwork().partition(List.of(storage1), List.of(cutOffFront.node));
+        });
+
+        cutOffFront.getLoop().execute(() -> recovered.complete(null));
+        simulation.runFor(Duration.ofMillis(100));
+        front.set(vertex.getLong(), "new");
+
+        assertThat(readVertex(front, vertex).getValues(KEY)).isEqualTo(Front.toProperties("new"));
+    }
+
+    @Test
+    void keepsReplicaWhoseMoveMetadataHasLost() {
+        ElementId vertex = addVertex(1, KEY, "a");
+        loseWrites(storage1, () -> {
+            cluster.startStorageNode(simulation.addNode("storage3"));
+            storage2.expectFailure("was decommissioned");
+            simulation.runFor(Duration.ofMillis(100));
+            while (front.run(() -> front.view.decommissionNode("storage2")).state() != Decommission.State.REMOVED) {
+                cluster.runForSeconds(1);
+            }
+            storage2.kill();
+        });
+
+        assertThat(readVertex(front, vertex).getValues(KEY)).isEqualTo(Front.toProperties("a"));
+        assertThat(front.view.getMap().getPlacement(1).replicas()).doesNotContain("storage2");
+    }
+
+    /** Runs {@code writes}, restarts {@code node} with its disk from before them, and allows time for the recovery. */
+    private void loseWrites(SimulatedNode node, Runnable writes) {
+        cluster.runForSeconds(1);
+        SimulatedNode.DiskImage image = node.captureDisk();
+        writes.run();
+        simulation.runFor(Duration.ofMillis(100));
+        node.crash();
+        node.restoreDisk(image);
+        cluster.startStorageNode(node);
+        cluster.runForSeconds(4);
+    }
+
+    private ElementId addVertex(int partition, String key, String value) {
+        ElementId id = Stream.generate(() -> ElementId.of(nextNumber++))
+                .filter(candidate -> front.view.getMap().getPartitionOfSlot(candidate.getSlot()) == partition)
+                .findFirst()
+                .orElseThrow();
+        front.write(transaction ->
+                transaction.addVertex(new VertexRecord(id, LABEL, Map.of(key, Front.toProperties(value))), false));
+        return id;
+    }
+
+    /** Returns an unused value whose claim is in {@code partition}. */
+    private String allocateEmail(int partition) {
+        ClusterMap map = front.view.getMap();
+        IndexDefinition index = map.schema().findIndex(LABEL, EMAIL);
+        return Stream.generate(() -> "user" + nextNumber++)
+                .filter(email -> map.getPartitionOfSlot(index.deriveClaimKeys(Front.toProperties(email))
+                                .getFirst()
+                                .getSlot())
+                        == partition)
+                .findFirst()
+                .orElseThrow();
+    }
+
+    private EdgeRecord createEdge(ElementId source, ElementId target) {
+        return new EdgeRecord(
+                new EdgeKey(source, "paid", target, ElementId.of(nextNumber++), true), Map.of("amount", 1L));
+    }
+
+    private List<Long> findByEmail(String email) {
+        return Front.getIds(front.search(
+                reader -> reader.planSearch(Front.createQuery(PropertyFilter.of(EMAIL, Operator.EQ, email))), 10));
+    }
+
+    private static VertexRecord readVertex(Front reader, ElementId id) {
+        return reader.read(transaction -> transaction.getReader().readVertices(List.of(id), VertexQuery.WHOLE))
+                .getFirst();
+    }
+
+    private List<EdgeRecord> readEdges(ElementId vertex, Direction half) {
+        AdjacencyQuery query = AdjacencyQuery.of(half, List.of(), 100, AdjacencyQuery.Output.EDGES);
+        return front.read(transaction -> transaction
+                .getReader()
+                .readEdges(List.of(vertex), query)
+                .thenCompose(pages -> pages.getFirst().collectItems(query.limit())));
+    }
+
+    private void assertNoDifference() {
+        assertThat(front.verifyGraph().examples()).isEmpty();
+    }
+}
