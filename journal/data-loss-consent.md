@@ -21,7 +21,7 @@ without an active majority so that they can compare partitions.
 
 ## Starting a new history
 
-The high 35 bits of a term are an epoch. A separate field would have had to be compared wherever terms and log positions are,
+The high 32 bits of a term are an epoch. A separate field would have had to be compared wherever terms and log positions are,
 and stored in every record. With the epoch in the term, Raft's own rules make the old history lose every election and every
 append. A replica that sees a higher epoch stops being active and intact. It keeps its state only if the leader's log
 matches at or after its last committed or applied entry. Discarding always is simpler, but would leave one copy where five
@@ -29,6 +29,10 @@ voters had two.
 
 A counter cannot number epochs when all replicas are empty, so the command supplies the time as a lower bound. A wrong clock
 matters only if it repeats the epoch of a partition that has lost all its replicas.
+
+Old disks start no epoch, and the simulator found what that breaks in 2% of its seeds with lost majorities: a replica that was
+added in the forgotten interval kept its state when it was added again, because the old disks repeated a term. Such an election
+now skips 1,024 to 17,407 terms, and a learner or recovering replica whose applied entries the leader contradicts discards them.
 
 ## Waivers
 

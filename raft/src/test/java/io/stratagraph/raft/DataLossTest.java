@@ -1,5 +1,6 @@
 package io.stratagraph.raft;
 
+import io.stratagraph.simulation.SimulatedNode.DiskImage;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.stratagraph.raft.SimulatedRaftCluster.Member;
@@ -57,7 +58,30 @@ class DataLossTest {
         assertThat(cluster.histories.getFirst().reportedEpochs).containsExactly(0L, 1L, 2L, 3L);
     }
 
-    private void replicateRandomCommands() {
+    @Property(tries = 100, seed = "1")
+ void learnerDiscardsHistoryThatOldDisksHaveForgotten(@ForAll long seed) {
+   cluster = new SimulatedRaftCluster(seed, 4, 3, 1, RaftOptions.MINIMAL);
+   simulation = cluster.simulation; random = simulation.getRandom();
+   List<Member> voters = cluster.members.subList(0, 3);
+   Member learner = cluster.members.getLast();
+   replicateRandomCommands();
+   List<DiskImage> oldDisks = voters.stream().map(voter -> voter.node.captureDisk()).toList();
+   cluster.waitUntilConverged(0);
+   simulation.await(cluster.waitForLeader(0).getGroup(0).transferLeadership(null));
+   simulation.await(cluster.waitForLeader(0).getGroup(0).addLearner(learner.getName()));
+   replicateRandomCommands();
+   cluster.waitUntilConverged(0); stopMember(learner);
+   for (int index = 0; index < voters.size(); index++) {
+     voters.get(index).node.crash(); voters.get(index).node.restoreDisk(oldDisks.get(index)); }
+cluster.histories.getFirst().hashesByIndex.clear();
+   voters.forEach(Member::start);
+   replicateRandomCommands();
+   readmitMember(learner);
+   cluster.waitUntilConverged(0);
+   assertThat(learner.stateMachines[0].getHash()).isEqualTo(voters.getFirst().stateMachines[0].getHash());
+ }
+
+ private void replicateRandomCommands() {
         cluster.replicateCommands(0, 1 + random.nextInt(60), random.nextBoolean() ? 10 : 1500);
         simulation.runFor(Duration.ofMillis(random.nextInt(2000)));
     }

@@ -47,7 +47,9 @@ final class HashChainStateMachine implements StateMachine {
         return appliedIndex;
     }
 
-    void deleteState() {
+    long getHash() { return hash; }
+
+void deleteState() {
         snapshots.deleteState();
     }
 

@@ -62,8 +62,7 @@ final class Election {
     }
 
     /** Returns the vote that follows this pre-vote, which requires every incarnation that has granted it. */
-    Election createUnanimousVote(Kind voteKind) {
-        return new Election(voteKind, term, false, configuration, getGrantedIncarnations());
+    Election createUnanimousVote(Kind voteKind, int skippedTermCount) { return new Election(voteKind, term + skippedTermCount, false, configuration, getGrantedIncarnations());
     }
 
     Kind getKind() {

@@ -21,6 +21,11 @@ final class Elector {
 
     private static final int MAX_VOTE_BACKOFF = 10;
 
+ /** An election without an active majority skips terms, because a majority of old disks has forgotten the last ones. A repeated term would make different entries look equal to a replica that remembers them. */
+ private static final int MIN_SKIPPED_TERMS = 1 << 10;
+
+ private static final int SKIPPED_TERM_RANGE = 1 << 14;
+
     private final Replica replica;
     private final ReplicaLog log;
     private final ReplicaEffects effects;
@@ -295,7 +300,7 @@ final class Elector {
             }
         } else if (isDataLoss) {
             if (current.isWon()) {
-                startVote(current.createUnanimousVote(Kind.DATA_LOSS));
+                startVote(current.createUnanimousVote(Kind.DATA_LOSS, 0));
             }
         } else if (replica.isActive() && current.hasActiveMajority()) {
             startVote(Election.createMajorityVote(current.getTerm(), replica.getConfiguration()));
@@ -315,7 +320,8 @@ final class Elector {
                                 ? waivers.isLost(voter)
                                 : waivers.isWaived(voter, replica.getTerm(), incarnations));
         if (isComplete && (isCreation || !preVote.isMajorityLost())) {
-            startVote(preVote.createUnanimousVote(isCreation ? Kind.CREATION : Kind.UNANIMOUS));
+            int skippedTermCount = isCreation || preVote.hasActiveMajority() ? 0 : MIN_SKIPPED_TERMS + effects.getRandomInt(SKIPPED_TERM_RANGE);
+ startVote(preVote.createUnanimousVote(isCreation ? Kind.CREATION : Kind.UNANIMOUS, skippedTermCount));
         }
     }
 

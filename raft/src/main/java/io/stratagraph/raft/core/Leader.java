@@ -373,8 +373,7 @@ public final class Leader {
                         entries,
                         replica.getCommitIndex(),
                         follower.getEffectiveActivationIndex(confirmedIndex),
-                        isResponseRequired,
-                        isMajoritySilent));
+                        isResponseRequired, isMajoritySilent, replica.getConfiguration().isVoter(follower.name)));
     }
 
     private boolean hasHeardMajority() {

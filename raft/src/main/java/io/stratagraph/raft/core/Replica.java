@@ -30,12 +30,13 @@ import org.jspecify.annotations.Nullable;
 public final class Replica {
     private final int groupId;
     private final String name;
-    private final long incarnation;
+    
     private final GroupConfiguration initialConfiguration;
     private final ReplicaLog log;
     private final ReplicaEffects effects;
     private final Waivers waivers = new Waivers();
-    private final Elector elector;
+    private final HistoryCheck history;
+private final Elector elector;
 
     /** At most one of {@code leader} and {@code follower} is set; with neither, the term has no known leader. */
     private @Nullable Leader leader;
@@ -46,13 +47,15 @@ public final class Replica {
     private long configurationIndex;
     private IncarnationTable incarnations = IncarnationTable.EMPTY;
 
+/** Changes when the replica discards its history, which voids everything that it has acknowledged. */
+private long incarnation;
+
     /** The entry that activated this incarnation, or 0 while it is recovering. */
     private long activationIndex;
 
     private boolean isActivationSyncing;
 
-    /** The committed entries and the state machine are known to belong to the history of this epoch. */
-    private long verifiedEpoch;
+    
 
     /** Invariant: {@code baseIndex <= commitIndex <= lastIndex}. */
     private long commitIndex;
@@ -61,7 +64,7 @@ public final class Replica {
     private long appliedIndex;
 
     private boolean isInstallingSnapshot;
-    private boolean isDiscardingHistory;
+    private boolean isDiscardingState;
 
     public Replica(
             int groupId,
@@ -84,7 +87,7 @@ public final class Replica {
         this.initialConfiguration =
                 mayBootstrap ? new GroupConfiguration(initialVoters, List.of()) : GroupConfiguration.EMPTY;
         reloadMembers();
-        this.verifiedEpoch = Terms.getEpoch(log.getLastPosition().term());
+        this.history = new HistoryCheck(this, log);
         this.elector = new Elector(this, log, effects, waivers);
     }
 
@@ -101,7 +104,7 @@ public final class Replica {
                         elector.onLeaderContact(sender);
                     }
                 }
-                if (current != null && verifyHistory(append.previousIndex(), append.previousTerm(), true)) {
+                if (current != null && verifyHistory(append)) {
                     current.onAppend(append, isAddressed);
                 } else {
                     sendResponse(sender, message, new AppendRejected(append.previousIndex(), LogPosition.ZERO, 0));
@@ -186,7 +189,8 @@ public final class Replica {
             return false;
         }
         elector.onLeaderContact(sender);
-        if (!verifyHistory(position.index(), position.term(), false)
+        if (!isDiscardingState && history.mustDiscard(position)) { discardHistory(); }
+ if (isDiscardingState
                 || position.index() < log.getBaseIndex()
                 || (!isStateMissing() && log.contains(position.index(), position.term()))) {
             return false;
@@ -198,7 +202,7 @@ public final class Replica {
 
     /** Adopts a durably installed snapshot. Entries after it are kept, because they may have been acknowledged. */
     public void finishSnapshot(LogBase snapshot) {
-        if (isDiscardingHistory) {
+        if (isDiscardingState) {
             return;
         }
         if (!log.contains(snapshot.getIndex(), snapshot.position().term())) {
@@ -212,7 +216,7 @@ public final class Replica {
 
     /** Returns true if the log cannot bring the state machine up to date. */
     public boolean isStateMissing() {
-        return isInstallingSnapshot || isDiscardingHistory || appliedIndex < log.getBaseIndex();
+        return isInstallingSnapshot || isDiscardingState || appliedIndex < log.getBaseIndex();
     }
 
     /** A leader must be able to apply its log, and to describe its state as a snapshot. */
@@ -299,7 +303,9 @@ public final class Replica {
         return new ReplicaCondition(epoch, lastTerm, isIntact, hasState(), hasState() && hasHistory);
     }
 
-    long getConfigurationIndex() {
+    boolean isInstallingSnapshot() { return isInstallingSnapshot; }
+
+long getConfigurationIndex() {
         return configurationIndex;
     }
 
@@ -367,7 +373,7 @@ public final class Replica {
     }
 
     void becomeLeader(Election election) {
-        verifiedEpoch = Terms.getEpoch(getTerm());
+        history.markVerified();
         log.saveHardState(log.getHardState().withIntact(true));
         leader = new Leader(this, log, effects, election);
         leader.start();
@@ -400,36 +406,23 @@ public final class Replica {
         return follower;
     }
 
-    /**
-     * Compares this replica with the entry at {@code index} of a leader whose epoch it has not yet verified. Returns
-     * false while it discards a history that the leader may not share.
-     *
-     * @param isProbe whether the leader tries a lower index after a mismatch
-     */
-    private boolean verifyHistory(long index, long term, boolean isProbe) {
-        long epoch = Terms.getEpoch(getTerm());
-        if (verifiedEpoch == epoch || isDiscardingHistory) {
-            return !isDiscardingHistory;
-        }
-        long finalIndex = Math.max(commitIndex, appliedIndex);
-        boolean isComparable = !isInstallingSnapshot && index >= finalIndex;
-        if (isComparable && (finalIndex == 0 || log.contains(index, term))) {
-            verifiedEpoch = epoch;
-        } else if (!isComparable || !isProbe) {
-            discardHistory();
-        }
-        return !isDiscardingHistory;
+    /** Returns false while this replica discards a history that the leader does not share. */
+    private boolean verifyHistory(Append append) {
+        if (!isDiscardingState && history.mustDiscard(append)) { discardHistory(); } else if (appliedIndex > log.getLastIndex()) {
+ // A crash has kept a state without its log, so nothing shows to which history it belongs.
+ discardState(); }
+        return !isDiscardingState;
     }
 
-    /** A crash may keep the state without the log, which the next comparison discards again. */
+    
     private void discardHistory() {
-        isDiscardingHistory = true;
-        isInstallingSnapshot = false;
+        incarnation++; follower = null; activationIndex = 0; log.saveHardState(log.getHardState().withIntact(false));
         commitIndex = 0;
-        appliedIndex = 0;
         log.reset(LogBase.EMPTY);
         reloadMembers();
-        log.runAfterSync(() -> effects.discardState(() -> isDiscardingHistory = false));
+        discardState(); }
+
+private void discardState() { isDiscardingState = true; isInstallingSnapshot = false; appliedIndex = 0; log.runAfterSync(() -> effects.discardState(() -> isDiscardingState = false));
     }
 
     private void reloadMembers() {

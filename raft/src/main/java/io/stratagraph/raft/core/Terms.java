@@ -5,7 +5,7 @@ package io.stratagraph.raft.core;
  * history is therefore above every term of the old one, also above those that only the lost replicas have seen.
  */
 public final class Terms {
-    private static final int ELECTION_BITS = 28;
+    private static final int ELECTION_BITS = 31;
 
     static final long MAX_EPOCH = Long.MAX_VALUE >>> ELECTION_BITS;
 

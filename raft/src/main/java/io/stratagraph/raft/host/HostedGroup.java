@@ -241,9 +241,7 @@ final class HostedGroup implements RaftGroup, ReplicaEffects {
     @Override
     public void discardState(Runnable onDiscarded) {
         LOGGER.warn(
-                "Discarding the replica of group {}: after accepted data loss, epoch={} has another history",
-                getGroupId(),
-                Terms.getEpoch(getTerm()));
+                "Discarding the state of group {}, which may not belong to the history of term={}", getGroupId(), getTerm());
         host.failNodeOnError(snapshotReceiver.installEmptyState().thenRun(onDiscarded));
     }
 

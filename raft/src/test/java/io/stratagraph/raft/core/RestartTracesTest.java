@@ -169,7 +169,7 @@ class RestartTracesTest {
                     && reachable.contains(envelope.sender())
                     && reachable.contains(envelope.receiver()));
         }
-        assertThat(group.getReplica(candidate).getTerm()).isEqualTo(term + 1);
+        assertThat(group.getReplica(candidate).getTerm()).isGreaterThan(term);
     }
 
     private static void tickAndDeliver(ScriptedGroup group, String name, String reachable) {

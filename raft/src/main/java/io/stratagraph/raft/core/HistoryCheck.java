@@ -1,0 +1,74 @@
+package io.stratagraph.raft.core;
+
+import io.stratagraph.raft.core.Message.Append;
+
+/**
+ * Decides whether a replica's <em>final</em> entries, those that it knows to be committed or has applied, belong to its
+ * leader's history. Raft guarantees that unless a majority lost data: in a new epoch, or unnoticed, through old disks.
+ */
+final class HistoryCheck {
+    private final Replica replica;
+    private final ReplicaLog log;
+
+    /** The final entries are known to belong to the history of this epoch. */
+    private long verifiedEpoch;
+
+    HistoryCheck(Replica replica, ReplicaLog log) {
+        this.replica = replica;
+        this.log = log;
+        this.verifiedEpoch = Terms.getEpoch(log.getLastPosition().term());
+    }
+
+    void markVerified() {
+        verifiedEpoch = Terms.getEpoch(replica.getTerm());
+    }
+
+    /** An active voter took part in every election of its epoch, so a contradiction is a fault that must stop it. */
+    boolean mustDiscard(Append append) {
+        long index = append.previousIndex();
+        if (isUnverifiable(index, append.previousTerm(), true)) {
+            return true;
+        }
+        if (replica.isActive() && append.isForVoter()) {
+            return false;
+        }
+        boolean isContradicted = contradictsFinalEntries(index, append.previousTerm());
+        for (LogEntry entry : append.entries()) {
+            isContradicted |= contradictsFinalEntries(++index, entry.term());
+        }
+        return isContradicted;
+    }
+
+    boolean mustDiscard(LogPosition snapshot) {
+        return isUnverifiable(snapshot.index(), snapshot.term(), false) || contradictsFinalEntries(snapshot.index(), snapshot.term());
+    }
+
+    /**
+     * In a new epoch, only a match at or after the last final entry proves a common history.
+     *
+     * @param isProbe whether the leader tries a lower index after a mismatch
+     */
+    private boolean isUnverifiable(long index, long term, boolean isProbe) {
+        if (verifiedEpoch == Terms.getEpoch(replica.getTerm())) {
+            return false;
+        }
+        boolean isComparable = !replica.isInstallingSnapshot() && index >= getFinalIndex();
+        if (isComparable && (getFinalIndex() == 0 || log.contains(index, term))) {
+            markVerified();
+            return false;
+        }
+        return !isComparable || !isProbe;
+    }
+
+    /** The term of a compacted entry is unknown, but it is at most that of the base. */
+    private boolean contradictsFinalEntries(long index, long term) {
+        if (index < log.getBaseIndex()) {
+            return term > log.getTerm(log.getBaseIndex());
+        }
+        return index <= Math.min(getFinalIndex(), log.getLastIndex()) && term != log.getTerm(index);
+    }
+
+    private long getFinalIndex() {
+        return Math.max(replica.getCommitIndex(), replica.getAppliedIndex());
+    }
+}
