@@ -39,7 +39,8 @@ now skips 1,024 to 17,407 terms, and a learner or recovering replica whose appli
 The front server surveys the storage nodes and sends one replica a waiver that names the remaining incarnations and its
 term. It expires after 3 s; an acceptance of data loss is one election. The first version sent it to every replica. They all
 had a complete pre-vote waiting, campaigned in the same tick, and a unanimous election survives no second candidate: 3 of
-2,000 simulator seeds missed their deadline.
+2,000 simulator seeds missed their deadline. The second version chose any replica with the longest log, which the first voter
+then denied 20 times in order to win itself.
 
 A node that the cluster map lists as lost is still not waited for, without a command. That is a committed and final decision
 rather than a waiver, it never lets empty disks win, and without it each restart during a rebuild would need the operator.

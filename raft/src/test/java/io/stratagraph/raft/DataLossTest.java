@@ -1,10 +1,10 @@
 package io.stratagraph.raft;
 
-import io.stratagraph.simulation.SimulatedNode.DiskImage;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.stratagraph.raft.SimulatedRaftCluster.Member;
 import io.stratagraph.simulation.NetworkConditions;
+import io.stratagraph.simulation.SimulatedNode.DiskImage;
 import io.stratagraph.simulation.Simulation;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -59,29 +59,35 @@ class DataLossTest {
     }
 
     @Property(tries = 100, seed = "1")
- void learnerDiscardsHistoryThatOldDisksHaveForgotten(@ForAll long seed) {
-   cluster = new SimulatedRaftCluster(seed, 4, 3, 1, RaftOptions.MINIMAL);
-   simulation = cluster.simulation; random = simulation.getRandom();
-   List<Member> voters = cluster.members.subList(0, 3);
-   Member learner = cluster.members.getLast();
-   replicateRandomCommands();
-   List<DiskImage> oldDisks = voters.stream().map(voter -> voter.node.captureDisk()).toList();
-   cluster.waitUntilConverged(0);
-   simulation.await(cluster.waitForLeader(0).getGroup(0).transferLeadership(null));
-   simulation.await(cluster.waitForLeader(0).getGroup(0).addLearner(learner.getName()));
-   replicateRandomCommands();
-   cluster.waitUntilConverged(0); stopMember(learner);
-   for (int index = 0; index < voters.size(); index++) {
-     voters.get(index).node.crash(); voters.get(index).node.restoreDisk(oldDisks.get(index)); }
-cluster.histories.getFirst().hashesByIndex.clear();
-   voters.forEach(Member::start);
-   replicateRandomCommands();
-   readmitMember(learner);
-   cluster.waitUntilConverged(0);
-   assertThat(learner.stateMachines[0].getHash()).isEqualTo(voters.getFirst().stateMachines[0].getHash());
- }
+    void learnerDiscardsHistoryThatOldDisksHaveForgotten(@ForAll long seed) {
+        cluster = new SimulatedRaftCluster(seed, 4, 3, 1, RaftOptions.MINIMAL);
+        simulation = cluster.simulation;
+        random = simulation.getRandom();
+        List<Member> voters = cluster.members.subList(0, 3);
+        Member learner = cluster.members.getLast();
+        replicateRandomCommands();
+        List<DiskImage> oldDisks =
+                voters.stream().map(voter -> voter.node.captureDisk()).toList();
+        cluster.waitUntilConverged(0);
+        simulation.await(cluster.waitForLeader(0).getGroup(0).transferLeadership(null));
+        simulation.await(cluster.waitForLeader(0).getGroup(0).addLearner(learner.getName()));
+        replicateRandomCommands();
+        cluster.waitUntilConverged(0);
+        stopMember(learner);
+        for (int index = 0; index < voters.size(); index++) {
+            voters.get(index).node.crash();
+            voters.get(index).node.restoreDisk(oldDisks.get(index));
+        }
+        cluster.histories.getFirst().hashesByIndex.clear();
+        voters.forEach(Member::start);
+        replicateRandomCommands();
+        readmitMember(learner);
+        cluster.waitUntilConverged(0);
+        assertThat(learner.stateMachines[0].getHash())
+                .isEqualTo(voters.getFirst().stateMachines[0].getHash());
+    }
 
- private void replicateRandomCommands() {
+    private void replicateRandomCommands() {
         cluster.replicateCommands(0, 1 + random.nextInt(60), random.nextBoolean() ? 10 : 1500);
         simulation.runFor(Duration.ofMillis(random.nextInt(2000)));
     }

@@ -47,9 +47,11 @@ final class HashChainStateMachine implements StateMachine {
         return appliedIndex;
     }
 
-    long getHash() { return hash; }
+    long getHash() {
+        return hash;
+    }
 
-void deleteState() {
+    void deleteState() {
         snapshots.deleteState();
     }
 

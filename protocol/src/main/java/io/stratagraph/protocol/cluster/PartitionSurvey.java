@@ -32,7 +32,7 @@ final class PartitionSurvey {
     /** The placed nodes that answer and have not yet opened their replica. */
     private final List<String> startingNodes;
 
-    /** The replica with the longest log among those that can lead. */
+    /** The replica with the longest log among those that can lead. Of equal logs, Raft prefers the first voter's. */
     private final @Nullable Replica candidate;
 
     /** {@code inventories} are those of the reachable nodes, by name. */
@@ -57,7 +57,8 @@ final class PartitionSurvey {
                 .toList();
         this.candidate = replicas.values().stream()
                 .filter(Replica::hasState)
-                .max(Replica.LOG_ORDER)
+                .max(Replica.LOG_ORDER.thenComparingInt(
+                        replica -> voters.reversed().indexOf(replica.nodeName())))
                 .orElse(null);
     }
 

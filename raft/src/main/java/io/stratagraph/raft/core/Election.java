@@ -62,7 +62,8 @@ final class Election {
     }
 
     /** Returns the vote that follows this pre-vote, which requires every incarnation that has granted it. */
-    Election createUnanimousVote(Kind voteKind, int skippedTermCount) { return new Election(voteKind, term + skippedTermCount, false, configuration, getGrantedIncarnations());
+    Election createUnanimousVote(Kind voteKind, int skippedTermCount) {
+        return new Election(voteKind, term + skippedTermCount, false, configuration, getGrantedIncarnations());
     }
 
     Kind getKind() {

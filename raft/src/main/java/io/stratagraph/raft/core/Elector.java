@@ -21,10 +21,10 @@ final class Elector {
 
     private static final int MAX_VOTE_BACKOFF = 10;
 
- /** An election without an active majority skips terms, because a majority of old disks has forgotten the last ones. A repeated term would make different entries look equal to a replica that remembers them. */
- private static final int MIN_SKIPPED_TERMS = 1 << 10;
+    /** An election without an active majority skips terms, because a majority of old disks has forgotten the last ones. A repeated term would make different entries look equal to a replica that remembers them. */
+    private static final int MIN_SKIPPED_TERMS = 1 << 10;
 
- private static final int SKIPPED_TERM_RANGE = 1 << 14;
+    private static final int SKIPPED_TERM_RANGE = 1 << 14;
 
     private final Replica replica;
     private final ReplicaLog log;
@@ -100,6 +100,12 @@ final class Elector {
             hasLeaderContact = false;
             campaignTick = currentTick + 1 + getSuccessorDelayTicks();
             lastContact = null;
+        }
+    }
+
+    void repeatPreVote() {
+        if (election != null && election.isPreVote()) {
+            campaignTick = currentTick + 1;
         }
     }
 
@@ -320,8 +326,10 @@ final class Elector {
                                 ? waivers.isLost(voter)
                                 : waivers.isWaived(voter, replica.getTerm(), incarnations));
         if (isComplete && (isCreation || !preVote.isMajorityLost())) {
-            int skippedTermCount = isCreation || preVote.hasActiveMajority() ? 0 : MIN_SKIPPED_TERMS + effects.getRandomInt(SKIPPED_TERM_RANGE);
- startVote(preVote.createUnanimousVote(isCreation ? Kind.CREATION : Kind.UNANIMOUS, skippedTermCount));
+            int skippedTermCount = isCreation || preVote.hasActiveMajority()
+                    ? 0
+                    : MIN_SKIPPED_TERMS + effects.getRandomInt(SKIPPED_TERM_RANGE);
+            startVote(preVote.createUnanimousVote(isCreation ? Kind.CREATION : Kind.UNANIMOUS, skippedTermCount));
         }
     }
 

@@ -40,7 +40,8 @@ final class HistoryCheck {
     }
 
     boolean mustDiscard(LogPosition snapshot) {
-        return isUnverifiable(snapshot.index(), snapshot.term(), false) || contradictsFinalEntries(snapshot.index(), snapshot.term());
+        return isUnverifiable(snapshot.index(), snapshot.term(), false)
+                || contradictsFinalEntries(snapshot.index(), snapshot.term());
     }
 
     /**

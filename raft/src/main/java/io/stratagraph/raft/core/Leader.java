@@ -373,7 +373,9 @@ public final class Leader {
                         entries,
                         replica.getCommitIndex(),
                         follower.getEffectiveActivationIndex(confirmedIndex),
-                        isResponseRequired, isMajoritySilent, replica.getConfiguration().isVoter(follower.name)));
+                        isResponseRequired,
+                        isMajoritySilent,
+                        replica.getConfiguration().isVoter(follower.name)));
     }
 
     private boolean hasHeardMajority() {

@@ -32,7 +32,8 @@ public record Message(int groupId, long term, long fromIncarnation, long toIncar
             long commitIndex,
             long activationIndex,
             boolean isResponseRequired,
-            boolean isMajoritySilent, boolean isForVoter)
+            boolean isMajoritySilent,
+            boolean isForVoter)
             implements Body {}
 
     /**

@@ -30,13 +30,13 @@ import org.jspecify.annotations.Nullable;
 public final class Replica {
     private final int groupId;
     private final String name;
-    
+
     private final GroupConfiguration initialConfiguration;
     private final ReplicaLog log;
     private final ReplicaEffects effects;
     private final Waivers waivers = new Waivers();
     private final HistoryCheck history;
-private final Elector elector;
+    private final Elector elector;
 
     /** At most one of {@code leader} and {@code follower} is set; with neither, the term has no known leader. */
     private @Nullable Leader leader;
@@ -47,15 +47,13 @@ private final Elector elector;
     private long configurationIndex;
     private IncarnationTable incarnations = IncarnationTable.EMPTY;
 
-/** Changes when the replica discards its history, which voids everything that it has acknowledged. */
-private long incarnation;
+    /** Changes when the replica discards its history, which voids everything that it has acknowledged. */
+    private long incarnation;
 
     /** The entry that activated this incarnation, or 0 while it is recovering. */
     private long activationIndex;
 
     private boolean isActivationSyncing;
-
-    
 
     /** Invariant: {@code baseIndex <= commitIndex <= lastIndex}. */
     private long commitIndex;
@@ -176,6 +174,7 @@ private long incarnation;
 
     public void waiveVoter(String nodeName, Survivors survivors) {
         waivers.addWaiver(nodeName, survivors);
+        elector.repeatPreVote();
     }
 
     public void acceptDataLoss(Survivors survivors, long epoch) {
@@ -189,8 +188,10 @@ private long incarnation;
             return false;
         }
         elector.onLeaderContact(sender);
-        if (!isDiscardingState && history.mustDiscard(position)) { discardHistory(); }
- if (isDiscardingState
+        if (!isDiscardingState && history.mustDiscard(position)) {
+            discardHistory();
+        }
+        if (isDiscardingState
                 || position.index() < log.getBaseIndex()
                 || (!isStateMissing() && log.contains(position.index(), position.term()))) {
             return false;
@@ -303,9 +304,11 @@ private long incarnation;
         return new ReplicaCondition(epoch, lastTerm, isIntact, hasState(), hasState() && hasHistory);
     }
 
-    boolean isInstallingSnapshot() { return isInstallingSnapshot; }
+    boolean isInstallingSnapshot() {
+        return isInstallingSnapshot;
+    }
 
-long getConfigurationIndex() {
+    long getConfigurationIndex() {
         return configurationIndex;
     }
 
@@ -408,21 +411,31 @@ long getConfigurationIndex() {
 
     /** Returns false while this replica discards a history that the leader does not share. */
     private boolean verifyHistory(Append append) {
-        if (!isDiscardingState && history.mustDiscard(append)) { discardHistory(); } else if (appliedIndex > log.getLastIndex()) {
- // A crash has kept a state without its log, so nothing shows to which history it belongs.
- discardState(); }
+        if (!isDiscardingState && history.mustDiscard(append)) {
+            discardHistory();
+        } else if (appliedIndex > log.getLastIndex()) {
+            // A crash has kept a state without its log, so nothing shows to which history it belongs.
+            discardState();
+        }
         return !isDiscardingState;
     }
 
-    
     private void discardHistory() {
-        incarnation++; follower = null; activationIndex = 0; log.saveHardState(log.getHardState().withIntact(false));
+        incarnation++;
+        follower = null;
+        activationIndex = 0;
+        log.saveHardState(log.getHardState().withIntact(false));
         commitIndex = 0;
         log.reset(LogBase.EMPTY);
         reloadMembers();
-        discardState(); }
+        discardState();
+    }
 
-private void discardState() { isDiscardingState = true; isInstallingSnapshot = false; appliedIndex = 0; log.runAfterSync(() -> effects.discardState(() -> isDiscardingState = false));
+    private void discardState() {
+        isDiscardingState = true;
+        isInstallingSnapshot = false;
+        appliedIndex = 0;
+        log.runAfterSync(() -> effects.discardState(() -> isDiscardingState = false));
     }
 
     private void reloadMembers() {

@@ -241,7 +241,9 @@ final class HostedGroup implements RaftGroup, ReplicaEffects {
     @Override
     public void discardState(Runnable onDiscarded) {
         LOGGER.warn(
-                "Discarding the state of group {}, which may not belong to the history of term={}", getGroupId(), getTerm());
+                "Discarding the state of group {}, which may not belong to the history of term={}",
+                getGroupId(),
+                getTerm());
         host.failNodeOnError(snapshotReceiver.installEmptyState().thenRun(onDiscarded));
     }
 
