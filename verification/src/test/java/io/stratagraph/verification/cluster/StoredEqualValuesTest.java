@@ -4,6 +4,7 @@ import static io.stratagraph.verification.cluster.StoredDataTest.submitScript;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.stratagraph.cli.cluster.ClusterLayout;
 import io.stratagraph.cli.schema.SchemaFile;
 import java.nio.file.Path;
 import java.util.List;
@@ -24,13 +25,27 @@ class StoredEqualValuesTest {
 
     @Test
     void answersBeforeAndAfterRebuildOfDataDirectory() throws Exception {
-
+        Path backup = directory.resolve("backup");
         try (TestCluster cluster = StoredClusters.startCopy(FIXTURE, directory)) {
             Client client = cluster.openDriver(0).connect();
             do {
                 assertEqualValuesAreOne(client);
             } while (cluster.runSuccessfully("schema", "show").contains("is being rebuilt"));
+            cluster.runSuccessfully("backup", "create", backup.toString());
+            assertUpgraded(cluster);
+        }
+        assertRestores(backup);
+    }
 
+    @Test
+    void restoresBackupWithDuplicates() throws Exception {
+        assertRestores(FIXTURE.resolve("backup"));
+    }
+
+    private void assertRestores(Path backup) throws Exception {
+        try (TestCluster cluster = TestCluster.start(
+                directory.resolve("restored"), ClusterLayout.createSmall(1, 1, 1, 1, TestCluster.findFreeBasePort()))) {
+            cluster.runSuccessfully("backup", "restore", backup.toString());
             assertUpgraded(cluster);
         }
     }
