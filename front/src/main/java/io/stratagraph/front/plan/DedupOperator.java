@@ -6,7 +6,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 
-/** {@code dedup}: passes the first row of each value in each group. As in TinkerPop, values compare by equals. */
+/** {@code dedup}: passes the first row of each value in each group. */
 final class DedupOperator implements Operator {
     static final Stage STAGE = (context, groupCount, next) -> new DedupOperator(groupCount, next);
 
@@ -26,8 +26,10 @@ final class DedupOperator implements Operator {
         if (seenValues.isEmpty()) {
             seenValues = new ObjectOpenHashSet<>(rows.size(), Hash.FAST_LOAD_FACTOR);
         }
-        return next.push(Transform.retainRows(
-                rows, row -> seenValues.add(hasOneGroup ? row.value() : new GroupValue(row.group(), row.value()))));
+        return next.push(Transform.retainRows(rows, row -> {
+            Object value = ValueSteps.canonicalize(row.value());
+            return seenValues.add(hasOneGroup ? value : new GroupValue(row.group(), value));
+        }));
     }
 
     @Override

@@ -45,12 +45,14 @@ record Grouping(Pipeline keyModulator, Pipeline reduction) implements Barrier {
         Map<Bucket, Integer> indexes = new HashMap<>();
         List<Row> assigned = new ArrayList<>(rows.size());
         for (int index = 0; index < keys.length; index++) {
-            if (keys[index] != null) {
+            Object key = keys[index];
+            if (key != null) {
                 Row row = rows.get(index);
-                assigned.add(row.withGroup(indexes.computeIfAbsent(new Bucket(row.group(), keys[index]), bucket -> {
-                    buckets.add(bucket);
-                    return buckets.size() - 1;
-                })));
+                assigned.add(row.withGroup(indexes.computeIfAbsent(
+                        new Bucket(row.group(), ValueSteps.canonicalize(key)), _ -> {
+                            buckets.add(new Bucket(row.group(), key));
+                            return buckets.size() - 1;
+                        })));
             }
         }
         return assigned;

@@ -43,8 +43,9 @@ final class PathNode {
     /** Returns whether no value occurs twice. */
     boolean isSimple() {
         for (PathNode node = this; node.parent != null; node = node.parent) {
+            Object canonicalValue = ValueSteps.canonicalize(node.value);
             for (PathNode other = node.parent; other.parent != null; other = other.parent) {
-                if (other.value.equals(node.value)) {
+                if (ValueSteps.canonicalize(other.value).equals(canonicalValue)) {
                     return false;
                 }
             }

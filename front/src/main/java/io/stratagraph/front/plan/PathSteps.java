@@ -2,6 +2,7 @@ package io.stratagraph.front.plan;
 
 import static io.stratagraph.front.plan.DeclinedException.castOrDecline;
 
+import io.stratagraph.model.value.CanonicalValues;
 import io.stratagraph.runtime.Futures;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -15,7 +16,17 @@ import org.jspecify.annotations.Nullable;
 /** The steps that read paths and step labels. */
 final class PathSteps {
     /** The result of {@code path()}: the objects, each with its step labels. */
-    record PathValue(List<Object> objects, List<List<String>> labels) {}
+    record PathValue(List<Object> objects, List<List<String>> labels) implements CanonicalValues.Composite {
+        @Override
+        public List<Object> getMembers() {
+            return objects;
+        }
+
+        @Override
+        public PathValue withMembers(List<Object> members) {
+            return new PathValue(members, labels);
+        }
+    }
 
     private PathSteps() {}
 

@@ -2,14 +2,15 @@ package io.stratagraph.front.plan;
 
 import static io.stratagraph.front.plan.DeclinedException.castOrDecline;
 
+import io.stratagraph.front.query.Reducer;
+import io.stratagraph.model.StratagraphException;
+import io.stratagraph.model.value.NumberSum;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.BinaryOperator;
-import org.apache.tinkerpop.gremlin.util.NumberHelper;
 import org.jspecify.annotations.Nullable;
 
-/** The reducing steps, with TinkerPop's own numeric promotion. As a stage, each emits at most one row per group. */
+/** The reducing steps, with Gremlin's numeric promotion. As a stage, each emits at most one row per group. */
 enum Reduction implements Barrier {
     COUNT,
     SUM,
@@ -46,30 +47,37 @@ enum Reduction implements Barrier {
         return switch (this) {
             case COUNT -> (long) values.size();
             case FOLD -> values;
-            case SUM -> combineNumbers(values, NumberHelper::add);
-            case MIN -> combineNumbers(values, (left, right) -> NumberHelper.min(left, right));
-            case MAX -> combineNumbers(values, (left, right) -> NumberHelper.max(left, right));
-            case MEAN -> {
-                // TinkerPop multiplies each value by its bulk, a long, which widens the sum.
-                Number sum = combineNumbers(
-                        values,
-                        (left, right) -> NumberHelper.add(NumberHelper.mul(left, 1L), NumberHelper.mul(right, 1L)));
-                yield sum == null ? null : NumberHelper.div(sum, (long) values.size(), true);
-            }
-
+            case SUM -> computeSum(values);
+            case MIN -> combineNumbers(values, Reducer.MIN);
+            case MAX -> combineNumbers(values, Reducer.MAX);
+            case MEAN -> addNumbers(values).getMean();
             case SUM_OF_COUNTS -> values.isEmpty() ? (Object) 0L : SUM.reduceValues(values);
         };
     }
 
-    private static @Nullable Number combineNumbers(List<?> values, BinaryOperator<Number> function) {
-        Number result = null;
+    /** Declines after an overflow, because lazy evaluation might never compute this sum. */
+    private static @Nullable Number computeSum(List<?> values) {
+        NumberSum sum = addNumbers(values);
+        try {
+            return sum.getSum();
+        } catch (StratagraphException overflow) {
+            throw new DeclinedException("A sum overflowed");
+        }
+    }
+
+    private static NumberSum addNumbers(List<?> values) {
+        NumberSum sum = new NumberSum();
+        for (Object value : values) {
+            sum.add(castOrDecline(value, Number.class), 1);
+        }
+        return sum;
+    }
+
+    private static @Nullable Object combineNumbers(List<?> values, Reducer reducer) {
+        Object result = null;
         for (Object value : values) {
             Number number = castOrDecline(value, Number.class);
-            try {
-                result = result == null ? number : function.apply(result, number);
-            } catch (ArithmeticException e) {
-                throw new DeclinedException("A numeric reduction overflowed");
-            }
+            result = result == null ? number : reducer.apply(result, number);
         }
         return result;
     }

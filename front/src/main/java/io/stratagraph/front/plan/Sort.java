@@ -1,6 +1,7 @@
 package io.stratagraph.front.plan;
 
 import io.stratagraph.front.query.TieBreaker;
+import io.stratagraph.model.value.GremlinValues;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -49,9 +50,9 @@ record Sort(
     private int compareKeys(List<Object[]> columns, int left, int right) {
         for (int column = 0; column < columns.size(); column++) {
             Object[] keys = columns.get(column);
-            int comparison = orders.get(column).compare(keys[left], keys[right]);
+            int comparison = GremlinValues.compareForOrder(keys[left], keys[right]);
             if (comparison != 0) {
-                return comparison;
+                return orders.get(column) == Order.desc ? -Integer.signum(comparison) : comparison;
             }
         }
         return 0;

@@ -270,9 +270,7 @@ final class TraversalCompiler {
     private Stage compileLabelComparison(P<?> predicate) {
         Object comparison = predicate.getBiPredicate();
         declineUnless(
-                tracksPaths
-                        && predicate.getClass() == P.class
-                        && (comparison == Compare.eq || comparison == Compare.neq),
+                tracksPaths && (comparison == Compare.eq || comparison == Compare.neq),
                 "where() has a predicate other than eq or neq of a step label");
         variableCount++;
         return PathSteps.createLabelComparison(StepCursor.toKey(predicate.getValue()), comparison == Compare.eq);

@@ -2,8 +2,10 @@ package io.stratagraph.front.plan;
 
 import static io.stratagraph.front.plan.DeclinedException.castOrDecline;
 
+import io.stratagraph.front.query.CanonicalPredicate;
 import io.stratagraph.model.graph.Direction;
 import io.stratagraph.model.graph.EdgeKey;
+import io.stratagraph.model.value.CanonicalValues;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
@@ -66,7 +68,9 @@ final class ValueSteps {
     /** Converts the argument of {@code is} or {@code has}: a predicate, or a scalar to compare with. */
     @SuppressWarnings("unchecked")
     static P<Object> toPredicate(@Nullable Object argument) {
-        return argument instanceof P<?> predicate ? (P<Object>) predicate : P.eq(Results.requireScalar(argument));
+        return argument instanceof P<?> predicate
+                ? (P<Object>) predicate
+                : CanonicalPredicate.convert(P.eq(Results.requireScalar(argument)));
     }
 
     /** Declines where TinkerPop's predicate fails, as a text predicate does on a number. */
@@ -77,6 +81,11 @@ final class ValueSteps {
             throw new DeclinedException(
                     "A predicate failed with " + e.getClass().getSimpleName());
         }
+    }
+
+    /** Returns the form in which {@code dedup}, {@code group} and {@code simplePath} compare {@code value}. */
+    static Object canonicalize(Object value) {
+        return value instanceof VertexValue || value instanceof EdgeValue ? value : CanonicalValues.canonicalize(value);
     }
 
     private static Collection<?> getItems(Object value) {

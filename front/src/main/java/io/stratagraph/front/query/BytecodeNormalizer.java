@@ -1,6 +1,7 @@
 package io.stratagraph.front.query;
 
 import io.stratagraph.model.StratagraphException;
+import io.stratagraph.model.value.EquivalenceMap;
 import java.lang.reflect.Method;
 import java.math.BigDecimal;
 import java.util.ArrayList;
@@ -37,6 +38,10 @@ final class BytecodeNormalizer {
     private enum StepKind {
         READING,
         MUTATING,
+        /** May take a reducing operator as its last argument. */
+        REDUCING,
+        OPTION,
+        WHERE,
         /** Has a form that only TinkerPop 3.7 accepts. */
         LEGACY,
         SORT,
@@ -94,6 +99,7 @@ final class BytecodeNormalizer {
             hasWithSource = true;
             setOption(String.valueOf(arguments[0]), arguments.length == 2 ? arguments[1] : true);
         } else if (PLAIN_SOURCES.contains(operator)) {
+            Reducer.replaceLastArgument(arguments);
             target.addSource(operator, arguments);
         } else {
             throw StratagraphException.invalidRequest("g." + operator + "() is not supported");
@@ -128,12 +134,16 @@ final class BytecodeNormalizer {
     }
 
     private Bytecode normalizeSteps(Bytecode bytecode, int depth) {
+        int optionCount = 0;
         boolean hasLegacyStep = false;
         boolean hasValueMap = false;
         for (Bytecode.Instruction step : bytecode.getStepInstructions()) {
             countStep();
             normalizeArguments(step.getArguments(), depth);
             switch (STEP_KINDS.get(step.getOperator())) {
+                case REDUCING -> Reducer.replaceLastArgument(step.getArguments());
+                case OPTION -> optionCount++;
+                case WHERE -> Arrays.asList(step.getArguments()).forEach(StepArguments::checkWherePredicate);
                 case READING -> {}
                 case MUTATING -> mutating = true;
                 case SORT -> hasSort = true;
@@ -147,6 +157,9 @@ final class BytecodeNormalizer {
         }
         if (hasValueMap) {
             bytecode.getStepInstructions().replaceAll(BytecodeNormalizer::removeFalseTokenFlag);
+        }
+        if (optionCount > 1) {
+            StepArguments.checkMergeOptions(bytecode.getStepInstructions());
         }
         return hasLegacyStep ? LegacySteps.rewrite(bytecode) : bytecode;
     }
@@ -187,7 +200,7 @@ final class BytecodeNormalizer {
             case Bytecode.Binding<?> binding -> normalizeValue(binding.value(), depth + 1);
             case BulkSet<?> _ -> throw StratagraphException.invalidRequest("a BulkSet is not supported as an argument");
             case Map<?, ?> map -> normalizeMap(map, depth);
-            case Set<?> set -> normalizeItems(set, new LinkedHashSet<>(), depth);
+            case Set<?> set -> new LinkedHashSet<>(normalizeItems(set, EquivalenceMap.createSet(List.of()), depth));
             case List<?> list -> normalizeItems(list, new ArrayList<>(list.size()), depth);
             case TraversalStrategyProxy<?> strategy -> normalizeStrategy(strategy, depth);
             case Lambda _ -> throw StratagraphException.invalidRequest("lambdas are not supported");
@@ -229,7 +242,8 @@ final class BytecodeNormalizer {
         }
         Object operand = predicate.getValue();
         Object normalized = normalizeValue(operand, depth + 1);
-        return Objects.equals(normalized, operand) ? predicate : Predicates.create(name, Arrays.asList(normalized));
+        return CanonicalPredicate.convert(
+                Objects.equals(normalized, operand) ? predicate : Predicates.create(name, Arrays.asList(normalized)));
     }
 
     private Map<?, ?> normalizeMap(Map<?, ?> map, int depth) {
@@ -265,6 +279,9 @@ final class BytecodeNormalizer {
             }
         }
         Statement.MUTATING_STEPS.forEach(name -> kinds.put(name, StepKind.MUTATING));
+        List.of("fold", "sack").forEach(name -> kinds.put(name, StepKind.REDUCING));
+        kinds.put("option", StepKind.OPTION);
+        kinds.put("where", StepKind.WHERE);
         List.of("none", "store", "aggregate", "has").forEach(name -> kinds.put(name, StepKind.LEGACY));
         List.of("io", "read", "write", "program", "pageRank", "peerPressure", "connectedComponent", "shortestPath")
                 .forEach(name -> kinds.put(name, StepKind.UNSUPPORTED));

@@ -6,6 +6,7 @@ import io.stratagraph.front.query.TraversalBuilder;
 import io.stratagraph.front.tinkerpop.process.StorageStrategy;
 import io.stratagraph.front.tinkerpop.structure.TransactionGraph;
 import io.stratagraph.model.StratagraphException;
+import io.stratagraph.model.value.EquivalenceMap;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
@@ -93,7 +94,7 @@ final class StatementRunner implements StatementEvaluator {
             case TRY_NEXT -> traversal.hasNext() ? traversal.next() : null;
             case HAS_NEXT -> traversal.hasNext();
             case TO_LIST -> collectResults(traversal, Integer.MAX_VALUE);
-            case TO_SET -> traversal.toSet();
+            case TO_SET -> EquivalenceMap.createSet(traversal.toBulkSet());
             case TO_BULK_SET -> traversal.toBulkSet();
             case EXPLAIN -> traversal.explain().prettyPrint(Integer.MAX_VALUE);
         };

@@ -51,7 +51,8 @@ class ScriptGrammarTest {
     /** Scripts that need a GraphComputer or a file or exceed a limit, and those in which TinkerPop truncates or ignores an argument. */
     private static final Pattern INTENDED_REFUSAL = Pattern.compile(
             "has no GraphComputer|VertexProgramStrategy|named (IO|PageRank|PeerPressure|ShortestPath|ConnectedComponent)\\."
-                    + "|takes a (32|64)-bit integer|a range takes|exceeds the limit|runs no traversal|not a supported strategy");
+                    + "|takes a (32|64)-bit integer|a range takes|exceeds the limit|runs no traversal|not a supported strategy"
+                    + "|takes one step label|once per merge step");
 
     /** {@code has(key, traversal)} keeps its meaning of 3.7. In 3.8 it compares with the traversal, and matches nothing. */
     private static final Pattern LEGACY_HAS = Pattern.compile("has\\[\\S*, \\[]\\[");
@@ -175,6 +176,7 @@ class ScriptGrammarTest {
                                         Arrays.stream(step.getArguments()).noneMatch(TieBreaker.class::isInstance))
                                 .toList());
             case Bytecode.Instruction step -> step.getOperator() + describeValue(Arrays.asList(step.getArguments()));
+            case Reducer reducer -> describeValue(reducer.operator());
             case Bytecode.Binding<?> binding -> describeValue(binding.value());
             case ConnectiveP<?> connective -> connective.getPredicateName() + describeValue(connective.getPredicates());
             case NotP<?> negation -> "not(" + describeValue(negation.negate()) + ")";

@@ -10,8 +10,11 @@ import java.util.Collection;
 import java.util.Date;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
+import java.util.function.UnaryOperator;
 import org.apache.tinkerpop.gremlin.process.traversal.Path;
 import org.apache.tinkerpop.gremlin.process.traversal.step.util.BulkSet;
 import org.apache.tinkerpop.gremlin.process.traversal.step.util.MutablePath;
@@ -36,11 +39,27 @@ public final class CanonicalValues {
     private static final long MIN_UTC_EPOCH_SECOND = LocalDateTime.MIN.toEpochSecond(ZoneOffset.UTC);
     private static final long MAX_UTC_EPOCH_SECOND = LocalDateTime.MAX.toEpochSecond(ZoneOffset.UTC);
 
+    /** A class outside TinkerPop whose {@code equals} compares its members. */
+    public interface Composite {
+        List<Object> getMembers();
+
+        Composite withMembers(List<Object> members);
+    }
+
     private CanonicalValues() {}
+
+    public static boolean areEquivalent(@Nullable Object left, @Nullable Object right) {
+        return Objects.equals(canonicalizeNullable(left), canonicalizeNullable(right));
+    }
+
+    /** Returns {@code members} without the repetitions that a {@link BulkSet} stores as counts. */
+    public static Collection<?> ignoreBulk(Collection<?> members) {
+        return members instanceof BulkSet<?> bulkSet ? bulkSet.asBulk().keySet() : members;
+    }
 
     /** Returns the canonical form of {@code value}, which is {@code value} itself if that is canonical. */
     public static Object canonicalize(Object value) {
-        return isCanonical(value) ? value : copyAsCanonical(value);
+        return isCanonical(value) ? value : mapScalars(value, CanonicalValues::canonicalizeScalar);
     }
 
     /** Like {@link #canonicalize}; null is canonical. */
@@ -61,12 +80,12 @@ public final class CanonicalValues {
             case OffsetDateTime dateTime -> dateTime.getOffset().equals(findCanonicalOffset(dateTime));
             case Date _ -> false;
             case Element _ -> true;
-            case BulkSet<?> members -> areCanonical(members.asBulk().keySet());
-            case Collection<?> members -> areCanonical(members);
+            case Collection<?> members -> areCanonical(ignoreBulk(members));
             case Map<?, ?> map -> areCanonical(map.keySet()) && areCanonical(map.values());
             case Map.Entry<?, ?> entry -> isCanonical(entry.getKey()) && isCanonical(entry.getValue());
             case Path path -> areCanonical(path.objects());
             case Property<?> property -> !property.isPresent() || isCanonical(property.value());
+            case Composite composite -> areCanonical(composite.getMembers());
             default -> true;
         };
     }
@@ -87,38 +106,56 @@ public final class CanonicalValues {
         return excess == 0 ? ZoneOffset.UTC : ZoneOffset.ofTotalSeconds((int) excess);
     }
 
-    private static Object copyAsCanonical(Object value) {
+    private static Object canonicalizeScalar(Object value) {
+        // Adding positive zero changes only negative zero.
         return switch (value) {
-            case Double _ -> Double.valueOf(0);
-            case Float _ -> Float.valueOf(0);
+            case Double number -> Double.valueOf(number + 0.0);
+            case Float number -> Float.valueOf(number + 0.0f);
             case BigDecimal number -> number.stripTrailingZeros();
             case OffsetDateTime dateTime -> dateTime.withOffsetSameInstant(findCanonicalOffset(dateTime));
             case Date date -> Dates.toOffsetDateTime(date);
+            default -> value;
+        };
+    }
+
+    /** Returns a deep copy of {@code value} in which {@code function} has replaced each non-null value without members. */
+    public static Object mapScalars(Object value, UnaryOperator<Object> function) {
+        return switch (value) {
+            case Element _ -> function.apply(value);
             case BulkSet<?> members -> {
                 BulkSet<@Nullable Object> copy = new BulkSet<>();
-                members.forEach((member, bulk) -> copy.add(canonicalizeNullable(member), bulk));
+                members.forEach((member, bulk) -> copy.add(mapMember(member, function), bulk));
                 yield copy;
             }
             case Collection<?> members -> {
                 Collection<@Nullable Object> copy = members instanceof Set ? new LinkedHashSet<>() : new ArrayList<>();
-                members.forEach(member -> copy.add(canonicalizeNullable(member)));
+                members.forEach(member -> copy.add(mapMember(member, function)));
                 yield copy;
             }
             case Map<?, ?> map -> {
                 Map<@Nullable Object, @Nullable Object> copy = new LinkedHashMap<>();
-                map.forEach((key, member) -> copy.put(canonicalizeNullable(key), canonicalizeNullable(member)));
+                map.forEach((key, member) -> copy.put(mapMember(key, function), mapMember(member, function)));
                 yield copy;
             }
             case Map.Entry<?, ?> entry ->
                 new AbstractMap.SimpleImmutableEntry<@Nullable Object, @Nullable Object>(
-                        canonicalizeNullable(entry.getKey()), canonicalizeNullable(entry.getValue()));
+                        mapMember(entry.getKey(), function), mapMember(entry.getValue(), function));
             case Path path -> {
                 Path copy = MutablePath.make();
-                path.forEach((member, labels) -> copy.extend(canonicalizeNullable(member), labels));
+                path.forEach((member, labels) -> copy.extend(mapMember(member, function), labels));
                 yield copy;
             }
-            case Property<?> property -> new DetachedProperty<>(property.key(), canonicalize(property.value()));
-            default -> value;
+            case Property<?> property
+            when property.isPresent() -> new DetachedProperty<>(property.key(), mapScalars(property.value(), function));
+            case Composite composite ->
+                composite.withMembers(composite.getMembers().stream()
+                        .map(member -> mapScalars(member, function))
+                        .toList());
+            default -> function.apply(value);
         };
+    }
+
+    private static @Nullable Object mapMember(@Nullable Object member, UnaryOperator<Object> function) {
+        return member == null ? null : mapScalars(member, function);
     }
 }

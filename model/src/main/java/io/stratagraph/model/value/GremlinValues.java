@@ -53,8 +53,7 @@ public final class GremlinValues {
             return bulkSet.contains(value);
         }
         Object canonicalValue = CanonicalValues.canonicalizeNullable(value);
-        for (Object member :
-                members instanceof BulkSet<?> bulkSet ? bulkSet.asBulk().keySet() : members) {
+        for (Object member : CanonicalValues.ignoreBulk(members)) {
             if (areEqual(canonicalValue, member)) {
                 return true;
             }

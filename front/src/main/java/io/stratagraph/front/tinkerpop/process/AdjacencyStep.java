@@ -1,5 +1,6 @@
 package io.stratagraph.front.tinkerpop.process;
 
+import io.stratagraph.front.tinkerpop.semantics.OverflowGuards;
 import io.stratagraph.front.tinkerpop.structure.AdjacencyRequest;
 import io.stratagraph.front.tinkerpop.structure.TransactionGraph;
 import io.stratagraph.model.query.AdjacencyQuery;
@@ -44,7 +45,7 @@ final class AdjacencyStep<E extends Element> extends VertexStep<E> {
             return super.processNextStart();
         }
         Traverser.Admin<Vertex> counted = starts.next().split();
-        counted.setBulk(Math.multiplyExact(counted.bulk(), graph.countAdjacent(counted.get(), request)));
+        counted.setBulk(OverflowGuards.multiplyBulk(counted.bulk(), graph.countAdjacent(counted.get(), request)));
         return (Traverser.Admin<E>) counted;
     }
 

@@ -1,5 +1,6 @@
 package io.stratagraph.front.tinkerpop.process;
 
+import io.stratagraph.front.tinkerpop.semantics.ValueSemantics;
 import io.stratagraph.front.tinkerpop.structure.AdjacencyRequest;
 import io.stratagraph.front.tinkerpop.structure.TransactionGraph;
 import java.util.List;
@@ -49,6 +50,7 @@ public final class StorageStrategy extends AbstractTraversalStrategy<TraversalSt
             return;
         }
         TransactionGraph graph = (TransactionGraph) root.getGraph().orElseThrow();
+        ValueSemantics.correctPredicates(root);
         TraversalHelper.applyTraversalRecursively(StorageStrategy::prepareSteps, root);
         TraversalHelper.applyTraversalRecursively(CountLimiter::limitFinalCount, root);
         boolean hasBulk = BulkingStrategy.hasRequirement(root, TraverserRequirement.BULK)
@@ -61,6 +63,7 @@ public final class StorageStrategy extends AbstractTraversalStrategy<TraversalSt
                 traversal -> UnbulkStep.insertInto(traversal, graph.getBudget()), root);
         TraversalHelper.applyTraversalRecursively(
                 traversal -> BudgetStep.insertInto(traversal, graph.getBudget()), root);
+        ValueSemantics.correctSteps(root);
     }
 
     @SuppressWarnings("rawtypes")

@@ -7,6 +7,7 @@ import io.stratagraph.model.graph.ReadCondition;
 import io.stratagraph.model.graph.VertexRecord;
 import io.stratagraph.model.query.AdjacencyQuery;
 import io.stratagraph.model.query.VertexQuery;
+import io.stratagraph.model.value.CanonicalValues;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
@@ -230,7 +231,7 @@ public final class StoredVertex implements Vertex, TieBreaker.SortableVertex {
         List<PropertyValue> values = new ArrayList<>(single ? List.of() : readValues(key));
         Map<String, Object> metaProperties = KeyValues.collectProperties(keyValues);
         for (int index = 0; cardinality == VertexProperty.Cardinality.set && index < values.size(); index++) {
-            if (values.get(index).value().equals(value)) {
+            if (CanonicalValues.areEquivalent(values.get(index).value(), value)) {
                 VertexProperty<V> existing = new StoredVertexProperty<>(this, key, index, values.get(index));
                 metaProperties.forEach(existing::property);
                 return existing;

@@ -1,0 +1,52 @@
+package io.stratagraph.front.query;
+
+import io.stratagraph.model.StratagraphException;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.EnumSet;
+import java.util.List;
+import java.util.Set;
+import org.apache.tinkerpop.gremlin.process.traversal.Bytecode;
+import org.apache.tinkerpop.gremlin.process.traversal.Merge;
+import org.apache.tinkerpop.gremlin.process.traversal.P;
+import org.apache.tinkerpop.gremlin.process.traversal.util.ConnectiveP;
+import org.jspecify.annotations.Nullable;
+
+/** Refuses the arguments that TinkerPop would misread. */
+final class StepArguments {
+    private StepArguments() {}
+
+    /** Refuses a predicate of {@code where()} that compares with a value instead of a step label. */
+    static void checkWherePredicate(@Nullable Object argument) {
+        if (argument instanceof ConnectiveP<?> connective) {
+            connective.getPredicates().forEach(StepArguments::checkWherePredicate);
+        } else if (argument instanceof P<?> predicate) {
+            Collection<?> operands = predicate.getValue() instanceof Collection<?> items
+                    ? items
+                    : Collections.singleton(predicate.getValue());
+            // TinkerPop would ignore every label after the first.
+            if (operands.size() != 1 || !(operands.iterator().next() instanceof String)) {
+                throw StratagraphException.invalidRequest(
+                        "a predicate of where() takes one step label or side-effect key; join several with and() or or(), and use is() to compare with values");
+            }
+        }
+    }
+
+    /** Refuses a merge step that has one option twice, of which TinkerPop would drop the first. */
+    static void checkMergeOptions(List<Bytecode.Instruction> steps) {
+        Set<Merge> options = EnumSet.noneOf(Merge.class);
+        for (Bytecode.Instruction step : steps) {
+            switch (step.getOperator()) {
+                case "mergeV", "mergeE" -> options.clear();
+                case "option" -> {
+                    Object[] arguments = step.getArguments();
+                    if (arguments.length > 0 && arguments[0] instanceof Merge option && !options.add(option)) {
+                        throw StratagraphException.invalidRequest(
+                                "option(" + option + ") can only be specified once per merge step");
+                    }
+                }
+                default -> {}
+            }
+        }
+    }
+}
