@@ -48,6 +48,7 @@ public final class TransactionManager {
     private final ReadBatcher batcher;
     private final CommitCoordinator coordinator;
     private final ContendedWrites contendedWrites;
+    private final UniqueEdgeCheck uniqueEdgeCheck = new UniqueEdgeCheck();
     private final IndexClient indexClient;
     private final boolean forwardsIntents;
     private final Counter keyReadCounter;
@@ -122,7 +123,7 @@ public final class TransactionManager {
             recordReads(transaction);
             return CompletableFuture.completedFuture(null);
         }
-        CompletableFuture<List<Mutation>> planned = Futures.callSafely(new CommitPlanner(transaction)::planMutations);
+        CompletableFuture<List<Mutation>> planned = Futures.callSafely(() -> uniqueEdgeCheck.checkNewEdges(transaction).thenCompose(_ -> new CommitPlanner(transaction).planMutations()));
         if (transaction.mode == Mode.INTERACTIVE) {
             // The coordinator needs a recent timestamp to keep the outcome known.
             planned = planned.thenCombine(view.getTimestamp(), (mutations, timestamp) -> mutations);

@@ -57,6 +57,7 @@ class ProtocolTest {
                   - {label: account, property: email, type: string, unique: true}
                   - {label: account, property: score, type: long}
                   - {label: device, property: ip, type: ip}
+                  - {label: transfer, property: reference, type: string, unique: true}
                 """);
         g = cluster.connect(0);
         client = cluster.openDriver(0).connect();
@@ -217,6 +218,17 @@ class ProtocolTest {
         assertRefused(499, () -> submitScript(script.replace("idempotencyKey", "idempotencykey")))
                 .contains("the nearest is 'idempotencyKey'");
         assertThat(g.V().hasLabel("receipt").count().next()).isOne();
+    }
+
+    @Test
+    void refusesAnEdgeThatAUniqueIndexWouldLeaveUnchecked() {
+        String script = "g.addV('bank').addE('transfer').to(addV('bank')).property('reference', 'r1')";
+
+        assertRefused(499, () -> submitScript(script)).contains("index=transfer.reference", "Indexes cover only vertices");
+        assertThat(submitScript(script.replace("'reference'", "'note'"))).hasSize(1);
+
+        g.addV("transfer").iterate();
+        assertThat(submitScript(script)).hasSize(1);
     }
 
     @Test
