@@ -43,13 +43,13 @@ final class UserCommand {
             @Mixin OutputOptions output)
             throws IOException {
         Map<String, User> users = Files.exists(file) ? UserFile.read(file) : new LinkedHashMap<>();
-        try {
-            users.put(name, new User(name, role, PasswordHash.create(readPassword())));
+        String action = users.containsKey(name) ? "Replaced " : "Added ";
+try { users.put(name, new User(name, role, PasswordHash.create(readPassword())));
         } catch (IllegalArgumentException e) {
             throw new CommandException("Cannot add user " + name + ": " + e.getMessage(), e);
         }
         UserFile.write(file, users.values());
-        output.printResult(Map.of("added", name), "Added " + name);
+        output.printResult(Map.of("added", name), action + name);
     }
 
     @Command(name = "remove", description = "Remove a user.")

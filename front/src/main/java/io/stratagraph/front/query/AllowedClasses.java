@@ -102,6 +102,14 @@ public final class AllowedClasses {
             MatchStep.CountMatchAlgorithm.class.getName(),
             MatchStep.GreedyMatchAlgorithm.class.getName());
 
+    /** The Java driver of TinkerPop 3.7 adds this option to a strategy. */
+private static final String CLASS_NAME_OPTION = "strategy";
+
+/** The options of the strategies that hide data, where a misspelled one would expose it to the traversal. */
+    private static final Map<Class<?>, List<String>> FILTER_OPTIONS = Map.of(
+            SubgraphStrategy.class, List.of(SubgraphStrategy.VERTICES, SubgraphStrategy.EDGES, SubgraphStrategy.VERTEX_PROPERTIES, SubgraphStrategy.CHECK_ADJACENT_VERTICES),
+            PartitionStrategy.class, List.of(PartitionStrategy.PARTITION_KEY, PartitionStrategy.WRITE_PARTITION, PartitionStrategy.READ_PARTITIONS, PartitionStrategy.INCLUDE_META_PROPERTIES));
+
     private static final Map<String, Class<?>> BY_SIMPLE_NAME = indexBySimpleName();
 
     private AllowedClasses() {}
@@ -127,13 +135,19 @@ public final class AllowedClasses {
         return new TraversalStrategyProxy(strategyClass, new MapConfiguration(copy));
     }
 
-    /** Refuses a strategy that needs a GraphComputer or whose options name another class. */
+    /** Refuses a strategy that needs a GraphComputer or whose options are unknown or name another class. */
     static void checkStrategy(TraversalStrategyProxy<?> strategy) {
         Class<?> strategyClass = strategy.getStrategyClass();
         if (!STRATEGIES.contains(strategyClass) || strategyClass == VertexProgramStrategy.class) {
             throw StratagraphException.invalidRequest(strategyClass.getSimpleName() + " is not supported");
         }
         Configuration configuration = strategy.getConfiguration();
+        List<String> knownOptions = FILTER_OPTIONS.get(strategyClass);
+        configuration.getKeys().forEachRemaining(option -> {
+            if (knownOptions != null && !knownOptions.contains(option) && !option.equals(CLASS_NAME_OPTION)) {
+                throw StratagraphException.invalidRequest("%s has no option '%s'; expected one of %s".formatted(strategyClass.getSimpleName(), option, knownOptions));
+            }
+        });
         for (String option : CLASS_OPTIONS) {
             Object value = configuration.getProperty(option);
             if (value != null && !CLASS_OPTION_VALUES.contains(value.toString())) {

@@ -14,6 +14,8 @@ import org.jspecify.annotations.Nullable;
  * them executes no client code. Can be evaluated repeatedly, once per transaction attempt.
  */
 public final class Query {
+    public static final String IDEMPOTENCY_KEY = "idempotencyKey";
+
     private final BytecodeNormalizer normalizer = new BytecodeNormalizer();
     private final List<Statement> statements = new ArrayList<>(1);
     private final @Nullable String script;
@@ -31,7 +33,7 @@ public final class Query {
     public static Query fromBytecode(Bytecode bytecode) {
         Query query = new Query(null, Map.of());
         if (!bytecode.getStepInstructions().isEmpty()) {
-            query.statements.add(new Statement(query.normalizer.normalizeRoot(bytecode)));
+            query.statements.add(new Statement(query.normalizeRoot(bytecode)));
         } else if (GraphOp.TX_COMMIT.equals(bytecode)) {
             query.transactionEnd = TransactionControl.COMMIT;
         } else if (GraphOp.TX_ROLLBACK.equals(bytecode)) {
@@ -129,6 +131,25 @@ public final class Query {
         return QueryShape.describe(statements);
     }
 
+    /** Also refuses an idempotency key in a position where it would not protect the write. */
+    private Bytecode normalizeRoot(Bytecode bytecode) {
+        Object earlierKey = getOptions().get(IDEMPOTENCY_KEY);
+        Bytecode normalized = normalizer.normalizeRoot(bytecode);
+        if (earlierKey != null && !earlierKey.equals(getOptions().get(IDEMPOTENCY_KEY))) {
+            throw StratagraphException.invalidRequest("the statements give different values of idempotencyKey; a script is one write with one key");
+        }
+        if (isMutating()) {
+            normalized.getStepInstructions().forEach(Query::checkNotKeyModulator);
+        }
+        return normalized;
+    }
+
+    private static void checkNotKeyModulator(Bytecode.Instruction step) {
+        if (step.getOperator().equals("with") && step.getArguments().length > 0 && IDEMPOTENCY_KEY.equals(step.getArguments()[0])) {
+            throw StratagraphException.invalidRequest("with('idempotencyKey') after a step configures only that step; put it directly after g");
+        }
+    }
+
     private void addTransactionControl(TransactionControl control) {
         boolean begin = control == TransactionControl.BEGIN;
         if (transactionEnd != null || (begin && hasStatements())) {
@@ -149,7 +170,7 @@ public final class Query {
     /** Returns a placeholder, because the value is known only when the script runs. */
     private Object addArgumentStatement(Statement statement) {
         hasArgumentStatements = true;
-        normalizer.normalizeRoot(statement.bytecode());
+normalizeRoot(statement.bytecode());
         return "";
     }
 
@@ -160,7 +181,7 @@ public final class Query {
         if (hasStatements()) {
             checkNoEffectIsSkipped();
         }
-        statements.add(statement.withBytecode(normalizer.normalizeRoot(statement.bytecode())));
+        statements.add(statement.withBytecode(normalizeRoot(statement.bytecode())));
     }
 
     /** A statement that another one follows runs only through its terminal method. */

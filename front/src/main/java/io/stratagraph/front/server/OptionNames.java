@@ -1,5 +1,6 @@
 package io.stratagraph.front.server;
 
+import io.stratagraph.front.query.Query;
 import io.stratagraph.model.StratagraphException;
 import java.util.Comparator;
 import java.util.List;
@@ -13,7 +14,7 @@ import org.apache.tinkerpop.gremlin.util.Tokens;
 
 /** Refuses the names of options and request arguments that the server would otherwise ignore. */
 final class OptionNames {
-    static final String IDEMPOTENCY_KEY = "idempotencyKey";
+    
     static final String ISOLATION = "isolation";
 
     /** The earlier name of {@code evaluationTimeout}, which the Python, JavaScript and .NET drivers still pass on. */
@@ -26,7 +27,7 @@ final class OptionNames {
             Tokens.ARGS_BATCH_SIZE,
             Tokens.ARGS_EVAL_TIMEOUT,
             Tokens.ARGS_MATERIALIZE_PROPERTIES,
-            IDEMPOTENCY_KEY,
+            Query.IDEMPOTENCY_KEY,
             ISOLATION,
             Tokens.REQUEST_ID,
             Tokens.ARGS_USER_AGENT,

@@ -1,6 +1,6 @@
 package io.stratagraph.front.server;
 
-import static io.stratagraph.front.server.OptionNames.IDEMPOTENCY_KEY;
+import static io.stratagraph.front.query.Query.IDEMPOTENCY_KEY;
 
 import io.stratagraph.model.StratagraphException;
 import java.time.Duration;
