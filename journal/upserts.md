@@ -24,6 +24,17 @@ label makes `has(k, v)` and `has(label, k, v)` conflict; a false conflict betwee
 Numbers hash as a long if they are whole, and otherwise as a double. Hashing all as doubles would also cover values that
 TinkerPop finds equal after rounding, but up to 1,024 neighboring 64-bit ids would then share a claim.
 
+## Results
+
+40 concurrent HTTP clients on 2 front servers, one run each on a busy shared host, so the times are rough.
+
+| Requests | Release 0.1.0 | With the claims |
+| --- | --- | --- |
+| The same `mergeV`, three races | 20, 12 and 5 vertices | 1 each |
+| The same `fold().coalesce()`, without an index | 5, 10 and 9 | 1 each |
+| The same batch of 100 `mergeV`, two races | 4,000 and 3,000 | 100 each |
+| 400 upserts of 100 values, spelled with `hasLabel().where()` | 2.0 s | 9.5 s: they share the claim of the label |
+
 ## Failures and wrong guesses
 
 - The first version derived claims only from the final state of the write set. The simulator failed 10 of its first 236

@@ -44,7 +44,8 @@ final class UserCommand {
             throws IOException {
         Map<String, User> users = Files.exists(file) ? UserFile.read(file) : new LinkedHashMap<>();
         String action = users.containsKey(name) ? "Replaced " : "Added ";
-try { users.put(name, new User(name, role, PasswordHash.create(readPassword())));
+        try {
+            users.put(name, new User(name, role, PasswordHash.create(readPassword())));
         } catch (IllegalArgumentException e) {
             throw new CommandException("Cannot add user " + name + ": " + e.getMessage(), e);
         }

@@ -103,12 +103,22 @@ public final class AllowedClasses {
             MatchStep.GreedyMatchAlgorithm.class.getName());
 
     /** The Java driver of TinkerPop 3.7 adds this option to a strategy. */
-private static final String CLASS_NAME_OPTION = "strategy";
+    private static final String CLASS_NAME_OPTION = "strategy";
 
-/** The options of the strategies that hide data, where a misspelled one would expose it to the traversal. */
+    /** The options of the strategies that hide data, where a misspelled one would expose it to the traversal. */
     private static final Map<Class<?>, List<String>> FILTER_OPTIONS = Map.of(
-            SubgraphStrategy.class, List.of(SubgraphStrategy.VERTICES, SubgraphStrategy.EDGES, SubgraphStrategy.VERTEX_PROPERTIES, SubgraphStrategy.CHECK_ADJACENT_VERTICES),
-            PartitionStrategy.class, List.of(PartitionStrategy.PARTITION_KEY, PartitionStrategy.WRITE_PARTITION, PartitionStrategy.READ_PARTITIONS, PartitionStrategy.INCLUDE_META_PROPERTIES));
+            SubgraphStrategy.class,
+                    List.of(
+                            SubgraphStrategy.VERTICES,
+                            SubgraphStrategy.EDGES,
+                            SubgraphStrategy.VERTEX_PROPERTIES,
+                            SubgraphStrategy.CHECK_ADJACENT_VERTICES),
+            PartitionStrategy.class,
+                    List.of(
+                            PartitionStrategy.PARTITION_KEY,
+                            PartitionStrategy.WRITE_PARTITION,
+                            PartitionStrategy.READ_PARTITIONS,
+                            PartitionStrategy.INCLUDE_META_PROPERTIES));
 
     private static final Map<String, Class<?>> BY_SIMPLE_NAME = indexBySimpleName();
 
@@ -145,7 +155,8 @@ private static final String CLASS_NAME_OPTION = "strategy";
         List<String> knownOptions = FILTER_OPTIONS.get(strategyClass);
         configuration.getKeys().forEachRemaining(option -> {
             if (knownOptions != null && !knownOptions.contains(option) && !option.equals(CLASS_NAME_OPTION)) {
-                throw StratagraphException.invalidRequest("%s has no option '%s'; expected one of %s".formatted(strategyClass.getSimpleName(), option, knownOptions));
+                throw StratagraphException.invalidRequest("%s has no option '%s'; expected one of %s"
+                        .formatted(strategyClass.getSimpleName(), option, knownOptions));
             }
         });
         for (String option : CLASS_OPTIONS) {

@@ -136,7 +136,8 @@ public final class Query {
         Object earlierKey = getOptions().get(IDEMPOTENCY_KEY);
         Bytecode normalized = normalizer.normalizeRoot(bytecode);
         if (earlierKey != null && !earlierKey.equals(getOptions().get(IDEMPOTENCY_KEY))) {
-            throw StratagraphException.invalidRequest("the statements give different values of idempotencyKey; a script is one write with one key");
+            throw StratagraphException.invalidRequest(
+                    "the statements give different values of idempotencyKey; a script is one write with one key");
         }
         if (isMutating()) {
             normalized.getStepInstructions().forEach(Query::checkNotKeyModulator);
@@ -145,8 +146,11 @@ public final class Query {
     }
 
     private static void checkNotKeyModulator(Bytecode.Instruction step) {
-        if (step.getOperator().equals("with") && step.getArguments().length > 0 && IDEMPOTENCY_KEY.equals(step.getArguments()[0])) {
-            throw StratagraphException.invalidRequest("with('idempotencyKey') after a step configures only that step; put it directly after g");
+        if (step.getOperator().equals("with")
+                && step.getArguments().length > 0
+                && IDEMPOTENCY_KEY.equals(step.getArguments()[0])) {
+            throw StratagraphException.invalidRequest(
+                    "with('idempotencyKey') after a step configures only that step; put it directly after g");
         }
     }
 
@@ -170,7 +174,7 @@ public final class Query {
     /** Returns a placeholder, because the value is known only when the script runs. */
     private Object addArgumentStatement(Statement statement) {
         hasArgumentStatements = true;
-normalizeRoot(statement.bytecode());
+        normalizeRoot(statement.bytecode());
         return "";
     }
 

@@ -20,6 +20,7 @@ import io.stratagraph.front.server.wire.GraphSonFormat;
 import io.stratagraph.front.server.wire.MalformedRequestException;
 import io.stratagraph.front.server.wire.WireFormat;
 import io.stratagraph.front.server.wire.WireRequest;
+import io.stratagraph.model.StratagraphException;
 import java.util.ArrayDeque;
 import java.util.Locale;
 import java.util.Map;
@@ -187,12 +188,22 @@ final class HttpHandler extends ChannelInboundHandlerAdapter {
                         "no type in the Accept header is supported; use GraphSON 3 or GraphBinary 1"));
                 return;
             }
+            checkNoKeyOutsideBody();
             WireRequest query = decodeQuery();
             boolean bytecode = query.operation().equals(Tokens.OPS_BYTECODE);
             connection
                     .getLane()
                     .dispatcher()
                     .dispatch(connection, login, query, new HttpResponder(format, query.id(), bytecode));
+        }
+
+        /** Options are read only from the body, so a key elsewhere would let a resend apply twice. */
+        private void checkNoKeyOutsideBody() {
+            if (request.headers().contains("Idempotency-Key")
+                    || request.uri().toLowerCase(Locale.ROOT).contains("idempotency")) {
+                throw StratagraphException.invalidRequest(
+                        "an idempotency key in a header or the URL has no effect; send it as \"idempotencyKey\" in the body");
+            }
         }
 
         /** The body is a JSON object, or a request message as the Java driver's HTTP channelizer sends it. */

@@ -14,7 +14,7 @@ import org.apache.tinkerpop.gremlin.util.Tokens;
 
 /** Refuses the names of options and request arguments that the server would otherwise ignore. */
 final class OptionNames {
-    
+
     static final String ISOLATION = "isolation";
 
     /** The earlier name of {@code evaluationTimeout}, which the Python, JavaScript and .NET drivers still pass on. */

@@ -123,7 +123,9 @@ public final class TransactionManager {
             recordReads(transaction);
             return CompletableFuture.completedFuture(null);
         }
-        CompletableFuture<List<Mutation>> planned = Futures.callSafely(() -> uniqueEdgeCheck.checkNewEdges(transaction).thenCompose(_ -> new CommitPlanner(transaction).planMutations()));
+        CompletableFuture<List<Mutation>> planned = Futures.callSafely(() -> uniqueEdgeCheck
+                .checkNewEdges(transaction)
+                .thenCompose(_ -> new CommitPlanner(transaction).planMutations()));
         if (transaction.mode == Mode.INTERACTIVE) {
             // The coordinator needs a recent timestamp to keep the outcome known.
             planned = planned.thenCombine(view.getTimestamp(), (mutations, timestamp) -> mutations);

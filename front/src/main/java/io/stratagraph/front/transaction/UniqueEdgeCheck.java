@@ -31,7 +31,9 @@ final class UniqueEdgeCheck {
         return testForVertices(transaction.getPrefetchReader(), index).thenCompose(hasVertices -> {
             if (!hasVertices) {
                 throw StratagraphException.invalidRequest(
-                        ("An edge has the label and property of unique index=%s, but no vertex does. Indexes cover only vertices, so it would not make these edges unique: drop it with `schema apply --allow-drop`, and supply edge ids instead")
+                        ("An edge has the label and property of unique index=%s, but no vertex does. Indexes cover"
+                                        + " only vertices, so it would not make these edges unique: drop it"
+                                        + " with `schema apply --allow-drop`, and supply edge ids instead")
                                 .formatted(index.getName()));
             }
             indexIdsWithVertices.add(index.id());
@@ -46,8 +48,11 @@ final class UniqueEdgeCheck {
                 continue;
             }
             for (IndexDefinition index : transaction.getSchema().indexes()) {
-                if (index.unique() && edge.key().label().equals(index.label()) && edge.properties().containsKey(index.property())
-                        && index.isReadyAt(transaction.getTimestamp()) && !indexIdsWithVertices.contains(index.id())) {
+                if (index.unique()
+                        && edge.key().label().equals(index.label())
+                        && edge.properties().containsKey(index.property())
+                        && index.isReadyAt(transaction.getTimestamp())
+                        && !indexIdsWithVertices.contains(index.id())) {
                     return index;
                 }
             }

@@ -2,6 +2,7 @@ package io.stratagraph.front.query;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -16,7 +17,9 @@ class IgnoredOptionsTest {
             g.withStrategies(PartitionStrategy(partitionKey: 'p', writePartitions: 'a')).addV()   | no option 'writePartitions'
             """)
     void refusesAnOptionThatWouldHaveNoEffect(String script, String expectedText) {
-        assertThatThrownBy(() -> Query.fromScript(script, Map.of())).hasMessageStartingWith("INVALID_REQUEST").hasMessageContaining(expectedText);
+        assertThatThrownBy(() -> Query.fromScript(script, Map.of()))
+                .hasMessageStartingWith("INVALID_REQUEST")
+                .hasMessageContaining(expectedText);
     }
 
     @Test

@@ -224,11 +224,22 @@ class ProtocolTest {
     void refusesAnEdgeThatAUniqueIndexWouldLeaveUnchecked() {
         String script = "g.addV('bank').addE('transfer').to(addV('bank')).property('reference', 'r1')";
 
-        assertRefused(499, () -> submitScript(script)).contains("index=transfer.reference", "Indexes cover only vertices");
+        assertRefused(499, () -> submitScript(script))
+                .contains("index=transfer.reference", "Indexes cover only vertices");
         assertThat(submitScript(script.replace("'reference'", "'note'"))).hasSize(1);
 
         g.addV("transfer").iterate();
         assertThat(submitScript(script)).hasSize(1);
+    }
+
+    @Test
+    void refusesAnIdempotencyKeyOutsideTheBody() throws Exception {
+        String body = "{\"gremlin\": \"g.addV('unprotected')\"}";
+
+        assertThat(http.post("/gremlin?idempotencyKey=k", body).statusCode()).isEqualTo(400);
+        assertThat(http.post("/gremlin", body, "Idempotency-Key", "k").body())
+                .contains("INVALID_REQUEST", "in the body");
+        assertThat(g.V().hasLabel("unprotected").hasNext()).isFalse();
     }
 
     @Test
