@@ -15,7 +15,7 @@ import io.stratagraph.raft.RaftOptions;
 import io.stratagraph.runtime.NodeAddress;
 import io.stratagraph.simulation.SimulatedNode;
 import io.stratagraph.simulation.Simulation;
-import io.stratagraph.storage.partition.PartitionOptions;
+import io.stratagraph.storage.partition.state.PartitionOptions;
 import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.List;

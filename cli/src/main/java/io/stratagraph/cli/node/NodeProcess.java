@@ -11,7 +11,7 @@ import io.stratagraph.runtime.process.NettyRuntime;
 import io.stratagraph.runtime.process.ProcessRuntime;
 import io.stratagraph.runtime.process.RuntimeOptions;
 import io.stratagraph.storage.StorageNode;
-import io.stratagraph.storage.partition.PartitionOptions;
+import io.stratagraph.storage.partition.state.PartitionOptions;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;

@@ -1,10 +1,10 @@
 package io.stratagraph.front.server;
 
+import io.stratagraph.front.fallback.TraversalTask;
 import io.stratagraph.front.plan.QueryPlan;
 import io.stratagraph.front.query.Query;
 import io.stratagraph.front.query.TransactionControl;
 import io.stratagraph.front.server.wire.ResultListCodec;
-import io.stratagraph.front.tinkerpop.TraversalTask;
 import io.stratagraph.front.transaction.GraphTransaction;
 import io.stratagraph.front.transaction.IdempotencyKey;
 import io.stratagraph.front.transaction.TransactionManager;

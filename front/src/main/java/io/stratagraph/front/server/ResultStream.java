@@ -1,9 +1,9 @@
 package io.stratagraph.front.server;
 
 import io.netty.buffer.ByteBuf;
+import io.stratagraph.front.fallback.ResultConsumer;
+import io.stratagraph.front.fallback.structure.TransactionBridge;
 import io.stratagraph.front.query.QueryLimits;
-import io.stratagraph.front.tinkerpop.ResultConsumer;
-import io.stratagraph.front.tinkerpop.structure.TransactionBridge;
 import io.stratagraph.runtime.Futures;
 import java.util.ArrayList;
 import java.util.List;

@@ -137,12 +137,12 @@ final class TimestampClient {
         }
     }
 
-    private record Answer(String nodeName, TimestampResponse response) {}
+    private record Reply(String nodeName, TimestampResponse response) {}
 
     private final class Round {
         private final Batch batch;
-        private final List<Answer> answers = new ArrayList<>(5);
-        private int unansweredCount;
+        private final List<Reply> replies = new ArrayList<>(5);
+        private int outstandingCount;
         private boolean accepted;
 
         Round(Batch batch) {
@@ -164,28 +164,28 @@ final class TimestampClient {
             for (String name : replicas) {
                 NodeAddress address = view.findAddress(name);
                 if (address != null) {
-                    unansweredCount++;
+                    outstandingCount++;
                     rpc.call(address, MetadataProtocol.GET_TIMESTAMP, request, timeoutNanos)
-                            .whenComplete((response, error) -> onAnswer(name, response));
+                            .whenComplete((response, error) -> onResponse(name, response));
                 }
             }
-            if (unansweredCount == 0) {
+            if (outstandingCount == 0) {
                 retryRound();
             }
         }
 
-        private void onAnswer(String nodeName, @Nullable TimestampResponse response) {
-            unansweredCount--;
+        private void onResponse(String nodeName, @Nullable TimestampResponse response) {
+            outstandingCount--;
             if (accepted) {
                 return;
             }
             if (response != null) {
-                answers.add(new Answer(nodeName, response));
+                replies.add(new Reply(nodeName, response));
                 view.addReplicaHints(response.replicaHints());
-                for (Answer answer : answers) {
-                    Grant grant = answer.response.grant();
-                    if (grant != null && !isSuperseded(grant) && isConfirmed(grant, answer.response.term())) {
-                        acceptGrant(answer.nodeName, grant);
+                for (Reply reply : replies) {
+                    Grant grant = reply.response.grant();
+                    if (grant != null && !isSuperseded(grant) && isConfirmed(grant, reply.response.term())) {
+                        acceptGrant(reply.nodeName, grant);
                         return;
                     }
                 }
@@ -194,16 +194,16 @@ final class TimestampClient {
                     view.learnAddresses(response.grant().map());
                 }
             }
-            if (unansweredCount == 0) {
+            if (outstandingCount == 0) {
                 retryRound();
             }
         }
 
         private boolean isConfirmed(Grant grant, long term) {
             int confirmationCount = 0;
-            for (Answer answer : answers) {
+            for (Reply reply : replies) {
                 for (Voter voter : grant.voters()) {
-                    if (answer.response.term() <= term && voter.isActiveIn(answer.nodeName, answer.response)) {
+                    if (reply.response.term() <= term && voter.isActiveIn(reply.nodeName, reply.response)) {
                         confirmationCount++;
                     }
                 }
@@ -225,7 +225,7 @@ final class TimestampClient {
             }
             finishBatch();
             if (grant.map() != null) {
-                view.install(grant.map(), answers.stream().map(Answer::nodeName).toList());
+                view.install(grant.map(), replies.stream().map(Reply::nodeName).toList());
             }
             // A later round may have installed a newer map. A write under its schema must start above every snapshot of
             // the older schema, or it could commit below a search that relies on an index that the write skips.
@@ -246,7 +246,7 @@ final class TimestampClient {
                     "The metadata partition has no confirmed leader: of voters=%s, only %s answered. `cluster status` says what to do."
                             .formatted(
                                     view.getMetadataCandidates(),
-                                    answers.stream().map(Answer::nodeName).toList()));
+                                    replies.stream().map(Reply::nodeName).toList()));
             batch.callers.forEach(caller -> caller.completeExceptionally(error));
         }
     }

@@ -126,14 +126,14 @@ public final class CommitCoordinator {
         /** The participants that have reported a prepare record and have not been sent the decision. */
         private final List<Voter> prepared = new ArrayList<>();
 
-        private int unansweredCount;
+        private int outstandingCount;
         private String unknownCause = "a participant no longer has a record of it";
 
         Attempt(CommitRequest request, TransactionKey key, int participantCount) {
             this.request = request;
             this.key = key;
             this.tally = new VoteTally(participantCount);
-            this.unansweredCount = participantCount;
+            this.outstandingCount = participantCount;
         }
 
         void prepare(Map<Integer, Share> shares) {
@@ -167,7 +167,7 @@ public final class CommitCoordinator {
                                 TransactionStatus::toRedirect)
                         .whenComplete((status, error) -> {
                             if (error == null) {
-                                onAnswer(partition, status);
+                                onResponse(partition, status);
                             } else {
                                 fenceParticipant(partition);
                             }
@@ -181,12 +181,12 @@ public final class CommitCoordinator {
                     unknownCause = "partition=%d did not answer: %s"
                             .formatted(partition, Futures.unwrap(error).getMessage());
                 }
-                onAnswer(partition, status);
+                onResponse(partition, status);
             });
         }
 
-        private void onAnswer(int partition, @Nullable TransactionStatus status) {
-            unansweredCount--;
+        private void onResponse(int partition, @Nullable TransactionStatus status) {
+            outstandingCount--;
             if (status != null) {
                 tally.add(status);
             }
@@ -199,7 +199,7 @@ public final class CommitCoordinator {
                 sendDecision(ResolveRequest.ABORTED);
                 result.complete(
                         new CommitResult.Aborted(aborted.reason(), aborted.message(), aborted.failedCondition()));
-            } else if (unansweredCount == 0) {
+            } else if (outstandingCount == 0) {
                 result.complete(new CommitResult.Unknown(
                         "The outcome of transaction=%016x is unknown, because %s".formatted(key.id(), unknownCause)));
             }
@@ -210,11 +210,11 @@ public final class CommitCoordinator {
                 sendDecision(decision.commitTimestamp());
                 return NO_INTENTS;
             }
-            List<CompletableFuture<TransactionStatus>> answers = new ArrayList<>();
-            answers.add(CompletableFuture.completedFuture(decision));
+            List<CompletableFuture<TransactionStatus>> replies = new ArrayList<>();
+            replies.add(CompletableFuture.completedFuture(decision));
             for (Voter voter : prepared) {
                 int partition = voter.partition;
-                answers.add(router.callLeader(
+                replies.add(router.callLeader(
                                 partition,
                                 TransactionMethods.RESOLVE_WITH_INTENTS,
                                 new ResolveRequest(partition, key.id(), decision.commitTimestamp()),
@@ -223,7 +223,7 @@ public final class CommitCoordinator {
                         .exceptionally(_ -> new TransactionStatus.NoRecord()));
             }
             prepared.clear();
-            return Futures.collectAll(answers).thenApply(CommitCoordinator::collectIntents);
+            return Futures.collectAll(replies).thenApply(CommitCoordinator::collectIntents);
         }
 
         private void sendDecision(long commitTimestamp) {
@@ -237,10 +237,10 @@ public final class CommitCoordinator {
         }
     }
 
-    private static List<IntentBatch> collectIntents(List<TransactionStatus> answers) {
+    private static List<IntentBatch> collectIntents(List<TransactionStatus> replies) {
         List<IntentBatch> batches = new ArrayList<>();
-        for (TransactionStatus answer : answers) {
-            if (answer instanceof TransactionStatus.Committed committed && committed.intents() != null) {
+        for (TransactionStatus reply : replies) {
+            if (reply instanceof TransactionStatus.Committed committed && committed.intents() != null) {
                 batches.add(committed.intents());
             }
         }

@@ -32,7 +32,7 @@ public final class TransactionRecovery {
         CompletableFuture<OptionalLong> result = new CompletableFuture<>();
         VoteTally tally = new VoteTally(record.participants().length);
         tally.add(new TransactionStatus.Prepared(minCommitTimestamp));
-        int[] unansweredCount = {record.participants().length - 1};
+        int[] outstandingCount = {record.participants().length - 1};
         for (int participant : record.participants()) {
             if (participant == partition) {
                 continue;
@@ -45,7 +45,7 @@ public final class TransactionRecovery {
                     result.complete(OptionalLong.of(committed.commitTimestamp()));
                 } else if (tally.getDecision() != null || status instanceof TransactionStatus.NoRecord) {
                     result.complete(OptionalLong.of(ResolveRequest.ABORTED));
-                } else if (--unansweredCount[0] == 0) {
+                } else if (--outstandingCount[0] == 0) {
                     result.complete(OptionalLong.empty());
                 }
             });

@@ -3,7 +3,7 @@ package io.stratagraph.protocol.transaction;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Decides a transaction from its participants' answers. The coordinator and recovery both use it.
+ * Decides a transaction from its participants' replies. The coordinator and recovery both use it.
  *
  * <p>A transaction is committed exactly when every participant has a prepare record, at the highest {@code
  * minCommitTimestamp}. It is aborted exactly when some participant has an abort record instead. A participant never

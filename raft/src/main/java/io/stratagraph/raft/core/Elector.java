@@ -147,7 +147,7 @@ final class Elector {
                 LogPosition.max(log.getLastPosition(), log.getHardState().voteFloor());
         int logOrder = request.isDataLossAccepted() ? 1 : request.lastPosition().compareTo(ownPosition);
         if (request.isPreVote()) {
-            answerPreVote(candidate, message, logOrder);
+            respondToPreVote(candidate, message, logOrder);
             return;
         }
         boolean isCurrentTerm = replica.observeTerm(message.term());
@@ -182,7 +182,7 @@ final class Elector {
         }
     }
 
-    private void answerPreVote(String candidate, Message message, int logOrder) {
+    private void respondToPreVote(String candidate, Message message, int logOrder) {
         boolean isNewTerm = message.term() > replica.getTerm();
         if (isNewTerm && candidate.equals(lastContact)) {
             suspectLeader();

@@ -103,7 +103,7 @@ public final class MetadataService {
         rpc.registerOneWay(
                 RecoveryMethods.REQUEST_RECOVERY,
                 (peer, partition) -> requireLeader().requestRecovery(partition));
-        rpc.register(MetadataProtocol.GET_TIMESTAMP, (peer, request) -> answerTimestamp(request));
+        rpc.register(MetadataProtocol.GET_TIMESTAMP, (peer, request) -> handleTimestampRequest(request));
         rpc.register(
                 MetadataProtocol.HEARTBEAT, (peer, heartbeat) -> requireLeader().handleHeartbeat(heartbeat));
         rpc.register(
@@ -117,7 +117,7 @@ public final class MetadataService {
                 (peer, nodeName) -> requireLeader().decommissionNode(nodeName));
     }
 
-    private CompletableFuture<TimestampResponse> answerTimestamp(TimestampRequest request) {
+    private CompletableFuture<TimestampResponse> handleTimestampRequest(TimestampRequest request) {
         if (replica == null && !view.isReady()) {
             // The caller takes this node for a voter. After an old or empty disk, only a map could confirm that,
             // but the election that must precede a map may need this node's vote. The first map removes an unlisted

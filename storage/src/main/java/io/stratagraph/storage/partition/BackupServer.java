@@ -13,6 +13,7 @@ import io.stratagraph.protocol.storage.ReadOperation;
 import io.stratagraph.protocol.storage.ReadResult;
 import io.stratagraph.runtime.Rpc;
 import io.stratagraph.storage.graph.GraphSnapshot;
+import io.stratagraph.storage.partition.leader.PartitionLeader;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 

@@ -15,6 +15,14 @@ import io.stratagraph.runtime.KeyValueIterator;
 import io.stratagraph.runtime.KeyValueStore;
 import io.stratagraph.runtime.NodeRuntime;
 import io.stratagraph.storage.graph.GraphEngine;
+import io.stratagraph.storage.partition.leader.PartitionLeader;
+import io.stratagraph.storage.partition.state.EpochState;
+import io.stratagraph.storage.partition.state.PartitionContext;
+import io.stratagraph.storage.partition.state.PartitionKeys;
+import io.stratagraph.storage.partition.state.PartitionMetrics;
+import io.stratagraph.storage.partition.state.PartitionOptions;
+import io.stratagraph.storage.partition.state.PartitionState;
+import io.stratagraph.storage.partition.state.ResolvedTimestamps;
 import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
@@ -32,8 +40,6 @@ import org.slf4j.LoggerFactory;
 
 /** The data partition replicas of one node. Opens and removes them as the cluster map says, and runs their timers. */
 public final class PartitionHost implements AutoCloseable {
-    /** Follows "Partition=N" in the refusal of a request from an earlier recovery epoch. */
-    static final String ENDED_EPOCH_CAUSE = "serves no snapshot from before a majority of replicas restarted";
 
     private static final Logger LOG = LoggerFactory.getLogger(PartitionHost.class);
     private static final long MAINTENANCE_PERIOD_NANOS = TimeUnit.SECONDS.toNanos(1);
@@ -158,7 +164,7 @@ public final class PartitionHost implements AutoCloseable {
             return leader;
         }
         if (leader.term.state.getEpochState().servesEpochAfter(epoch)) {
-            throw StratagraphException.retryable("Partition=%d %s".formatted(partition, ENDED_EPOCH_CAUSE));
+            throw StratagraphException.retryable("Partition=%d %s".formatted(partition, EpochState.ENDED_EPOCH_CAUSE));
         }
         return null;
     }

@@ -7,6 +7,7 @@ import io.stratagraph.runtime.EventLoop;
 import io.stratagraph.runtime.Futures;
 import io.stratagraph.storage.graph.GraphSnapshot;
 import io.stratagraph.storage.graph.GraphStore;
+import io.stratagraph.storage.partition.state.PartitionState;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.LinkedHashMap;

@@ -1,5 +1,5 @@
 /**
- * One replica of a data partition. {@link io.stratagraph.storage.partition.PartitionState} is what the log replicates,
- * and {@link io.stratagraph.storage.partition.PartitionLeader} is what a leader adds for the length of its term.
+ * One replica of a data partition. {@link io.stratagraph.storage.partition.state.PartitionState} is what the log replicates,
+ * and {@link io.stratagraph.storage.partition.leader.PartitionLeader} is what a leader adds for the length of its term.
  */
 package io.stratagraph.storage.partition;

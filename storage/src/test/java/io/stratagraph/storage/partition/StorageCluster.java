@@ -18,6 +18,7 @@ import io.stratagraph.simulation.SimulatedMessage;
 import io.stratagraph.simulation.SimulatedNode;
 import io.stratagraph.simulation.Simulation;
 import io.stratagraph.storage.StorageNode;
+import io.stratagraph.storage.partition.state.PartitionOptions;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;

@@ -34,7 +34,7 @@ import io.stratagraph.simulation.SimulatedNode;
 import io.stratagraph.simulation.Simulation;
 import io.stratagraph.storage.AnswerDecoder;
 import io.stratagraph.storage.StorageNode;
-import io.stratagraph.storage.partition.PartitionOptions;
+import io.stratagraph.storage.partition.state.PartitionOptions;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;

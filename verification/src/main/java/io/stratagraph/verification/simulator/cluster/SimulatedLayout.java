@@ -3,7 +3,7 @@ package io.stratagraph.verification.simulator.cluster;
 import io.stratagraph.protocol.cluster.ClusterShape;
 import io.stratagraph.raft.RaftOptions;
 import io.stratagraph.storage.StorageNode;
-import io.stratagraph.storage.partition.PartitionOptions;
+import io.stratagraph.storage.partition.state.PartitionOptions;
 import java.time.Duration;
 import java.util.random.RandomGenerator;
 

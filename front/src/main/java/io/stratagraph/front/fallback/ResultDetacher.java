@@ -1,0 +1,113 @@
+package io.stratagraph.front.fallback;
+
+import io.stratagraph.front.fallback.structure.StoredEdge;
+import io.stratagraph.front.fallback.structure.StoredVertex;
+import io.stratagraph.front.fallback.structure.TransactionGraph;
+import io.stratagraph.front.query.QueryLimits;
+import java.util.AbstractMap;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.apache.tinkerpop.gremlin.process.remote.traversal.DefaultRemoteTraverser;
+import org.apache.tinkerpop.gremlin.process.traversal.Path;
+import org.apache.tinkerpop.gremlin.process.traversal.Traverser;
+import org.apache.tinkerpop.gremlin.process.traversal.step.util.BulkSet;
+import org.apache.tinkerpop.gremlin.process.traversal.step.util.MutablePath;
+import org.apache.tinkerpop.gremlin.process.traversal.step.util.Tree;
+import org.apache.tinkerpop.gremlin.structure.Element;
+import org.apache.tinkerpop.gremlin.structure.Property;
+import org.apache.tinkerpop.gremlin.structure.util.Attachable;
+import org.apache.tinkerpop.gremlin.structure.util.detached.DetachedFactory;
+import org.apache.tinkerpop.gremlin.structure.util.reference.ReferenceFactory;
+import org.jspecify.annotations.Nullable;
+
+/** Copies a batch of results so that they no longer refer to the transaction. Their vertices are read together. */
+final class ResultDetacher {
+    /** Deeper than any request can nest, because a loop can build a tree or fold its own output. */
+    private static final int MAX_RESULT_DEPTH = 500;
+
+    private final TransactionGraph graph;
+    private final boolean withProperties;
+
+    ResultDetacher(TransactionGraph graph, boolean withProperties) {
+        this.graph = graph;
+        this.withProperties = withProperties;
+    }
+
+    List<@Nullable Object> detachAll(List<@Nullable Object> results) {
+        List<StoredVertex> vertices = new ArrayList<>();
+        collectVertices(results, vertices, 0);
+        graph.formCohort(vertices);
+        List<@Nullable Object> detached = new ArrayList<>(results.size());
+        detachItems(results, detached);
+        return detached;
+    }
+
+    private void collectVertices(@Nullable Object value, List<StoredVertex> vertices, int depth) {
+        if (depth > MAX_RESULT_DEPTH) {
+            throw QueryLimits.newLimitError("nesting levels in a result", MAX_RESULT_DEPTH);
+        }
+        graph.getBudget().charge(1);
+        Iterable<?> parts = switch (value) {
+            case StoredVertex vertex -> {
+                vertices.add(vertex);
+                yield List.of();
+            }
+            case StoredEdge edge -> List.of(edge.outVertex(), edge.inVertex());
+            case Traverser<?> traverser -> Collections.singleton(traverser.get());
+            case Map<?, ?> map -> List.of(map.keySet(), map.values());
+            case Map.Entry<?, ?> entry -> Arrays.asList(entry.getKey(), entry.getValue());
+            case Path path -> path.objects();
+            case Collection<?> items -> items;
+            case null, default -> List.of();
+        };
+        for (Object part : parts) {
+            collectVertices(part, vertices, depth + 1);
+        }
+    }
+
+    @SuppressWarnings({"unchecked", "rawtypes"})
+    private @Nullable Object detachValue(@Nullable Object value) {
+        return switch (value) {
+            case null -> null;
+            case String _, Number _ -> value;
+            case Traverser<?> traverser -> new DefaultRemoteTraverser<>(detachValue(traverser.get()), traverser.bulk());
+            case Path path -> detachPath(path);
+            case Attachable<?> _ -> value;
+            case Element _, Property<?> _ ->
+                withProperties ? DetachedFactory.<Object>detach(value, true) : ReferenceFactory.<Object>detach(value);
+            case Map<?, ?> map -> {
+                Map copy = map instanceof Tree ? new Tree<>() : LinkedHashMap.newLinkedHashMap(map.size());
+                map.forEach((key, member) -> copy.put(detachValue(key), detachValue(member)));
+                yield copy;
+            }
+            case Map.Entry<?, ?> entry ->
+                new AbstractMap.SimpleEntry<>(detachValue(entry.getKey()), detachValue(entry.getValue()));
+            case BulkSet<?> counted -> {
+                BulkSet<Object> copy = new BulkSet<>();
+                counted.asBulk().forEach((item, bulk) -> copy.add(detachValue(item), bulk));
+                yield copy;
+            }
+            case Set<?> items -> detachItems(items, new LinkedHashSet<>());
+            case Collection<?> items -> detachItems(items, new ArrayList<>(items.size()));
+            default -> value;
+        };
+    }
+
+    private Path detachPath(Path path) {
+        Path copy = MutablePath.make();
+        path.forEach((object, labels) -> copy.extend(detachValue(object), labels));
+        return copy;
+    }
+
+    private Collection<?> detachItems(Collection<?> items, Collection<@Nullable Object> copy) {
+        items.forEach(item -> copy.add(detachValue(item)));
+        return copy;
+    }
+}

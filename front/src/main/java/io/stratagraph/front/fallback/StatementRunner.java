@@ -1,0 +1,145 @@
+package io.stratagraph.front.fallback;
+
+import io.stratagraph.front.fallback.process.StorageStrategy;
+import io.stratagraph.front.fallback.structure.TransactionGraph;
+import io.stratagraph.front.query.Statement;
+import io.stratagraph.front.query.StatementEvaluator;
+import io.stratagraph.front.query.TraversalBuilder;
+import io.stratagraph.model.StratagraphException;
+import io.stratagraph.model.value.EquivalenceMap;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.TimeUnit;
+import org.apache.tinkerpop.gremlin.process.remote.traversal.DefaultRemoteTraverser;
+import org.apache.tinkerpop.gremlin.process.traversal.Traversal;
+import org.apache.tinkerpop.gremlin.process.traversal.Traverser;
+import org.apache.tinkerpop.gremlin.process.traversal.dsl.graph.GraphTraversalSource;
+import org.apache.tinkerpop.gremlin.process.traversal.strategy.decoration.HaltedTraverserStrategy;
+import org.apache.tinkerpop.gremlin.process.traversal.util.DefaultTraversalMetrics;
+import org.apache.tinkerpop.gremlin.process.traversal.util.MutableMetrics;
+import org.apache.tinkerpop.gremlin.process.traversal.util.TraversalMetrics;
+import org.apache.tinkerpop.gremlin.structure.util.reference.ReferenceFactory;
+import org.jspecify.annotations.Nullable;
+
+/** Builds and iterates the traversals of one query, and passes the results of the last one on in batches. */
+final class StatementRunner implements StatementEvaluator {
+    /** Results are detached this many at a time, which costs at most a few reads. */
+    private static final int RESULT_BATCH_SIZE = 1_024;
+
+    private final TransactionGraph graph;
+    private final ResultConsumer consumer;
+    private final GraphTraversalSource source;
+    private final List<@Nullable Object> batch = new ArrayList<>();
+    private boolean withProperties;
+
+    StatementRunner(TransactionGraph graph, ResultConsumer consumer) {
+        this.graph = graph;
+        this.consumer = consumer;
+        this.source = new GraphTraversalSource(graph, StorageStrategy.QUERY_STRATEGIES);
+        this.withProperties = consumer.materializesProperties();
+    }
+
+    @Override
+    public @Nullable Object evaluateArgument(Statement statement) {
+        return evaluateTerminal(statement, buildTraversal(statement));
+    }
+
+    @Override
+    public void evaluateStatement(Statement statement, boolean last) {
+        Traversal.Admin<?, ?> traversal = buildTraversal(statement);
+        if (!last) {
+            evaluateTerminal(statement, traversal);
+            return;
+        }
+        withProperties &= traversal.getStrategies().getStrategy(HaltedTraverserStrategy.class).stream()
+                .noneMatch(strategy -> strategy.getHaltedTraverserFactory() == ReferenceFactory.class);
+        if (statement.returnsAllResults()) {
+            while (traversal.hasNext()) {
+                addTraverser(traversal.nextTraverser());
+            }
+            return;
+        }
+        // As in Gremlin Server, a collection or a map that a script returns is sent as its items.
+        Collection<?> results = switch (evaluateTerminal(statement, traversal)) {
+            case Collection<?> items -> items;
+            case Map<?, ?> map -> map.entrySet();
+            case null -> statement.terminal() == Statement.Terminal.TRY_NEXT ? List.of() : Collections.singleton(null);
+            case Object value -> List.of(value);
+        };
+        results.forEach(this::addResult);
+    }
+
+    /** Passes on the remaining results. */
+    void finish() {
+        flushBatch(true);
+    }
+
+    private Traversal.Admin<?, ?> buildTraversal(Statement statement) {
+        return TraversalBuilder.buildTraversal(source, statement);
+    }
+
+    private @Nullable Object evaluateTerminal(Statement statement, Traversal.Admin<?, ?> traversal) {
+        Object value = switch (statement.terminal()) {
+            case NONE -> traversal;
+            case NEXT -> {
+                if (!traversal.hasNext()) {
+                    throw StratagraphException.invalidRequest("next() was called on a traversal without results");
+                }
+                yield traversal.next();
+            }
+            case NEXT_COUNT -> collectResults(traversal, statement.count());
+            case TRY_NEXT -> traversal.hasNext() ? traversal.next() : null;
+            case HAS_NEXT -> traversal.hasNext();
+            case TO_LIST -> collectResults(traversal, Integer.MAX_VALUE);
+            case TO_SET -> EquivalenceMap.createSet(traversal.toBulkSet());
+            case TO_BULK_SET -> traversal.toBulkSet();
+            case EXPLAIN -> traversal.explain().prettyPrint(Integer.MAX_VALUE);
+        };
+        return statement.asString() ? String.valueOf(value) : value;
+    }
+
+    private List<?> collectResults(Traversal.Admin<?, ?> traversal, int maxCount) {
+        List<@Nullable Object> results = new ArrayList<>();
+        while (results.size() < maxCount && traversal.hasNext()) {
+            graph.getBudget().charge(1);
+            results.add(traversal.next());
+        }
+        return results;
+    }
+
+    private void addTraverser(Traverser<?> traverser) {
+        if (traverser.bulk() > 1 && consumer.acceptsBulk()) {
+            addResult(new DefaultRemoteTraverser<>(traverser.get(), traverser.bulk()));
+            return;
+        }
+        for (long copy = 0; copy < traverser.bulk(); copy++) {
+            addResult(traverser.get());
+        }
+    }
+
+    private void addResult(@Nullable Object result) {
+        if (batch.size() == RESULT_BATCH_SIZE) {
+            flushBatch(false);
+        }
+        batch.add(result instanceof TraversalMetrics metrics ? addStorageMetrics(metrics) : result);
+    }
+
+    private void flushBatch(boolean last) {
+        consumer.acceptResults(new ResultDetacher(graph, withProperties).detachAll(batch), last);
+        batch.clear();
+    }
+
+    /** Appends a row with the reads of the whole request, which read-ahead does not let single steps own. */
+    private TraversalMetrics addStorageMetrics(TraversalMetrics profile) {
+        List<MutableMetrics> rows = new ArrayList<>();
+        profile.getMetrics().forEach(row -> rows.add(new MutableMetrics(row)));
+        MutableMetrics storage = new MutableMetrics("storage", "Storage");
+        storage.setAnnotation("roundTrips", (long) graph.getBridge().getReadCount());
+        storage.setAnnotation("workUnits", graph.getBudget().getUsedUnits());
+        rows.add(storage);
+        return new DefaultTraversalMetrics(profile.getDuration(TimeUnit.NANOSECONDS), rows);
+    }
+}

@@ -1,0 +1,84 @@
+package io.stratagraph.front.fallback.process;
+
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Iterator;
+import java.util.List;
+import org.apache.tinkerpop.gremlin.process.computer.MemoryComputeKey;
+import org.apache.tinkerpop.gremlin.process.traversal.Traversal;
+import org.apache.tinkerpop.gremlin.process.traversal.Traverser;
+import org.apache.tinkerpop.gremlin.process.traversal.step.FilteringBarrier;
+import org.apache.tinkerpop.gremlin.process.traversal.step.util.AbstractStep;
+import org.apache.tinkerpop.gremlin.process.traversal.util.FastNoSuchElementException;
+
+/**
+ * Collects the traversers of one key of {@code group()} in their order, and passes them on once the group is complete.
+ *
+ * <p>TinkerPop runs a value traversal up to its first barrier for each traverser, and merges the barrier's states. The
+ * merges of {@code tail}, {@code range} and {@code dedup} lose the order, so this step becomes the first barrier instead.
+ */
+final class GroupBufferStep<S> extends AbstractStep<S, S> implements FilteringBarrier<List<Traverser.Admin<S>>> {
+    /** The later steps use at most this many traversers. */
+    private final int limit;
+
+    private Iterator<Traverser.Admin<S>> completeGroup = Collections.emptyIterator();
+
+    GroupBufferStep(Traversal.Admin<?, ?> traversal, int limit) {
+        super(traversal);
+        this.limit = limit;
+    }
+
+    @Override
+    protected Traverser.Admin<S> processNextStart() {
+        if (!completeGroup.hasNext()) {
+            throw FastNoSuchElementException.instance();
+        }
+        return completeGroup.next();
+    }
+
+    @Override
+    public void processAllStarts() {}
+
+    @Override
+    public boolean hasNextBarrier() {
+        return starts.hasNext();
+    }
+
+    @Override
+    public List<Traverser.Admin<S>> nextBarrier() {
+        List<Traverser.Admin<S>> traversers = getEmptyBarrier();
+        while (traversers.size() < limit && starts.hasNext()) {
+            traversers.add(starts.next());
+        }
+        return traversers;
+    }
+
+    @Override
+    public List<Traverser.Admin<S>> getEmptyBarrier() {
+        return new ArrayList<>();
+    }
+
+    @Override
+    public void addBarrier(List<Traverser.Admin<S>> traversers) {
+        completeGroup = traversers.iterator();
+    }
+
+    @Override
+    public MemoryComputeKey<List<Traverser.Admin<S>>> getMemoryComputeKey() {
+        return MemoryComputeKey.of(getId(), this::appendTraversers, false, true);
+    }
+
+    private List<Traverser.Admin<S>> appendTraversers(
+            List<Traverser.Admin<S>> earlier, List<Traverser.Admin<S>> later) {
+        if (earlier.size() < limit) {
+            earlier.addAll(later);
+        }
+        return earlier;
+    }
+
+    @Override
+    public void reset() {
+        super.reset();
+        completeGroup = Collections.emptyIterator();
+    }
+}

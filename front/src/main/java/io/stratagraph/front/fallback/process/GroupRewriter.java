@@ -1,0 +1,126 @@
+package io.stratagraph.front.fallback.process;
+
+import java.util.Collection;
+import java.util.Collections;
+import java.util.Map;
+import org.apache.tinkerpop.gremlin.process.traversal.Step;
+import org.apache.tinkerpop.gremlin.process.traversal.Traversal;
+import org.apache.tinkerpop.gremlin.process.traversal.Traverser;
+import org.apache.tinkerpop.gremlin.process.traversal.step.FilteringBarrier;
+import org.apache.tinkerpop.gremlin.process.traversal.step.Grouping;
+import org.apache.tinkerpop.gremlin.process.traversal.step.SideEffectCapable;
+import org.apache.tinkerpop.gremlin.process.traversal.step.map.GroupStep;
+import org.apache.tinkerpop.gremlin.process.traversal.step.sideEffect.GroupSideEffectStep;
+import org.apache.tinkerpop.gremlin.process.traversal.step.sideEffect.ProfileSideEffectStep;
+import org.apache.tinkerpop.gremlin.process.traversal.step.sideEffect.SideEffectCapStep;
+import org.apache.tinkerpop.gremlin.process.traversal.step.sideEffect.SideEffectStep;
+import org.apache.tinkerpop.gremlin.process.traversal.step.util.AbstractStep;
+import org.apache.tinkerpop.gremlin.process.traversal.step.util.CollectingBarrierStep;
+import org.apache.tinkerpop.gremlin.process.traversal.step.util.EmptyStep;
+import org.apache.tinkerpop.gremlin.process.traversal.step.util.ReducingBarrierStep;
+import org.apache.tinkerpop.gremlin.process.traversal.util.FastNoSuchElementException;
+import org.apache.tinkerpop.gremlin.process.traversal.util.TraversalHelper;
+
+/**
+ * Makes the value of each key of {@code group()} the first result of the value traversal on that key's traversers, and
+ * removes a key without a result. TinkerPop returns the internal state of the traversal's first barrier for such a key.
+ */
+final class GroupRewriter {
+    /** The value of a key without a result, until a {@link RemoveKeysStep} removes the key. */
+    private static final Object NO_RESULT = new Object();
+
+    private GroupRewriter() {}
+
+    static void rewriteGroups(Traversal.Admin<?, ?> traversal) {
+        for (int index = traversal.getSteps().size() - 1; index >= 0; index--) {
+            Step<?, ?> step = traversal.getSteps().get(index);
+            if (step instanceof Grouping<?, ?, ?> group) {
+                if (rewriteValueTraversal(group) && !(step instanceof SideEffectCapable)) {
+                    insertKeyRemoval(traversal, index, false);
+                }
+            } else if (step instanceof SideEffectCapStep<?, ?> cap
+                    && !(step.getPreviousStep() instanceof ProfileSideEffectStep)) {
+                insertKeyRemoval(traversal, index, cap.getSideEffectKeys().size() > 1);
+            }
+        }
+    }
+
+    /** Returns whether the value traversal may now yield {@link #NO_RESULT}. */
+    private static <S, V> boolean rewriteValueTraversal(Grouping<S, ?, V> group) {
+        Traversal.Admin<S, V> values = group.getValueTraversal();
+        if (!(group.determineBarrierStep(values) instanceof Step<?, ?> barrier)
+                || (barrier instanceof ReducingBarrierStep && barrier.getNextStep() instanceof EmptyStep)) {
+            return false;
+        }
+        if (barrier instanceof FilteringBarrier && !(barrier instanceof CollectingBarrierStep)) {
+            GroupBufferStep<?> buffer = new GroupBufferStep<>(values, StepPatterns.getLimit(barrier));
+            values.addStep(TraversalHelper.stepIndex(barrier, values), buffer);
+            if (group instanceof GroupSideEffectStep<?, ?, ?> named) {
+                TraversalHelper.getRootTraversal(values)
+                        .getSideEffects()
+                        .register(
+                                named.getSideEffectKey(),
+                                null,
+                                new GroupStep.GroupBiOperator<>(
+                                        buffer.getMemoryComputeKey().getReducer()));
+            }
+        }
+        values.addStep(new FirstResultStep(values));
+        group.resetBarrierFromValueTraversal();
+        return true;
+    }
+
+    private static void insertKeyRemoval(Traversal.Admin<?, ?> traversal, int index, boolean isNested) {
+        RemoveKeysStep removal = new RemoveKeysStep(traversal, isNested);
+        TraversalHelper.copyLabels(traversal.getSteps().get(index), removal, true);
+        traversal.addStep(index + 1, removal);
+    }
+
+    /** Emits its first input, or else {@link #NO_RESULT}. */
+    private static final class FirstResultStep extends AbstractStep<Object, Object> {
+        private boolean hasEmitted;
+
+        FirstResultStep(Traversal.Admin<?, ?> traversal) {
+            super(traversal);
+        }
+
+        @Override
+        protected Traverser.Admin<Object> processNextStart() {
+            if (hasEmitted) {
+                throw FastNoSuchElementException.instance();
+            }
+            hasEmitted = true;
+            return starts.hasNext()
+                    ? starts.next()
+                    : getTraversal().getTraverserGenerator().generate(NO_RESULT, this, 1);
+        }
+
+        @Override
+        public void reset() {
+            super.reset();
+            hasEmitted = false;
+        }
+    }
+
+    /** Removes the keys without a result from a finished group. It edits the map, which a side effect may hold too. */
+    private static final class RemoveKeysStep extends SideEffectStep<Object> {
+        /** Whether the input is a map of side effects, as from {@code cap()} with several keys. */
+        private final boolean isNested;
+
+        RemoveKeysStep(Traversal.Admin<?, ?> traversal, boolean isNested) {
+            super(traversal);
+            this.isNested = isNested;
+        }
+
+        @Override
+        protected void sideEffect(Traverser.Admin<Object> traverser) {
+            Collection<?> results =
+                    isNested ? ((Map<?, ?>) traverser.get()).values() : Collections.singleton(traverser.get());
+            for (Object result : results) {
+                if (result instanceof Map<?, ?> group) {
+                    group.values().removeIf(NO_RESULT::equals);
+                }
+            }
+        }
+    }
+}

@@ -1,0 +1,102 @@
+package io.stratagraph.front.fallback.process;
+
+import io.stratagraph.front.fallback.semantics.ValueSemantics;
+import io.stratagraph.front.fallback.structure.AdjacencyRequest;
+import io.stratagraph.front.fallback.structure.TransactionGraph;
+import java.util.List;
+import org.apache.tinkerpop.gremlin.process.traversal.Step;
+import org.apache.tinkerpop.gremlin.process.traversal.Traversal;
+import org.apache.tinkerpop.gremlin.process.traversal.TraversalStrategies;
+import org.apache.tinkerpop.gremlin.process.traversal.TraversalStrategy;
+import org.apache.tinkerpop.gremlin.process.traversal.step.GValueHolder;
+import org.apache.tinkerpop.gremlin.process.traversal.step.filter.HasStep;
+import org.apache.tinkerpop.gremlin.process.traversal.step.map.GraphStep;
+import org.apache.tinkerpop.gremlin.process.traversal.step.map.VertexStep;
+import org.apache.tinkerpop.gremlin.process.traversal.step.util.HasContainer;
+import org.apache.tinkerpop.gremlin.process.traversal.strategy.AbstractTraversalStrategy;
+import org.apache.tinkerpop.gremlin.process.traversal.strategy.decoration.ConnectiveStrategy;
+import org.apache.tinkerpop.gremlin.process.traversal.strategy.finalization.ProfileStrategy;
+import org.apache.tinkerpop.gremlin.process.traversal.strategy.optimization.GValueReductionStrategy;
+import org.apache.tinkerpop.gremlin.process.traversal.strategy.verification.StandardVerificationStrategy;
+import org.apache.tinkerpop.gremlin.process.traversal.traverser.TraverserRequirement;
+import org.apache.tinkerpop.gremlin.process.traversal.util.DefaultTraversalStrategies;
+import org.apache.tinkerpop.gremlin.process.traversal.util.TraversalHelper;
+import org.apache.tinkerpop.gremlin.structure.Element;
+import org.apache.tinkerpop.gremlin.structure.T;
+
+/** Replaces the steps that read the graph by ones with pushdown, then adds read-ahead, corrections and work accounting. */
+public final class StorageStrategy extends AbstractTraversalStrategy<TraversalStrategy.ProviderOptimizationStrategy>
+        implements TraversalStrategy.ProviderOptimizationStrategy {
+
+    /** For the traversals of clients. Of TinkerPop's defaults, it has only those that are not optimizations. */
+    public static final TraversalStrategies QUERY_STRATEGIES = new DefaultTraversalStrategies()
+            .addStrategies(
+                    ConnectiveStrategy.instance(),
+                    new BulkingStrategy(),
+                    GValueReductionStrategy.instance(),
+                    new StorageStrategy(),
+                    ProfileStrategy.instance(),
+                    StandardVerificationStrategy.instance());
+
+    /** For the fixed shapes that {@code mergeV} and {@code mergeE} run per input, which need no other strategy. */
+    public static final TraversalStrategies LOOKUP_STRATEGIES =
+            new DefaultTraversalStrategies().addStrategies(new StorageStrategy());
+
+    private StorageStrategy() {}
+
+    @Override
+    public void apply(Traversal.Admin<?, ?> root) {
+        if (!root.isRoot()) {
+            return;
+        }
+        TransactionGraph graph = (TransactionGraph) root.getGraph().orElseThrow();
+        ValueSemantics.correctPredicates(root);
+        TraversalHelper.applyTraversalRecursively(StorageStrategy::prepareSteps, root);
+        TraversalHelper.applyTraversalRecursively(CountLimiter::limitFinalCount, root);
+        boolean hasBulk = BulkingStrategy.hasRequirement(root, TraverserRequirement.BULK)
+                && !BulkingStrategy.hasRequirement(root, TraverserRequirement.ONE_BULK);
+        TraversalHelper.applyTraversalRecursively(traversal -> replaceReadSteps(traversal, graph, hasBulk), root);
+        new ReadAheadPlanner(root, graph).plan();
+        TraversalHelper.applyTraversalRecursively(GroupRewriter::rewriteGroups, root);
+        TraversalHelper.applyTraversalRecursively(WriteLimitStep::insertInto, root);
+        TraversalHelper.applyTraversalRecursively(
+                traversal -> UnbulkStep.insertInto(traversal, graph.getBudget()), root);
+        TraversalHelper.applyTraversalRecursively(
+                traversal -> BudgetStep.insertInto(traversal, graph.getBudget()), root);
+        ValueSemantics.correctSteps(root);
+    }
+
+    @SuppressWarnings("rawtypes")
+    private static void prepareSteps(Traversal.Admin<?, ?> traversal) {
+        for (Step step : List.copyOf(traversal.getSteps())) {
+            if (step instanceof GValueHolder<?, ?> placeholder) {
+                placeholder.reduce();
+            } else if (step instanceof HasStep<?> has) {
+                for (HasContainer container : List.copyOf(has.getHasContainers())) {
+                    if (T.id.getAccessor().equals(container.getKey())) {
+                        has.removeHasContainer(container);
+                        has.addHasContainer(new StrictIdContainer(container.getPredicate()));
+                    }
+                }
+            }
+        }
+    }
+
+    @SuppressWarnings({"rawtypes", "unchecked"})
+    private static void replaceReadSteps(Traversal.Admin<?, ?> traversal, TransactionGraph graph, boolean hasBulk) {
+        for (int index = 0; index < traversal.getSteps().size(); index++) {
+            Step<?, ?> step = traversal.getSteps().get(index);
+            Step<?, ?> replacement;
+            if (step instanceof GraphStep<?, ? extends Element> search) {
+                replacement = new SearchStep(search, graph);
+            } else if (step instanceof VertexStep<?> adjacent) {
+                AdjacencyRequest request = new AdjacencyPlanner(adjacent, hasBulk).planRequest();
+                replacement = new AdjacencyStep(adjacent, graph, request);
+            } else {
+                continue;
+            }
+            step.getLabels().forEach(replacement::addLabel);
+            traversal.removeStep(index).addStep(index, replacement);
+        }
+    }
+}

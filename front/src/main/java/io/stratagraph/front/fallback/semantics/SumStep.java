@@ -1,0 +1,91 @@
+package io.stratagraph.front.fallback.semantics;
+
+import io.stratagraph.model.StratagraphException;
+import io.stratagraph.model.value.EquivalenceMap;
+import io.stratagraph.model.value.NumberSum;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.BinaryOperator;
+import java.util.function.Function;
+import org.apache.tinkerpop.gremlin.process.traversal.Step;
+import org.apache.tinkerpop.gremlin.process.traversal.Traverser;
+import org.apache.tinkerpop.gremlin.process.traversal.step.map.FoldStep;
+import org.apache.tinkerpop.gremlin.process.traversal.step.util.ReducingBarrierStep;
+import org.apache.tinkerpop.gremlin.process.traversal.traverser.TraverserRequirement;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * {@code sum()}, {@code mean()} or {@code fold(seed, sum)} on a {@link NumberSum}.
+ *
+ * <p>{@code group()} merges the states of this barrier per key. A state is a {@code NumberSum}, or a finished number that
+ * {@link #createGroupReducer} stored.
+ */
+final class SumStep extends ReducingBarrierStep<Object, Object> {
+    private final String description;
+    private final Function<NumberSum, @Nullable Number> finisher;
+    private final boolean emitsWithoutInput;
+
+    SumStep(Step<?, ?> original, Function<NumberSum, @Nullable Number> finisher) {
+        super(original.getTraversal());
+        this.description = original.toString();
+        this.finisher = finisher;
+        this.emitsWithoutInput = original instanceof FoldStep;
+        setSeedSupplier(NumberSum::new);
+        setReducingBiOperator((left, right) -> toSum(left).addAll(toSum(right)));
+    }
+
+    /** Throws {@code INVALID_REQUEST} unless {@code value} is a number or null. */
+    static @Nullable Number requireNumber(@Nullable Object value) {
+        if (value == null || value instanceof Number) {
+            return (Number) value;
+        }
+        throw StratagraphException.invalidRequest(
+                "sum() and mean() take numbers, not type=" + value.getClass().getSimpleName());
+    }
+
+    private static NumberSum toSum(@Nullable Object state) {
+        return state instanceof NumberSum sum ? sum : new NumberSum().add(requireNumber(state), 1);
+    }
+
+    /**
+     * Returns the reducer of a named {@code group()} whose first barrier is this step. {@code select()} can read that
+     * side effect at any time, so it holds finished numbers and the reducer holds the sums.
+     */
+    BinaryOperator<Map<Object, @Nullable Object>> createGroupReducer() {
+        EquivalenceMap<NumberSum> sums = new EquivalenceMap<>();
+        return (results, update) -> {
+            update.forEach((key, state) -> {
+                NumberSum sum = sums.computeIfAbsent(key, _ -> toSum(results.get(key)));
+                results.put(key, finisher.apply(sum.addAll(toSum(state))));
+            });
+            return results;
+        };
+    }
+
+    @Override
+    public Object projectTraverser(Traverser.Admin<Object> traverser) {
+        return new NumberSum().add(requireNumber(traverser.get()), traverser.bulk());
+    }
+
+    @Override
+    public void processAllStarts() {
+        if (emitsWithoutInput || starts.hasNext()) {
+            super.processAllStarts();
+        }
+    }
+
+    @Override
+    public @Nullable Object generateFinalResult(@Nullable Object state) {
+        return state instanceof NumberSum sum ? finisher.apply(sum) : state;
+    }
+
+    @Override
+    public Set<TraverserRequirement> getRequirements() {
+        return Set.of(TraverserRequirement.OBJECT, TraverserRequirement.BULK);
+    }
+
+    @Override
+    public String toString() {
+        return description;
+    }
+}

@@ -1,0 +1,59 @@
+package io.stratagraph.front.fallback.structure;
+
+import io.stratagraph.front.transaction.GraphReader;
+import io.stratagraph.model.query.Operator;
+import io.stratagraph.model.query.VertexQuery;
+import java.util.HashSet;
+import java.util.Iterator;
+import java.util.Set;
+import org.apache.tinkerpop.gremlin.structure.Edge;
+import org.apache.tinkerpop.gremlin.structure.Vertex;
+
+/**
+ * Tells the transaction which searches of a request may be the look-up of an upsert, so that its commit guards them.
+ *
+ * <p>In a request that writes, every search may be one, because later steps can discard its hits. A request of {@code
+ * g.tx()} that only reads is one if a search with some condition finds nothing or asks for several values. Other reads,
+ * such as counting a label between two writes, must not make transactions conflict.
+ */
+final class SearchRegistrar {
+    private final TransactionBridge bridge;
+    private final boolean isMutating;
+    private final Set<VertexQuery> vertexQueries = new HashSet<>();
+    private final Set<VertexQuery> edgeQueries = new HashSet<>();
+
+    SearchRegistrar(TransactionBridge bridge, boolean isMutating) {
+        this.bridge = bridge;
+        this.isMutating = isMutating;
+    }
+
+    void registerVertexSearch(VertexQuery query, Iterator<Vertex> hits) {
+        if (mayPrecedeCreation(query, hits) && vertexQueries.add(query)) {
+            bridge.enqueue(transaction -> {
+                GraphReader reader = transaction.getReader();
+                reader.registerVertexSearch(reader.planSearch(query));
+            });
+        }
+    }
+
+    void registerEdgeSearch(VertexQuery conditions, Iterator<Edge> hits) {
+        if (mayPrecedeCreation(conditions, hits) && edgeQueries.add(conditions)) {
+            bridge.enqueue(transaction ->
+                    transaction.getReader().registerEdgeSearch(conditions.labels(), conditions.filters()));
+        }
+    }
+
+    private boolean mayPrecedeCreation(VertexQuery query, Iterator<?> hits) {
+        if (bridge.isReadOnly()) {
+            return false;
+        }
+        boolean hasCondition = !query.labels().isEmpty() || !query.filters().isEmpty();
+        return isMutating || listsValues(query) || (hasCondition && !hits.hasNext());
+    }
+
+    private static boolean listsValues(VertexQuery query) {
+        return query.filters().stream()
+                .flatMap(filter -> filter.predicates().stream())
+                .anyMatch(predicate -> predicate.operator() == Operator.WITHIN);
+    }
+}

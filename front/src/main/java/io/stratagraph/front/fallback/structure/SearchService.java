@@ -1,0 +1,64 @@
+package io.stratagraph.front.fallback.structure;
+
+import java.util.Map;
+import java.util.Set;
+import org.apache.tinkerpop.gremlin.process.traversal.Traverser;
+import org.apache.tinkerpop.gremlin.process.traversal.step.filter.RangeGlobalStepContract;
+import org.apache.tinkerpop.gremlin.structure.Vertex;
+import org.apache.tinkerpop.gremlin.structure.service.Service;
+import org.apache.tinkerpop.gremlin.structure.util.CloseableIterator;
+
+/** {@code call('search', parameters)}: searches an {@code ip} or {@code text} index. */
+@SuppressWarnings("rawtypes") // TinkerPop's service interfaces take raw maps.
+record SearchService(ElementSearch search, Service.Type type)
+        implements Service<Object, Vertex>, Service.ServiceFactory<Object, Vertex> {
+
+    @Override
+    public String getName() {
+        return "search";
+    }
+
+    @Override
+    public Set<Type> getSupportedTypes() {
+        return Set.of(Type.Start, Type.Streaming);
+    }
+
+    @Override
+    public Map describeParams() {
+        return Map.of(
+                "label", "The vertex label of the index",
+                "property", "The property of the index",
+                "cidr", "For an ip index: an address range such as 192.0.2.0/25",
+                "words", "For a text index: words that must all occur",
+                "prefix", "For a text index: the start of a word",
+                "fuzzy", "For a text index: a word that may be misspelled");
+    }
+
+    @Override
+    public Service<Object, Vertex> createService(boolean isStart, Map parameters) {
+        return new SearchService(search, isStart ? Type.Start : Type.Streaming);
+    }
+
+    @Override
+    public Type getType() {
+        return type;
+    }
+
+    @Override
+    public CloseableIterator<Vertex> execute(ServiceCallContext context, Map parameters) {
+        long high =
+                context.getStep().getNextStep() instanceof RangeGlobalStepContract<?> range ? range.getHighRange() : -1;
+        // A range step pulls one traverser past its end.
+        int expectedCount = high < 0 || high >= Integer.MAX_VALUE ? Integer.MAX_VALUE : (int) high + 1;
+        return CloseableIterator.of(search.searchTerms(parameters, expectedCount));
+    }
+
+    @Override
+    public CloseableIterator<Vertex> execute(
+            ServiceCallContext context, Traverser.Admin<Object> input, Map parameters) {
+        return execute(context, parameters);
+    }
+
+    @Override
+    public void close() {}
+}

@@ -1,0 +1,125 @@
+package io.stratagraph.storage.partition.leader;
+
+import io.stratagraph.raft.RaftGroup;
+import io.stratagraph.runtime.EventLoop;
+import io.stratagraph.storage.partition.state.Command;
+import io.stratagraph.storage.partition.state.PartitionContext;
+import io.stratagraph.storage.partition.state.PartitionMetrics;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Packs a leader's commands into log entries, in order. The commands of one loop iteration share an entry, and commands
+ * that nobody waits for are held briefly for the next one. No command is proposed outside the term that produced it.
+ */
+final class CommandBatcher {
+    private static final long HOLD_NANOS = TimeUnit.MILLISECONDS.toNanos(3);
+    private static final int MAX_ENTRY_BYTES = 1 << 20;
+    private static final int COMMAND_OVERHEAD_BYTES = 48;
+
+    private static final class Entry {
+        final List<Command> commands = new ArrayList<>();
+        int byteCount;
+        long index;
+    }
+
+    private final EventLoop loop;
+    private final RaftGroup group;
+    private final PartitionMetrics metrics;
+    private final Deque<Entry> unproposed = new ArrayDeque<>();
+    private final Deque<Entry> unapplied = new ArrayDeque<>();
+    private long queuedByteCount;
+    private boolean isFlushScheduled;
+    private boolean isTimerScheduled;
+    private boolean isClosed;
+
+    CommandBatcher(PartitionContext context, RaftGroup group) {
+        this.loop = context.loop();
+        this.group = group;
+        this.metrics = context.metrics();
+    }
+
+    /** Proposes {@code command} at the end of this loop iteration. */
+    void append(Command command) {
+        enqueue(command);
+        expedite();
+    }
+
+    /** Proposes {@code command} with the next entry, or after a few milliseconds. */
+    void appendLazily(Command command) {
+        enqueue(command);
+        scheduleTimer();
+    }
+
+    /** Proposes the held commands at the end of this loop iteration. */
+    void expedite() {
+        if (!isFlushScheduled && !unproposed.isEmpty()) {
+            isFlushScheduled = true;
+            loop.runBeforeFlush(() -> {
+                isFlushScheduled = false;
+                flush();
+            });
+        }
+    }
+
+    /** Returns the approximate size of the commands that are not applied yet. */
+    long getQueuedByteCount() {
+        return queuedByteCount;
+    }
+
+    /** Returns the commands of the entry at {@code index}, which is being applied, if it was proposed here. */
+    @Nullable
+    List<Command> takeProposed(long index) {
+        if (unapplied.isEmpty() || unapplied.getFirst().index != index) {
+            return null;
+        }
+        Entry entry = unapplied.removeFirst();
+        queuedByteCount -= entry.byteCount;
+        return entry.commands;
+    }
+
+    void close() {
+        isClosed = true;
+    }
+
+    private void enqueue(Command command) {
+        if (unproposed.isEmpty() || unproposed.getLast().byteCount >= MAX_ENTRY_BYTES) {
+            unproposed.addLast(new Entry());
+        }
+        int byteCount = COMMAND_OVERHEAD_BYTES
+                + (command instanceof Command.Prepare prepare
+                        ? prepare.transaction().getRecord().getByteCount()
+                        : 0);
+        Entry entry = unproposed.getLast();
+        entry.commands.add(command);
+        entry.byteCount += byteCount;
+        queuedByteCount += byteCount;
+    }
+
+    private void scheduleTimer() {
+        if (!isTimerScheduled && !isFlushScheduled) {
+            isTimerScheduled = true;
+            loop.schedule(HOLD_NANOS, () -> {
+                isTimerScheduled = false;
+                flush();
+            });
+        }
+    }
+
+    private void flush() {
+        while (!isClosed && !unproposed.isEmpty()) {
+            Entry entry = unproposed.getFirst();
+            entry.index = group.propose(Command.Entries.encode(entry.commands, entry.byteCount));
+            if (entry.index == RaftGroup.NOT_APPENDED) {
+                scheduleTimer();
+                return;
+            }
+            unapplied.addLast(unproposed.removeFirst());
+            metrics.logEntries.increment();
+        }
+    }
+}

@@ -1,0 +1,165 @@
+package io.stratagraph.storage.partition.leader;
+
+import io.stratagraph.model.FeatureVersion;
+import io.stratagraph.model.schema.Schema;
+import io.stratagraph.protocol.cluster.ClusterMap;
+import io.stratagraph.protocol.index.IntentBatch;
+import io.stratagraph.protocol.transaction.TransactionStatus;
+import io.stratagraph.raft.RaftGroup;
+import io.stratagraph.runtime.Cancellable;
+import io.stratagraph.storage.partition.lock.LockTable;
+import io.stratagraph.storage.partition.lock.PendingTransaction;
+import io.stratagraph.storage.partition.lock.WaitList;
+import io.stratagraph.storage.partition.state.Command;
+import io.stratagraph.storage.partition.state.IntentLog;
+import io.stratagraph.storage.partition.state.PartitionContext;
+import io.stratagraph.storage.partition.state.PartitionState;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The volatile state that the parts of a leader share. All of it is discarded when the leader steps down.
+ *
+ * <p>A waiting request is also resumed by the first poll after its deadline, and when the term ends.
+ * The poll timer runs only while something is pending or waiting.
+ */
+public final class LeaderTerm {
+    private static final long POLL_PERIOD_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
+
+    final PartitionContext context;
+    public final PartitionState state;
+    final CommandBatcher batcher;
+    final LeaderClock clock;
+    final LockTable locks;
+
+    private final RaftGroup group;
+    private final Runnable pollListener;
+    private @Nullable Cancellable pollTimer;
+    private long proposedSchemaVersion;
+    private FeatureVersion proposedFeatureVersion;
+    private boolean isEnded;
+
+    LeaderTerm(PartitionContext context, PartitionState state, RaftGroup group, Runnable pollListener) {
+        this.context = context;
+        this.state = state;
+        this.group = group;
+        this.pollListener = pollListener;
+        this.locks = new LockTable(state.getGraph()::createPastLimitPredicate);
+        this.batcher = new CommandBatcher(context, group);
+        this.clock = new LeaderClock(context, batcher, state.getLeaseTimestamp());
+        this.proposedSchemaVersion = state.getSchema().version();
+        this.proposedFeatureVersion = state.getFeatureVersion();
+    }
+
+    long getNanos() {
+        return context.loop().getNanos();
+    }
+
+    List<String> getVoters() {
+        return group.getConfiguration().voters();
+    }
+
+    boolean isEnded() {
+        return isEnded;
+    }
+
+    @Nullable
+    String getLeaderHint() {
+        return group.getLeaderName();
+    }
+
+    /** Returns the schema version that a prepare meets if it is proposed now. */
+    long getProposedSchemaVersion() {
+        return proposedSchemaVersion;
+    }
+
+    /** Logs the feature version and then the schema of {@code map}, each if it is newer. */
+    public void proposeMapChanges(ClusterMap map) {
+        if (!state.getEpochState().servesEpoch(map.recovery().epoch())) {
+            // The map of another epoch may have a schema that the metadata partition has lost.
+            return;
+        }
+        if (!proposedFeatureVersion.includes(map.featureVersion())) {
+            proposedFeatureVersion = map.featureVersion();
+            batcher.append(new Command.RaiseFeatureVersion(proposedFeatureVersion));
+        }
+        Schema schema = map.schema();
+        if (schema.version() > proposedSchemaVersion) {
+            proposedSchemaVersion = schema.version();
+            batcher.append(new Command.SetSchema(schema));
+        }
+    }
+
+    /** Describes the commit that was just applied, and that appended the intent records after {@code intentStart}. */
+    TransactionStatus createCommittedStatus(long commitTimestamp, long intentStart) {
+        IntentLog log = state.getIntentLog();
+        boolean hasIntents =
+                state.getEpochState().isOpen() && intentStart < log.getEnd() && intentStart >= log.getTrimmedPosition();
+        return new TransactionStatus.Committed(
+                commitTimestamp,
+                hasIntents
+                        ? new IntentBatch(
+                                state.getPartition(),
+                                state.getEpochState().getEpoch(),
+                                intentStart + 1,
+                                log.readAfter(intentStart, Integer.MAX_VALUE))
+                        : null);
+    }
+
+    void lock(PendingTransaction transaction) {
+        locks.add(transaction);
+        schedulePoll();
+    }
+
+    void unlock(PendingTransaction transaction) {
+        locks.remove(transaction);
+        transaction.waiters.resumeAll();
+    }
+
+    void waitForTransaction(PendingTransaction blocker, WaitList.Waiter request) {
+        blocker.waiters.add(request);
+        if (blocker.phase == PendingTransaction.Phase.RESOLVING) {
+            batcher.expedite();
+        }
+    }
+
+    void waitForClock(WaitList.Waiter request) {
+        clock.getWaiters().add(request);
+        schedulePoll();
+    }
+
+    void end() {
+        isEnded = true;
+        batcher.close();
+        clock.close();
+        if (pollTimer != null) {
+            pollTimer.cancel();
+        }
+        forEachWaitList(WaitList::resumeAll);
+    }
+
+    private void schedulePoll() {
+        if (pollTimer == null) {
+            pollTimer = context.loop().schedule(POLL_PERIOD_NANOS, this::poll);
+        }
+    }
+
+    private void poll() {
+        pollTimer = null;
+        pollListener.run();
+        long nowNanos = getNanos();
+        forEachWaitList(waiters -> waiters.resumeExpired(nowNanos));
+        if (!locks.getAll().isEmpty() || !clock.getWaiters().isEmpty()) {
+            schedulePoll();
+        }
+    }
+
+    private void forEachWaitList(Consumer<WaitList> action) {
+        action.accept(clock.getWaiters());
+        for (PendingTransaction transaction : List.copyOf(locks.getAll())) {
+            action.accept(transaction.waiters);
+        }
+    }
+}

@@ -1,0 +1,108 @@
+package io.stratagraph.storage.partition.leader;
+
+import io.stratagraph.raft.RaftGroup;
+import io.stratagraph.storage.partition.state.Command;
+import io.stratagraph.storage.partition.state.PartitionContext;
+import io.stratagraph.storage.partition.state.PartitionState;
+import io.stratagraph.storage.partition.state.TimestampSamples;
+import java.util.List;
+
+/**
+ * A replica's work as the leader of one term. It is created once every entry of earlier terms is applied, so each later
+ * command in the log is its own.
+ */
+public final class PartitionLeader {
+    public final LeaderTerm term;
+    public final ReadService reads;
+    public final PrepareService prepares;
+    public final ResolveService resolutions;
+    public final PullService pulls;
+    public final RecoveryService recovery;
+
+    private final TimestampSamples attemptSamples = new TimestampSamples();
+    private long proposedWatermark;
+
+    public PartitionLeader(PartitionContext context, PartitionState state, RaftGroup group) {
+        term = new LeaderTerm(context, state, group, this::recoverAbandonedTransactions);
+        reads = new ReadService(term);
+        prepares = new PrepareService(term);
+        resolutions = new ResolveService(term);
+        pulls = new PullService(term);
+        recovery = new RecoveryService(term);
+        proposedWatermark = state.getLowWatermark();
+    }
+
+    public void start() {
+        term.state.getGraph().setLeader(true);
+        followMap();
+        resolutions.adoptPreparedTransactions();
+        recovery.requestRecoveryIfRestarted();
+    }
+
+    private void followMap() {
+        term.proposeMapChanges(term.context.view().getMap());
+        term.clock.fetchTimestamp();
+    }
+
+    /** Applies the entry at {@code index} from the objects that were proposed, and answers their requests. */
+    public void applyEntry(long index) {
+        List<Command> commands = term.batcher.takeProposed(index);
+        if (commands == null) {
+            throw new IllegalStateException("The leader of partition=%d did not propose the entry at index=%d"
+                    .formatted(term.state.getPartition(), index));
+        }
+        for (Command command : commands) {
+            long intentStart = term.state.getIntentLog().getEnd();
+            term.state.apply(command);
+            switch (command) {
+                case Command.Prepare prepare ->
+                    prepares.onVoteApplied(prepare.transaction().getRecord().key(), intentStart);
+                case Command.Fence fence -> prepares.onVoteApplied(fence.key(), intentStart);
+                case Command.Resolve resolve -> resolutions.onResolveApplied(resolve, intentStart);
+                case Command.ExtendLease lease -> term.clock.onLeaseApplied(lease.timestamp());
+                case Command.RaiseWatermark watermark -> continueClaimExpiry(watermark);
+                case Command.AdvanceRecovery _ -> followMap();
+                case Command.SetSchema _, Command.TrimIntents _, Command.RaiseFeatureVersion _ -> {}
+            }
+        }
+    }
+
+    /**
+     * One watermark command expires a bounded number of claims, so the newest one is repeated until none is left. An older
+     * one is not, which keeps a single repetition in flight.
+     */
+    private void continueClaimExpiry(Command.RaiseWatermark applied) {
+        if (applied.timestamp() == proposedWatermark && term.state.getGraph().mayHaveExpiredClaims(proposedWatermark)) {
+            term.batcher.appendLazily(applied);
+        }
+    }
+
+    public void recoverAbandonedTransactions() {
+        resolutions.recoverAbandonedTransactions();
+    }
+
+    /** Advances the watermark and trims the intent log. Proposes nothing once an idle partition has caught up. */
+    public void runMaintenance() {
+        long expiredAttempt = attemptSamples.addAndGetDelayed(
+                term.state.getHighestAttemptTimestamp(),
+                term.getNanos(),
+                term.context.options().outcomeWindow().toNanos());
+        if (expiredAttempt > 0 && expiredAttempt >= proposedWatermark) {
+            proposedWatermark = expiredAttempt + 1;
+            term.batcher.appendLazily(new Command.RaiseWatermark(proposedWatermark));
+            if (expiredAttempt > term.context.view().getLatestTimestamp()) {
+                // A rejected attempt can be from an epoch whose timestamps the metadata partition has lost.
+                term.context.view().advancePast(proposedWatermark);
+            }
+        }
+        pulls.trimConsumedRecords();
+        recovery.requestRecoveryIfRestarted();
+    }
+
+    public void close() {
+        term.end();
+        prepares.close();
+        resolutions.close();
+        term.state.getGraph().setLeader(false);
+    }
+}

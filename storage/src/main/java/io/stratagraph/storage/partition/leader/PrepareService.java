@@ -1,0 +1,280 @@
+package io.stratagraph.storage.partition.leader;
+
+import io.stratagraph.model.ElementId;
+import io.stratagraph.model.StratagraphException;
+import io.stratagraph.model.graph.ClaimKey;
+import io.stratagraph.model.graph.Mutation;
+import io.stratagraph.model.graph.ReadCondition;
+import io.stratagraph.protocol.transaction.AbortReason;
+import io.stratagraph.protocol.transaction.PrepareRecord;
+import io.stratagraph.protocol.transaction.TransactionKey;
+import io.stratagraph.protocol.transaction.TransactionStatus;
+import io.stratagraph.protocol.transaction.TransactionStatus.Aborted;
+import io.stratagraph.runtime.RpcPeer;
+import io.stratagraph.storage.partition.lock.Footprint;
+import io.stratagraph.storage.partition.lock.PendingTransaction;
+import io.stratagraph.storage.partition.lock.PendingTransaction.Phase;
+import io.stratagraph.storage.partition.lock.WaitList;
+import io.stratagraph.storage.partition.state.Command;
+import io.stratagraph.storage.partition.state.EpochState;
+import io.stratagraph.storage.partition.state.PreparedTransaction;
+import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A leader's vote on each transaction: it turns a prepare or a fence into one command, and answers from the state after
+ * that command is applied. A rejection is replicated too, so it is final whatever copies of the prepare are under way.
+ *
+ * <p>Validation, the choice of {@code minCommitTimestamp} and locking happen in one step of the loop.
+ */
+public final class PrepareService {
+    /** Transactions of this size load their keys in the background, and are the first to be refused under overload. */
+    static final int LARGE_TRANSACTION_BYTES = 8 << 10;
+
+    private static final int MAX_OPEN_VOTE_COUNT = 16_384;
+    private static final long MAX_QUEUED_BYTES = 48 << 20;
+    private static final long MAX_DIRTY_BYTES = 64 << 20;
+
+    /** A request that arrives before its command is applied. Copies of the request share it. */
+    private static final class Vote {
+        final CompletableFuture<TransactionStatus> answer = new CompletableFuture<>();
+        boolean returnsIntents;
+
+        @Nullable
+        Aborted rejection;
+    }
+
+    private final LeaderTerm term;
+    private final Long2ObjectMap<Vote> openVotes = new Long2ObjectLinkedOpenHashMap<>();
+
+    PrepareService(LeaderTerm term) {
+        this.term = term;
+    }
+
+    public CompletableFuture<TransactionStatus> prepare(
+            RpcPeer coordinator, long epoch, PrepareRecord record, boolean returnsIntents) {
+        CompletableFuture<TransactionStatus> known = findAnswer(record.key());
+        if (known != null) {
+            return known;
+        }
+        term.context.metrics().prepares.increment();
+        if (isOverloaded(record)) {
+            return reject(record.key(), openVote(record.key()), AbortReason.OVERLOADED, "has too many writes queued");
+        }
+        List<ReadCondition> conditions = record.decodeConditions();
+        List<Mutation> mutations = record.decodeMutations();
+        Vote vote = openVote(record.key());
+        vote.returnsIntents = returnsIntents;
+        Admission admission = new Admission(vote, coordinator, epoch, record, conditions, mutations);
+        CompletableFuture<Void> loaded = record.getByteCount() < LARGE_TRANSACTION_BYTES && !createsVertex(mutations)
+                ? null
+                : term.state.getGraph().prefetch(conditions, mutations);
+        if (loaded == null) {
+            admission.run();
+        } else {
+            loaded.thenRun(() -> term.context.loop().execute(admission));
+        }
+        return vote.answer;
+    }
+
+    public CompletableFuture<TransactionStatus> fence(TransactionKey key) {
+        CompletableFuture<TransactionStatus> known = findAnswer(key);
+        return known != null
+                ? known
+                : reject(key, openVote(key), AbortReason.UNAVAILABLE, "did not receive the prepare in time");
+    }
+
+    /** Answers the vote on {@code key}, whose command was applied when the intent log ended at {@code intentStart}. */
+    void onVoteApplied(TransactionKey key, long intentStart) {
+        TransactionStatus status = Objects.requireNonNull(term.state.findStatus(key));
+        Vote vote = Objects.requireNonNull(openVotes.remove(key.id()));
+        PendingTransaction pending = term.locks.find(key.id());
+        if (status instanceof TransactionStatus.Committed committed) {
+            term.clock.observe(committed.commitTimestamp());
+            if (vote.returnsIntents) {
+                status = term.createCommittedStatus(committed.commitTimestamp(), intentStart);
+            }
+        } else if (status instanceof Aborted && vote.rejection != null) {
+            status = vote.rejection;
+        }
+        if (pending != null && status instanceof TransactionStatus.Prepared) {
+            pending.phase = Phase.PREPARED;
+        } else if (pending != null) {
+            term.unlock(pending);
+        }
+        vote.answer.complete(status);
+    }
+
+    void close() {
+        TransactionStatus notLeader = new TransactionStatus.NotLeader(term.getLeaderHint());
+        List.copyOf(openVotes.values()).forEach(vote -> vote.answer.complete(notLeader));
+    }
+
+    private @Nullable CompletableFuture<TransactionStatus> findAnswer(TransactionKey key) {
+        Vote vote = openVotes.get(key.id());
+        if (vote != null) {
+            return vote.answer;
+        }
+        TransactionStatus status = term.state.findStatus(key);
+        return status == null ? null : CompletableFuture.completedFuture(status);
+    }
+
+    /** The id of a new vertex is rarely cached, so validating it would read the state store on the loop. */
+    private static boolean createsVertex(List<Mutation> mutations) {
+        for (Mutation mutation : mutations) {
+            if (mutation instanceof Mutation.CreateVertex) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    private Vote openVote(TransactionKey key) {
+        if (openVotes.size() >= 2 * MAX_OPEN_VOTE_COUNT) {
+            // Not a vote, and so not final: the caller goes on to fence.
+            throw StratagraphException.retryable("Partition=%d has openVotes=%d and cannot log another"
+                    .formatted(term.state.getPartition(), openVotes.size()));
+        }
+        Vote vote = new Vote();
+        openVotes.put(key.id(), vote);
+        return vote;
+    }
+
+    private boolean isOverloaded(PrepareRecord record) {
+        boolean isLarge = record.getByteCount() >= LARGE_TRANSACTION_BYTES;
+        int share = isLarge ? 2 : 1;
+        return openVotes.size() >= MAX_OPEN_VOTE_COUNT
+                || term.locks.getAll().size() >= MAX_OPEN_VOTE_COUNT
+                || term.batcher.getQueuedByteCount() > MAX_QUEUED_BYTES / share
+                || term.state.getGraph().getDirtyBytes() > MAX_DIRTY_BYTES / share
+                || (isLarge && term.context.store().isOverloaded());
+    }
+
+    private CompletableFuture<TransactionStatus> reject(
+            TransactionKey key, Vote vote, AbortReason reason, String cause) {
+        return reject(
+                key, vote, new Aborted(reason, "Partition=%d %s".formatted(term.state.getPartition(), cause), null));
+    }
+
+    private CompletableFuture<TransactionStatus> reject(TransactionKey key, Vote vote, Aborted rejection) {
+        term.context.metrics().countRejection(rejection.reason());
+        vote.rejection = rejection;
+        term.batcher.append(new Command.Fence(key, rejection.reason()));
+        return vote.answer;
+    }
+
+    /** One prepare on its way to the log. Each run either proposes its command or waits. */
+    private final class Admission implements WaitList.Waiter {
+        private final Vote vote;
+        private final RpcPeer coordinator;
+        private final long epoch;
+        private final PrepareRecord record;
+        private final List<ReadCondition> conditions;
+        private final List<Mutation> mutations;
+        private final List<Footprint> footprints;
+        private final long arrivalNanos = term.getNanos();
+
+        Admission(
+                Vote vote,
+                RpcPeer coordinator,
+                long epoch,
+                PrepareRecord record,
+                List<ReadCondition> conditions,
+                List<Mutation> mutations) {
+            this.vote = vote;
+            this.coordinator = coordinator;
+            this.epoch = epoch;
+            this.record = record;
+            this.conditions = conditions;
+            this.mutations = mutations;
+            this.footprints = Footprint.createAll(conditions, mutations);
+        }
+
+        @Override
+        public void run() {
+            if (term.isEnded()) {
+                return;
+            }
+            if (!term.state.getEpochState().servesEpoch(epoch)) {
+                reject(record.key(), vote, AbortReason.EXPIRED, EpochState.ENDED_EPOCH_CAUSE);
+                return;
+            }
+            long schemaVersion = term.getProposedSchemaVersion();
+            if (record.schemaVersion() < schemaVersion) {
+                reject(record.key(), vote, AbortReason.SCHEMA_CHANGED, "has schemaVersion=" + schemaVersion);
+                return;
+            }
+            long minCommitTimestamp =
+                    term.clock.chooseMinCommitTimestamp(record.key().attemptTimestamp());
+            if (minCommitTimestamp == LeaderClock.UNAVAILABLE || record.schemaVersion() > schemaVersion) {
+                waitForMetadata();
+                return;
+            }
+            Footprint conflict = term.locks.findConflict(footprints);
+            if (conflict != null) {
+                waitOrReject(conflict);
+                return;
+            }
+            Aborted rejection = PrepareValidator.findRejection(
+                    term.state.getGraph(), record.startTimestamp(), conditions, mutations);
+            if (rejection != null) {
+                reject(record.key(), vote, rejection);
+                return;
+            }
+            PreparedTransaction prepared = new PreparedTransaction(record, minCommitTimestamp, mutations);
+            term.lock(new PendingTransaction(prepared, footprints, term.getNanos(), coordinator, Phase.PROPOSED));
+            term.batcher.append(new Command.Prepare(prepared));
+        }
+
+        /** Waiting ends well before the other participants start recovery, since they hold their locks meanwhile. */
+        @Override
+        public long getDeadlineNanos() {
+            return arrivalNanos + TimeUnit.MILLISECONDS.toNanos(record.recoveryDelayMillis()) / 3;
+        }
+
+        private boolean canWait() {
+            return term.getNanos() - getDeadlineNanos() < 0;
+        }
+
+        private void waitForMetadata() {
+            if (canWait()) {
+                term.clock.fetchTimestamp();
+                term.waitForClock(this);
+            } else {
+                reject(record.key(), vote, AbortReason.UNAVAILABLE, "cannot reach the metadata partition");
+            }
+        }
+
+        /** Wait-die: a transaction that may hold locks elsewhere waits only where that cannot close a cycle. */
+        private void waitOrReject(Footprint conflict) {
+            PendingTransaction holder = conflict.getOwner();
+            PrepareRecord held = holder.prepared.getRecord();
+            boolean isDeadlockFree = record.hasSingleParticipant()
+                    || held.hasSingleParticipant()
+                    || holder.phase == Phase.RESOLVING
+                    || isOlder(record.key(), held.key());
+            if (isDeadlockFree && canWait()) {
+                term.waitForTransaction(holder, this);
+                return;
+            }
+            ReadCondition contended = conflict.key instanceof ClaimKey claim
+                    ? new ReadCondition.Claim(claim)
+                    : new ReadCondition.VertexExistence((ElementId) conflict.key);
+            reject(
+                    record.key(),
+                    vote,
+                    new Aborted(AbortReason.CONFLICT, "Another transaction is committing the same keys", contended));
+        }
+    }
+
+    private static boolean isOlder(TransactionKey key, TransactionKey other) {
+        return key.attemptTimestamp() == other.attemptTimestamp()
+                ? key.id() < other.id()
+                : key.attemptTimestamp() < other.attemptTimestamp();
+    }
+}

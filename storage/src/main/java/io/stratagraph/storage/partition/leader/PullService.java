@@ -1,0 +1,82 @@
+package io.stratagraph.storage.partition.leader;
+
+import io.stratagraph.model.graph.IntentRecord;
+import io.stratagraph.protocol.cluster.ShardPlacement;
+import io.stratagraph.protocol.index.PullRequest;
+import io.stratagraph.protocol.index.PullResponse;
+import io.stratagraph.storage.partition.lock.PendingTransaction;
+import io.stratagraph.storage.partition.state.Command;
+import io.stratagraph.storage.partition.state.EpochState;
+import io.stratagraph.storage.partition.state.IntentLog;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/** Serves a leader's intent log to index replicas, and trims it behind the slowest of them. */
+public final class PullService {
+    /** Bounds the time for which one pull of a lagging replica occupies the loop. */
+    private static final int MAX_RECORD_COUNT = 8_192;
+
+    private final LeaderTerm term;
+
+    /** The last durable position that each index replica reported in this term. */
+    private final Map<String, Long> durablePositions = new HashMap<>();
+
+    private long proposedTrimPosition;
+
+    PullService(LeaderTerm term) {
+        this.term = term;
+        this.proposedTrimPosition = term.state.getIntentLog().getTrimmedPosition();
+    }
+
+    /** Never waits: the pending writes that a read would wait for are returned with the log end, in one step. */
+    public PullResponse.Partition pull(PullRequest request, PullRequest.Partition partition) {
+        EpochState epochState = term.state.getEpochState();
+        if (!epochState.servesEpoch(request.epoch())) {
+            return new PullResponse.Unavailable(null);
+        }
+        if (!epochState.containsPosition(
+                partition.positionEpoch(), partition.appliedPosition(), request.nextIndexId())) {
+            return new PullResponse.Trimmed(term.state.getIntentLog().getEnd());
+        }
+        if (!request.replicaName().equals(PullRequest.NO_REPLICA)) {
+            durablePositions.put(request.replicaName(), partition.durablePosition());
+        }
+        long readTimestamp = request.readTimestamp();
+        if (readTimestamp != PullRequest.NO_TIMESTAMP && !term.clock.admitRead(readTimestamp)) {
+            return new PullResponse.Unavailable(term.getLeaderHint());
+        }
+        IntentLog log = term.state.getIntentLog();
+        if (partition.appliedPosition() < log.getTrimmedPosition()) {
+            return new PullResponse.Trimmed(log.getEnd());
+        }
+        List<IntentRecord> pendingPostings = new ArrayList<>();
+        for (PendingTransaction pending : term.locks.getAll()) {
+            if (pending.mayBeVisibleAt(readTimestamp)) {
+                pendingPostings.addAll(pending.getPostings(
+                        term.state.getGraph(), term.state.getSchema().version()));
+            }
+        }
+        return new PullResponse.Intents(
+                term.state.getSchema().version(),
+                log.getEnd(),
+                log.readAfter(partition.appliedPosition(), Math.min(request.maxRecordCount(), MAX_RECORD_COUNT)),
+                pendingPostings);
+    }
+
+    /** Proposes to trim the records that every replica of the partition's index shard has made durable. */
+    void trimConsumedRecords() {
+        long position = term.context.view().getMap().shards().stream()
+                .filter(shard -> shard.partitions().contains(term.state.getPartition()))
+                .map(ShardPlacement::replicas)
+                .flatMap(List::stream)
+                .mapToLong(replica -> durablePositions.getOrDefault(replica, 0L))
+                .min()
+                .orElse(0);
+        if (position - proposedTrimPosition >= IntentLog.CHUNK_SIZE) {
+            proposedTrimPosition = position;
+            term.batcher.appendLazily(new Command.TrimIntents(position));
+        }
+    }
+}

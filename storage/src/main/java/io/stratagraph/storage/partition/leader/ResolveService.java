@@ -1,0 +1,127 @@
+package io.stratagraph.storage.partition.leader;
+
+import io.stratagraph.protocol.transaction.PrepareRecord;
+import io.stratagraph.protocol.transaction.TransactionMethods.ResolveRequest;
+import io.stratagraph.protocol.transaction.TransactionRecovery;
+import io.stratagraph.protocol.transaction.TransactionStatus;
+import io.stratagraph.storage.partition.lock.Footprint;
+import io.stratagraph.storage.partition.lock.PendingTransaction;
+import io.stratagraph.storage.partition.lock.PendingTransaction.Phase;
+import io.stratagraph.storage.partition.state.Command;
+import io.stratagraph.storage.partition.state.PreparedTransaction;
+import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * Resolves a leader's prepared transactions: by the coordinator's decision, or by recovery when the coordinator's
+ * connection closes, its decision is late, or the prepare record is from an earlier term.
+ *
+ * <p>Locks are released when the outcome is applied, not when the decision arrives. A deposed leader can recover a
+ * committed transaction as aborted, and must not serve a read on that basis.
+ */
+public final class ResolveService {
+    private static final long RECOVERY_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(2);
+
+    private final LeaderTerm term;
+    private final TransactionRecovery recovery;
+    private final Long2ObjectMap<CompletableFuture<TransactionStatus>> intentResponses =
+            new Long2ObjectLinkedOpenHashMap<>();
+
+    ResolveService(LeaderTerm term) {
+        this.term = term;
+        this.recovery = new TransactionRecovery(term.context.view());
+    }
+
+    /** Locks the keys of the prepare records from earlier terms, and starts their recovery. */
+    void adoptPreparedTransactions() {
+        List<PreparedTransaction> adopted = new ArrayList<>(term.state.getPreparedTransactions());
+        adopted.sort(Comparator.comparingLong(PreparedTransaction::getMinCommitTimestamp));
+        for (PreparedTransaction prepared : adopted) {
+            List<Footprint> footprints =
+                    Footprint.createAll(prepared.getRecord().decodeConditions(), prepared.getMutations());
+            term.lock(new PendingTransaction(prepared, footprints, term.getNanos(), null, Phase.PREPARED));
+        }
+        recoverAbandonedTransactions();
+    }
+
+    /** Logs a final decision, unless the transaction is resolved or about to be. */
+    public void resolve(long transactionId, long commitTimestamp) {
+        PendingTransaction pending = term.locks.find(transactionId);
+        if (pending == null || pending.phase == Phase.RESOLVING || pending.phase == Phase.PROPOSED) {
+            return;
+        }
+        pending.phase = Phase.RESOLVING;
+        term.batcher.appendLazily(new Command.Resolve(transactionId, commitTimestamp));
+        if (!pending.waiters.isEmpty()) {
+            term.batcher.expedite();
+        }
+    }
+
+    /** Logs a commit decision, and answers with its intent records unless it was applied before. */
+    public CompletableFuture<TransactionStatus> commitWithIntents(long transactionId, long commitTimestamp) {
+        resolve(transactionId, commitTimestamp);
+        PendingTransaction pending = term.locks.find(transactionId);
+        if (pending == null || pending.phase != Phase.RESOLVING) {
+            return CompletableFuture.completedFuture(new TransactionStatus.Committed(commitTimestamp, null));
+        }
+        return intentResponses.computeIfAbsent(transactionId, (long _) -> new CompletableFuture<>());
+    }
+
+    /** Releases the locks of {@code resolve}, which was applied when the intent log ended at {@code intentStart}. */
+    void onResolveApplied(Command.Resolve resolve, long intentStart) {
+        term.clock.observe(resolve.commitTimestamp());
+        CompletableFuture<TransactionStatus> answer = intentResponses.remove(resolve.transactionId());
+        if (answer != null && resolve.commitTimestamp() != ResolveRequest.ABORTED) {
+            answer.complete(term.createCommittedStatus(resolve.commitTimestamp(), intentStart));
+        }
+        PendingTransaction pending = term.locks.find(resolve.transactionId());
+        if (pending != null) {
+            term.unlock(pending);
+        }
+    }
+
+    void recoverAbandonedTransactions() {
+        long nowNanos = term.getNanos();
+        for (PendingTransaction pending : List.copyOf(term.locks.getAll())) {
+            long delayNanos =
+                    TimeUnit.MILLISECONDS.toNanos(pending.prepared.getRecord().recoveryDelayMillis());
+            if (pending.phase == Phase.PREPARED
+                    && (pending.coordinator == null
+                            || !pending.coordinator.isOpen()
+                            || nowNanos - pending.createdNanos >= delayNanos)) {
+                recover(pending);
+            }
+        }
+    }
+
+    void close() {
+        TransactionStatus notLeader = new TransactionStatus.NotLeader(term.getLeaderHint());
+        List.copyOf(intentResponses.values()).forEach(answer -> answer.complete(notLeader));
+    }
+
+    private void recover(PendingTransaction pending) {
+        pending.phase = Phase.RECOVERING;
+        term.context.metrics().recoveries.increment();
+        PrepareRecord record = pending.prepared.getRecord();
+        recovery.decide(
+                        record,
+                        term.state.getPartition(),
+                        pending.prepared.getMinCommitTimestamp(),
+                        term.getNanos() + RECOVERY_TIMEOUT_NANOS)
+                .thenAccept(decision -> {
+                    if (term.isEnded() || pending.phase != Phase.RECOVERING) {
+                        return;
+                    }
+                    if (decision.isPresent()) {
+                        resolve(record.key().id(), decision.getAsLong());
+                    } else {
+                        pending.phase = Phase.PREPARED;
+                    }
+                });
+    }
+}

@@ -1,0 +1,70 @@
+package io.stratagraph.storage.partition.lock;
+
+import io.stratagraph.model.ElementId;
+import io.stratagraph.model.StratagraphException;
+import io.stratagraph.protocol.transaction.TransactionMethods.AdvisoryLock;
+import io.stratagraph.runtime.Cancellable;
+import io.stratagraph.runtime.EventLoop;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.SequencedMap;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * First-come, first-served locks with which front servers take turns at a contended vertex. They are not replicated, and
+ * no answer depends on them: a transaction is validated whether it holds one or not.
+ */
+public final class AdvisoryLocks {
+    private static final int MAX_QUEUE_LENGTH = 1_024;
+
+    private static final class LockQueue {
+        /** By holder id. The first one holds the lock. */
+        final SequencedMap<Long, CompletableFuture<Void>> grants = new LinkedHashMap<>();
+
+        @Nullable
+        Cancellable expiry;
+    }
+
+    private final EventLoop loop;
+    private final Map<ElementId, LockQueue> queues = new HashMap<>();
+
+    public AdvisoryLocks(EventLoop loop) {
+        this.loop = loop;
+    }
+
+    public CompletableFuture<Void> acquire(AdvisoryLock lock) {
+        LockQueue queue = queues.computeIfAbsent(lock.vertex(), _ -> new LockQueue());
+        if (queue.grants.size() >= MAX_QUEUE_LENGTH) {
+            throw StratagraphException.retryable("An advisory lock has maxWaiters=" + MAX_QUEUE_LENGTH);
+        }
+        CompletableFuture<Void> grant = queue.grants.computeIfAbsent(lock.holderId(), _ -> new CompletableFuture<>());
+        grantFirst(lock.vertex(), queue);
+        return grant;
+    }
+
+    /** Releases the lock, or withdraws the request for it. */
+    public void release(AdvisoryLock lock) {
+        LockQueue queue = queues.get(lock.vertex());
+        CompletableFuture<Void> grant = queue == null ? null : queue.grants.remove(lock.holderId());
+        if (queue == null || grant == null) {
+            return;
+        }
+        boolean wasWaiting = grant.complete(null);
+        if (!wasWaiting && queue.expiry != null) {
+            queue.expiry.cancel();
+        }
+        grantFirst(lock.vertex(), queue);
+    }
+
+    private void grantFirst(ElementId vertex, LockQueue queue) {
+        Map.Entry<Long, CompletableFuture<Void>> first = queue.grants.firstEntry();
+        if (first == null) {
+            queues.remove(vertex);
+        } else if (first.getValue().complete(null)) {
+            queue.expiry =
+                    loop.schedule(AdvisoryLock.MAX_HOLD_NANOS, () -> release(new AdvisoryLock(vertex, first.getKey())));
+        }
+    }
+}

@@ -1,0 +1,250 @@
+package io.stratagraph.storage.partition.lock;
+
+import io.stratagraph.model.graph.Direction;
+import io.stratagraph.model.graph.EdgeRecord;
+import io.stratagraph.model.graph.Mutation;
+import io.stratagraph.model.graph.ReadCondition;
+import io.stratagraph.model.query.AdjacencyQuery;
+import io.stratagraph.model.query.PropertyFilter;
+import io.stratagraph.model.query.VertexQuery;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What one transaction reads and writes of one vertex or one claim.
+ *
+ * <p>Two transactions conflict only where one writes what the other read. Writes do not conflict with each other, nor
+ * reads with each other, so any number of transactions can add edges to a vertex and overwrite its properties at once.
+ */
+public final class Footprint {
+    /** Whether the vertex exists, or the whole claim. */
+    static final int EXISTENCE = 1;
+
+    private static final int PROPERTIES = 2;
+    private static final int OUT_EDGES = 4;
+    private static final int IN_EDGES = 8;
+    static final int KIND_COUNT = 4;
+
+    /** Above this many pairs of a read and a write of the same kind, a conflict is assumed instead of searched for. */
+    private static final long MAX_COMPARISON_COUNT = 1 << 20;
+
+    /** An {@code ElementId} or a {@code ClaimKey}. */
+    public final Object key;
+
+    /** The neighbors in {@link KeyLocks}. */
+    @Nullable
+    Footprint older;
+
+    @Nullable
+    Footprint newer;
+
+    private @Nullable PendingTransaction owner;
+
+    /** Every read and write depends on existence, so a write of existence conflicts with every other footprint. */
+    private int readKinds = EXISTENCE;
+
+    private int writeKinds;
+    private List<ReadCondition> reads = List.of();
+    private List<Mutation> writes = List.of();
+
+    private Footprint(Object key) {
+        this.key = key;
+    }
+
+    /** Returns one footprint per vertex and claim. */
+    public static List<Footprint> createAll(List<ReadCondition> conditions, List<Mutation> mutations) {
+        List<Footprint> footprints = new ArrayList<>();
+        Map<Object, Footprint> byKey = HashMap.newHashMap(conditions.size() + 1);
+        for (ReadCondition condition : conditions) {
+            getOrCreate(getKey(condition), byKey, footprints).addRead(condition);
+        }
+        for (Mutation mutation : mutations) {
+            getOrCreate(getKey(mutation), byKey, footprints).addWrite(mutation);
+        }
+        return footprints;
+    }
+
+    private static Footprint getOrCreate(Object key, Map<Object, Footprint> byKey, List<Footprint> footprints) {
+        Footprint footprint = byKey.get(key);
+        if (footprint == null) {
+            footprint = new Footprint(key);
+            byKey.put(key, footprint);
+            footprints.add(footprint);
+        }
+        return footprint;
+    }
+
+    private static Object getKey(ReadCondition condition) {
+        return switch (condition) {
+            case ReadCondition.VertexExistence existence -> existence.vertex();
+            case ReadCondition.Property property -> property.vertex();
+            case ReadCondition.AllProperties properties -> properties.vertex();
+            case ReadCondition.Adjacency adjacency -> adjacency.vertex();
+            case ReadCondition.Claim claim -> claim.key();
+        };
+    }
+
+    private static Object getKey(Mutation mutation) {
+        return switch (mutation) {
+            case Mutation.CreateVertex create -> create.vertex().id();
+            case Mutation.DropVertex drop -> drop.vertex();
+            case Mutation.SetProperty set -> set.vertex();
+            case Mutation.AddEdge add -> add.edge().key().getVertex(add.half());
+            case Mutation.RemoveEdge remove -> remove.edge().key().getVertex(remove.half());
+            case Mutation.PutClaim put -> put.key();
+            case Mutation.RemoveClaim remove -> remove.key();
+        };
+    }
+
+    private static int getEdgeKind(Direction direction) {
+        return direction == Direction.OUT ? OUT_EDGES : IN_EDGES;
+    }
+
+    private void addRead(ReadCondition condition) {
+        int kind = switch (condition) {
+            case ReadCondition.VertexExistence _, ReadCondition.Claim _ -> EXISTENCE;
+            case ReadCondition.Property _, ReadCondition.AllProperties _ -> PROPERTIES;
+            case ReadCondition.Adjacency adjacency -> getEdgeKind(adjacency.direction());
+        };
+        readKinds |= kind;
+        if (kind != EXISTENCE) {
+            reads = append(reads, condition);
+        }
+    }
+
+    private void addWrite(Mutation mutation) {
+        int kind = switch (mutation) {
+            case Mutation.CreateVertex _, Mutation.DropVertex _, Mutation.PutClaim _, Mutation.RemoveClaim _ ->
+                EXISTENCE;
+            case Mutation.SetProperty _ -> PROPERTIES;
+            case Mutation.AddEdge add -> getEdgeKind(add.half());
+            case Mutation.RemoveEdge remove -> getEdgeKind(remove.half());
+        };
+        writeKinds |= kind;
+        if (kind != EXISTENCE) {
+            writes = append(writes, mutation);
+        }
+    }
+
+    private static <T> List<T> append(List<T> list, T element) {
+        List<T> result = list.isEmpty() ? new ArrayList<>(2) : list;
+        result.add(element);
+        return result;
+    }
+
+    int getReadKinds() {
+        return readKinds;
+    }
+
+    int getWriteKinds() {
+        return writeKinds;
+    }
+
+    /** Returns the transaction, which must have been added to a {@link LockTable}. */
+    public PendingTransaction getOwner() {
+        return Objects.requireNonNull(owner);
+    }
+
+    void setOwner(PendingTransaction transaction) {
+        owner = transaction;
+    }
+
+    /** Returns the kinds of writes that can change the answer to {@code query}. */
+    static int getKinds(VertexQuery query) {
+        boolean returnsProperties = query.returnsRecord()
+                && (query.propertyKeys() == null || !query.propertyKeys().isEmpty());
+        return returnsProperties || !query.filters().isEmpty() ? EXISTENCE | PROPERTIES : EXISTENCE;
+    }
+
+    static int getKinds(AdjacencyQuery query) {
+        return getEdgeKind(query.direction());
+    }
+
+    boolean conflictsWith(Footprint other) {
+        return invalidates(other) || other.invalidates(this);
+    }
+
+    private boolean invalidates(Footprint reader) {
+        if ((writeKinds & EXISTENCE) != 0) {
+            return true;
+        }
+        if ((writeKinds & reader.readKinds) == 0) {
+            return false;
+        }
+        if ((long) writes.size() * reader.reads.size() > MAX_COMPARISON_COUNT) {
+            return true;
+        }
+        for (ReadCondition condition : reader.reads) {
+            for (Mutation mutation : writes) {
+                if (changes(mutation, condition)) {
+                    return true;
+                }
+            }
+        }
+        return false;
+    }
+
+    private static boolean changes(Mutation mutation, ReadCondition condition) {
+        return switch (condition) {
+            case ReadCondition.Property property ->
+                mutation instanceof Mutation.SetProperty set && set.key().equals(property.key());
+            case ReadCondition.AllProperties properties ->
+                mutation instanceof Mutation.SetProperty set
+                        && !properties.excludedKeys().contains(set.key());
+            case ReadCondition.Adjacency adjacency ->
+                (mutation instanceof Mutation.AddEdge add
+                                && adjacency.covers(add.half(), add.edge().key()))
+                        || (mutation instanceof Mutation.RemoveEdge remove
+                                && adjacency.covers(remove.half(), remove.edge().key()));
+            case ReadCondition.VertexExistence _, ReadCondition.Claim _ -> false;
+        };
+    }
+
+    /** Returns whether the writes can change this vertex's answer to {@code query}. */
+    boolean changes(VertexQuery query) {
+        if ((writeKinds & EXISTENCE) != 0) {
+            return true;
+        }
+        if ((writeKinds & PROPERTIES) != 0) {
+            for (Mutation mutation : writes) {
+                if (mutation instanceof Mutation.SetProperty set && usesKey(query, set.key())) {
+                    return true;
+                }
+            }
+        }
+        return false;
+    }
+
+    private static boolean usesKey(VertexQuery query, String key) {
+        for (PropertyFilter filter : query.filters()) {
+            if (filter.key().equals(key)) {
+                return true;
+            }
+        }
+        return query.returnsRecord()
+                && (query.propertyKeys() == null || query.propertyKeys().contains(key));
+    }
+
+    /** Returns whether the writes can change this vertex's answer to {@code query}. */
+    boolean changes(AdjacencyQuery query, Predicate<EdgeRecord> isPastLimit) {
+        if ((writeKinds & getEdgeKind(query.direction())) != 0) {
+            for (Mutation mutation : writes) {
+                if ((mutation instanceof Mutation.AddEdge add
+                                && add.half() == query.direction()
+                                && query.matches(add.edge())
+                                && !isPastLimit.test(add.edge()))
+                        || (mutation instanceof Mutation.RemoveEdge remove
+                                && remove.half() == query.direction()
+                                && query.matches(remove.edge()))) {
+                    return true;
+                }
+            }
+        }
+        return false;
+    }
+}

@@ -1,0 +1,144 @@
+package io.stratagraph.storage.partition.lock;
+
+import io.stratagraph.model.graph.EdgeRecord;
+import io.stratagraph.protocol.storage.ReadOperation;
+import io.stratagraph.storage.graph.GraphStore;
+import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.BiFunction;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A leader's pending transactions, by id and by the vertices and claims that they read or write. Followers keep none: a
+ * new leader builds it from the prepare records.
+ */
+public final class LockTable {
+    private static final int WRITER_COUNTER_COUNT = 1024;
+
+    private final Long2ObjectMap<PendingTransaction> transactions = new Long2ObjectLinkedOpenHashMap<>();
+
+    private final Map<Object, KeyLocks> locksByKey = new HashMap<>();
+
+    /** Counts the footprints that write, by the low bits of their key's hash code. */
+    private final int[] writerCounts = new int[WRITER_COUNTER_COUNT];
+
+    private final BiFunction<ReadOperation.Adjacency, Long, Predicate<EdgeRecord>> pastLimitFactory;
+
+    /** @param pastLimitFactory see {@link GraphStore#createPastLimitPredicate} */
+    public LockTable(BiFunction<ReadOperation.Adjacency, Long, Predicate<EdgeRecord>> pastLimitFactory) {
+        this.pastLimitFactory = pastLimitFactory;
+    }
+
+    /** Transactions are added in the order of their {@code minCommitTimestamp}. */
+    public void add(PendingTransaction transaction) {
+        transactions.put(transaction.prepared.getId(), transaction);
+        for (Footprint footprint : transaction.footprints) {
+            footprint.setOwner(transaction);
+            locksByKey.computeIfAbsent(footprint.key, _ -> new KeyLocks()).add(footprint);
+            countWriter(footprint, 1);
+        }
+    }
+
+    public void remove(PendingTransaction transaction) {
+        transactions.remove(transaction.prepared.getId());
+        for (Footprint footprint : transaction.footprints) {
+            KeyLocks locks = Objects.requireNonNull(locksByKey.get(footprint.key));
+            locks.remove(footprint);
+            countWriter(footprint, -1);
+            if (locks.isEmpty()) {
+                locksByKey.remove(footprint.key);
+            }
+        }
+    }
+
+    @Nullable
+    public PendingTransaction find(long transactionId) {
+        return transactions.get(transactionId);
+    }
+
+    /** Returns a view of the pending transactions, oldest first. */
+    public Collection<PendingTransaction> getAll() {
+        return transactions.values();
+    }
+
+    /** Returns a footprint in the table that conflicts with one of {@code requested}, or null. */
+    @Nullable
+    public Footprint findConflict(List<Footprint> requested) {
+        for (Footprint footprint : requested) {
+            KeyLocks locks = locksByKey.get(footprint.key);
+            Footprint conflict = locks == null ? null : locks.findConflict(footprint);
+            if (conflict != null) {
+                return conflict;
+            }
+        }
+        return null;
+    }
+
+    /** Returns false if no transaction writes a key whose hash code is {@code keyHash}. */
+    public boolean mayHaveWriter(int keyHash) {
+        return writerCounts[keyHash & (WRITER_COUNTER_COUNT - 1)] > 0;
+    }
+
+    /** Returns a transaction whose commit could change the result of {@code operation}, or null. */
+    @Nullable
+    public PendingTransaction findBlockingWriter(ReadOperation operation, long readTimestamp) {
+        if (transactions.isEmpty()) {
+            return null;
+        }
+        return switch (operation) {
+            case ReadOperation.Vertices read ->
+                findWriter(
+                        read.ids(),
+                        Footprint.getKinds(read.query()),
+                        readTimestamp,
+                        held -> held.changes(read.query()));
+            case ReadOperation.Adjacency read -> {
+                Predicate<EdgeRecord> isPastLimit = pastLimitFactory.apply(read, readTimestamp);
+                yield findWriter(
+                        read.ids(),
+                        Footprint.getKinds(read.query()),
+                        readTimestamp,
+                        held -> held.changes(read.query(), isPastLimit));
+            }
+            case ReadOperation.Claims read ->
+                findWriter(read.keys(), Footprint.EXISTENCE, readTimestamp, held -> held.getWriteKinds() != 0);
+            case ReadOperation.VertexScan _, ReadOperation.EdgeScan _ -> findAnyWriter(readTimestamp);
+        };
+    }
+
+    /** Returns any transaction that may commit a write at or below {@code readTimestamp}, or null. */
+    @Nullable
+    public PendingTransaction findAnyWriter(long readTimestamp) {
+        for (PendingTransaction transaction : transactions.values()) {
+            if (transaction.mayBeVisibleAt(readTimestamp)
+                    && !transaction.prepared.getMutations().isEmpty()) {
+                return transaction;
+            }
+        }
+        return null;
+    }
+
+    private void countWriter(Footprint footprint, int delta) {
+        if (footprint.getWriteKinds() != 0) {
+            writerCounts[footprint.key.hashCode() & (WRITER_COUNTER_COUNT - 1)] += delta;
+        }
+    }
+
+    private @Nullable PendingTransaction findWriter(
+            List<?> keys, int readKinds, long readTimestamp, Predicate<Footprint> changesResult) {
+        for (Object key : keys) {
+            KeyLocks locks = locksByKey.get(key);
+            Footprint writer = locks == null ? null : locks.findWriter(readKinds, readTimestamp, changesResult);
+            if (writer != null) {
+                return writer.getOwner();
+            }
+        }
+        return null;
+    }
+}

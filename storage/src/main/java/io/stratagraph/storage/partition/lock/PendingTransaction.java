@@ -1,0 +1,65 @@
+package io.stratagraph.storage.partition.lock;
+
+import io.stratagraph.model.graph.IntentRecord;
+import io.stratagraph.runtime.RpcPeer;
+import io.stratagraph.storage.graph.GraphStore;
+import io.stratagraph.storage.partition.state.PreparedTransaction;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** A transaction that holds locks on a leader: from validation, before replication, until its outcome is applied. */
+public final class PendingTransaction {
+    /** How far the leader is from releasing the locks. */
+    public enum Phase {
+        /** The prepare command is not applied yet. */
+        PROPOSED,
+        /** The prepare record is applied, and the decision is expected from the coordinator. */
+        PREPARED,
+        /** The leader is asking the other participants. */
+        RECOVERING,
+        /** The command that resolves it is in the log or on its way there. */
+        RESOLVING
+    }
+
+    public final PreparedTransaction prepared;
+    final List<Footprint> footprints;
+    public final WaitList waiters = new WaitList();
+    public final long createdNanos;
+
+    /** The connection of the prepare; null for a transaction of an earlier term. */
+    public final @Nullable RpcPeer coordinator;
+
+    public Phase phase;
+
+    private List<IntentRecord> postings = List.of();
+    private long postingsSchemaVersion = -1;
+
+    public PendingTransaction(
+            PreparedTransaction prepared,
+            List<Footprint> footprints,
+            long createdNanos,
+            @Nullable RpcPeer coordinator,
+            Phase phase) {
+        this.prepared = prepared;
+        this.footprints = footprints;
+        this.createdNanos = createdNanos;
+        this.coordinator = coordinator;
+        this.phase = phase;
+    }
+
+    /** Returns whether the transaction may commit at or below {@code readTimestamp}. */
+    public boolean mayBeVisibleAt(long readTimestamp) {
+        return prepared.getMinCommitTimestamp() <= readTimestamp;
+    }
+
+    /** Returns the postings that its commit would make live. Its locks keep the labels of its vertices constant. */
+    public List<IntentRecord> getPostings(GraphStore graph, long schemaVersion) {
+        if (postingsSchemaVersion != schemaVersion) {
+            postings = new ArrayList<>();
+            graph.derivePendingPostings(prepared.getMutations(), postings::add);
+            postingsSchemaVersion = schemaVersion;
+        }
+        return postings;
+    }
+}

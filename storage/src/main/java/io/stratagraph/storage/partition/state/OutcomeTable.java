@@ -1,0 +1,169 @@
+package io.stratagraph.storage.partition.state;
+
+import io.stratagraph.model.codec.ByteReader;
+import io.stratagraph.model.codec.ByteWriter;
+import io.stratagraph.protocol.transaction.AbortReason;
+import io.stratagraph.protocol.transaction.TransactionKey;
+import io.stratagraph.protocol.transaction.TransactionStatus;
+import io.stratagraph.runtime.KeyValueReader;
+import io.stratagraph.runtime.WriteBatch;
+import io.stratagraph.storage.partition.state.PartitionKeys.Section;
+import it.unimi.dsi.fastutil.ints.Int2LongMap;
+import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
+import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The outcomes of resolved transactions. All outcomes between two write-backs form a segment, which is one key in the
+ * state store and is collected as a whole.
+ *
+ * <p>Invariant: an outcome is kept until the low watermark has passed its attempt and, for a commit, until every other
+ * participant has resolved it. No state transition depends on an outcome below the watermark, so replicas may collect
+ * at different times.
+ */
+public final class OutcomeTable {
+    /** Knows how far other partitions have resolved their transactions. */
+    @FunctionalInterface
+    public interface ResolutionOracle {
+        /** Returns true only if {@code partition} has durably resolved every attempt up to {@code attemptTimestamp}. */
+        boolean hasResolved(int partition, long attemptTimestamp);
+    }
+
+    private static final List<AbortReason> ABORT_REASONS = List.of(AbortReason.values());
+    private static final long ABSENT = 0;
+
+    private static final class Segment {
+        final long number;
+        final LongArrayList transactionIds = new LongArrayList();
+
+        /** The highest attempt timestamp among the commits that each other partition took part in. */
+        final Int2LongMap awaitedAttempts = new Int2LongOpenHashMap();
+
+        long highestAttemptTimestamp;
+
+        Segment(long number) {
+            this.number = number;
+        }
+    }
+
+    private final PartitionKeys keys;
+
+    /** A commit timestamp, which is positive, or the complement of the ordinal of an {@link AbortReason}. */
+    private final Long2LongOpenHashMap outcomes = new Long2LongOpenHashMap();
+
+    private final List<Segment> writtenSegments = new ArrayList<>();
+    private final LongArrayList collectedSegmentNumbers = new LongArrayList();
+    private Segment openSegment;
+
+    OutcomeTable(PartitionKeys keys, KeyValueReader store) {
+        this.keys = keys;
+        keys.forEachValue(store, Section.OUTCOMES, value -> writtenSegments.add(loadSegment(new ByteReader(value))));
+        openSegment = new Segment(writtenSegments.isEmpty() ? 0 : writtenSegments.getLast().number + 1);
+    }
+
+    boolean contains(long transactionId) {
+        return outcomes.containsKey(transactionId);
+    }
+
+    @Nullable
+    TransactionStatus findStatus(long transactionId) {
+        long outcome = outcomes.get(transactionId);
+        if (outcome == ABSENT) {
+            return null;
+        }
+        if (outcome > 0) {
+            return new TransactionStatus.Committed(outcome, null);
+        }
+        AbortReason reason = ABORT_REASONS.get((int) ~outcome);
+        return new TransactionStatus.Aborted(
+                reason,
+                "Partition=%d aborted the transaction with reason=%s".formatted(keys.partition(), reason),
+                null);
+    }
+
+    public int getCount() {
+        return outcomes.size();
+    }
+
+    void addCommit(TransactionKey key, long commitTimestamp, int[] participants) {
+        add(key, commitTimestamp);
+        for (int participant : participants) {
+            if (participant != keys.partition()
+                    && openSegment.awaitedAttempts.get(participant) < key.attemptTimestamp()) {
+                openSegment.awaitedAttempts.put(participant, key.attemptTimestamp());
+            }
+        }
+    }
+
+    void addAbort(TransactionKey key, AbortReason reason) {
+        add(key, ~reason.ordinal());
+    }
+
+    private void add(TransactionKey key, long outcome) {
+        outcomes.put(key.id(), outcome);
+        openSegment.transactionIds.add(key.id());
+        openSegment.highestAttemptTimestamp = Math.max(openSegment.highestAttemptTimestamp, key.attemptTimestamp());
+    }
+
+    /** Drops the segments that nobody can ask about any more, and returns whether there were any. */
+    public boolean collect(long lowWatermark, ResolutionOracle oracle) {
+        return writtenSegments.removeIf(segment -> {
+            if (segment.highestAttemptTimestamp >= lowWatermark) {
+                return false;
+            }
+            segment.awaitedAttempts
+                    .int2LongEntrySet()
+                    .removeIf(awaited -> oracle.hasResolved(awaited.getIntKey(), awaited.getLongValue()));
+            if (!segment.awaitedAttempts.isEmpty()) {
+                return false;
+            }
+            segment.transactionIds.forEach((long transactionId) -> outcomes.remove(transactionId));
+            collectedSegmentNumbers.add(segment.number);
+            return true;
+        });
+    }
+
+    /** Adds the changes since the last call to {@code batch}. */
+    void writeChanges(WriteBatch batch) {
+        collectedSegmentNumbers.forEach((long number) -> batch.delete(keys.getKey(Section.OUTCOMES, number)));
+        collectedSegmentNumbers.clear();
+        if (!openSegment.transactionIds.isEmpty()) {
+            batch.put(keys.getKey(Section.OUTCOMES, openSegment.number), encodeSegment(openSegment));
+            writtenSegments.add(openSegment);
+            openSegment = new Segment(openSegment.number + 1);
+        }
+    }
+
+    private byte[] encodeSegment(Segment segment) {
+        ByteWriter writer = new ByteWriter(2 * Long.BYTES * segment.transactionIds.size() + 64);
+        writer.writeVarLong(segment.number);
+        writer.writeLong(segment.highestAttemptTimestamp);
+        writer.writeVarInt(segment.awaitedAttempts.size());
+        for (Int2LongMap.Entry awaited : segment.awaitedAttempts.int2LongEntrySet()) {
+            writer.writeVarInt(awaited.getIntKey());
+            writer.writeLong(awaited.getLongValue());
+        }
+        segment.transactionIds.forEach((long transactionId) -> {
+            writer.writeLong(transactionId);
+            writer.writeLong(outcomes.get(transactionId));
+        });
+        return writer.toByteArray();
+    }
+
+    private Segment loadSegment(ByteReader reader) {
+        Segment segment = new Segment(reader.readVarLong());
+        segment.highestAttemptTimestamp = reader.readLong();
+        for (int remaining = reader.readCount(); remaining > 0; remaining--) {
+            segment.awaitedAttempts.put(reader.readVarInt(), reader.readLong());
+        }
+        while (reader.hasRemaining()) {
+            long transactionId = reader.readLong();
+            segment.transactionIds.add(transactionId);
+            outcomes.put(transactionId, reader.readLong());
+        }
+        return segment;
+    }
+}

@@ -1,0 +1,300 @@
+package io.stratagraph.storage.partition.state;
+
+import io.stratagraph.model.FeatureVersion;
+import io.stratagraph.model.Version;
+import io.stratagraph.model.graph.IntentRecord;
+import io.stratagraph.model.schema.Schema;
+import io.stratagraph.protocol.cluster.RecoveryMethods;
+import io.stratagraph.protocol.transaction.AbortReason;
+import io.stratagraph.protocol.transaction.PrepareRecord;
+import io.stratagraph.protocol.transaction.TransactionKey;
+import io.stratagraph.protocol.transaction.TransactionMethods.ResolveRequest;
+import io.stratagraph.protocol.transaction.TransactionStatus;
+import io.stratagraph.raft.UnanimousElection;
+import io.stratagraph.runtime.WriteBatch;
+import io.stratagraph.storage.graph.DirtyState;
+import io.stratagraph.storage.graph.GraphStore;
+import io.stratagraph.storage.partition.state.PartitionKeys.Section;
+import java.util.Collection;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The applied state of one partition: the graph, prepare records, outcomes, the intent log and the schema.
+ *
+ * <p>Log order alone decides between a prepare, a fence, the watermark and a schema change, so each is checked when its
+ * command is applied and not when it is proposed. A transaction gets at most one record here, and a prepare record
+ * changes only into the outcome that all participants agree on.
+ */
+public final class PartitionState implements AutoCloseable {
+    private final PartitionKeys keys;
+    private final GraphStore graph;
+    private final PreparedTable prepared;
+    private final OutcomeTable outcomes;
+    private final IntentLog intentLog;
+    private final EpochState epochState;
+    private final Consumer<IntentRecord> intentSink;
+
+    private long appliedIndex;
+
+    /** At least every timestamp at which any leader so far may serve a read. */
+    private long leaseTimestamp;
+
+    /** No attempt below it gets a new record. */
+    private long lowWatermark;
+
+    /** At least the attempt timestamp of every record. */
+    private long highestAttemptTimestamp;
+
+    private long highestCommitTimestamp;
+    private Schema schema;
+
+    /** The rules by which the next command applies. */
+    private FeatureVersion featureVersion;
+
+    /** Loads the state as of the last write-back. */
+    public PartitionState(PartitionKeys keys, PartitionContext context) {
+        PartitionHeader header = PartitionHeader.load(keys, context.store());
+        this.keys = keys;
+        appliedIndex = header.appliedIndex();
+        leaseTimestamp = header.leaseTimestamp();
+        lowWatermark = header.lowWatermark();
+        highestAttemptTimestamp = header.highestAttemptTimestamp();
+        highestCommitTimestamp = header.highestCommitTimestamp();
+        schema = header.schema();
+        featureVersion = header.featureVersion();
+        epochState = new EpochState(header.epochState());
+        prepared = new PreparedTable(keys, context.store());
+        outcomes = new OutcomeTable(keys, context.store());
+        intentLog = new IntentLog(
+                keys,
+                context.store(),
+                context.options().maxIntentCount(),
+                header.trimmedIntentPosition(),
+                header.intentLogEnd());
+        intentSink = intentLog::append;
+        graph = context.engine().open(keys.getPrefix(Section.GRAPH));
+        graph.setSchema(schema);
+    }
+
+    public void apply(Command command) {
+        switch (command) {
+            case Command.Prepare prepare -> applyPrepare(prepare.transaction());
+            case Command.Resolve resolve -> applyResolve(resolve);
+            case Command.Fence fence -> {
+                if (admitRecord(fence.key())) {
+                    outcomes.addAbort(fence.key(), fence.reason());
+                }
+            }
+            case Command.ExtendLease lease -> leaseTimestamp = Math.max(leaseTimestamp, lease.timestamp());
+            case Command.RaiseWatermark watermark -> {
+                lowWatermark = Math.max(lowWatermark, watermark.timestamp());
+                graph.expireClaims(lowWatermark);
+            }
+            case Command.SetSchema change -> {
+                if (change.schema().version() > schema.version()) {
+                    schema = change.schema();
+                    graph.setSchema(schema);
+                }
+            }
+            case Command.AdvanceRecovery advance -> applyRecoveryStep(advance.step());
+            case Command.TrimIntents trim -> intentLog.trim(trim.position());
+            case Command.RaiseFeatureVersion raise -> {
+                if (!featureVersion.includes(raise.version())) {
+                    featureVersion = raise.version();
+                }
+            }
+        }
+    }
+
+    /** Stops serving, because the election may have lost committed entries. */
+    public void applyUnanimousElection(UnanimousElection election) {
+        epochState.applyRestart(election.epoch(), intentLog.getEnd(), schema.nextIndexId());
+    }
+
+    private void applyRecoveryStep(RecoveryMethods.Step step) {
+        if (!epochState.acceptsStep(step)) {
+            return;
+        }
+        epochState.applyStep(step, intentLog.getEnd(), schema.nextIndexId());
+        if (step.status() == RecoveryMethods.Status.REPAIRING) {
+            // The record of an earlier attempt may be lost, so its coordinator must not be told that it aborted.
+            lowWatermark = Math.max(lowWatermark, step.timestamp());
+        }
+    }
+
+    private void applyPrepare(PreparedTransaction transaction) {
+        PrepareRecord record = transaction.getRecord();
+        if (!admitRecord(record.key())) {
+            return;
+        }
+        if (record.schemaVersion() != schema.version()) {
+            outcomes.addAbort(record.key(), AbortReason.SCHEMA_CHANGED);
+        } else if (record.hasSingleParticipant()) {
+            commit(transaction, transaction.getMinCommitTimestamp());
+        } else {
+            prepared.add(transaction);
+        }
+    }
+
+    /** Returns whether the attempt may get its first record now. */
+    private boolean admitRecord(TransactionKey key) {
+        if (key.attemptTimestamp() < lowWatermark || prepared.find(key.id()) != null || outcomes.contains(key.id())) {
+            return false;
+        }
+        highestAttemptTimestamp = Math.max(highestAttemptTimestamp, key.attemptTimestamp());
+        return true;
+    }
+
+    private void applyResolve(Command.Resolve resolve) {
+        PreparedTransaction transaction = prepared.remove(resolve.transactionId());
+        if (transaction == null) {
+            return;
+        }
+        if (resolve.commitTimestamp() == ResolveRequest.ABORTED) {
+            outcomes.addAbort(transaction.getRecord().key(), AbortReason.UNAVAILABLE);
+        } else {
+            commit(transaction, resolve.commitTimestamp());
+        }
+    }
+
+    private void commit(PreparedTransaction transaction, long commitTimestamp) {
+        if (commitTimestamp < transaction.getMinCommitTimestamp()) {
+            throw new IllegalStateException("Transaction=%016x has commitTimestamp=%d below minCommitTimestamp=%d"
+                    .formatted(transaction.getId(), commitTimestamp, transaction.getMinCommitTimestamp()));
+        }
+        PrepareRecord record = transaction.getRecord();
+        graph.apply(new Version(commitTimestamp, transaction.getId()), transaction.getMutations(), intentSink);
+        outcomes.addCommit(record.key(), commitTimestamp, record.participants());
+        epochState.recordCommit(transaction.getId(), record.participants());
+        highestCommitTimestamp = Math.max(highestCommitTimestamp, commitTimestamp);
+    }
+
+    /** Returns the status of an attempt, or null while it has no record and may still get one. */
+    @Nullable
+    public TransactionStatus findStatus(TransactionKey key) {
+        PreparedTransaction transaction = prepared.find(key.id());
+        if (transaction != null) {
+            return new TransactionStatus.Prepared(transaction.getMinCommitTimestamp());
+        }
+        TransactionStatus outcome = outcomes.findStatus(key.id());
+        return outcome == null && key.attemptTimestamp() < lowWatermark ? new TransactionStatus.NoRecord() : outcome;
+    }
+
+    /** Returns a timestamp below which every attempt is resolved here. It never decreases along the log. */
+    public long getResolvedTimestamp() {
+        long timestamp = lowWatermark;
+        for (PreparedTransaction transaction : prepared.getAll()) {
+            timestamp = Math.min(timestamp, transaction.getRecord().key().attemptTimestamp());
+        }
+        return timestamp;
+    }
+
+    /** Returns whether {@code schemaVersion} is applied and every transaction of an earlier version is resolved. */
+    public boolean hasSettledSchema(long schemaVersion) {
+        return schema.version() >= schemaVersion
+                && prepared.getAll().stream()
+                        .allMatch(transaction -> transaction.getRecord().schemaVersion() >= schemaVersion);
+    }
+
+    /** Everything that changed up to {@code appliedIndex}, which goes to the state store as one atomic batch. */
+    record Changes(long appliedIndex, WriteBatch tables, Consumer<WriteBatch> intents, DirtyState graph) {
+        /** Completes the batch. May run on another thread, once. */
+        WriteBatch toBatch() {
+            intents.accept(tables);
+            graph.writeTo(tables);
+            return tables;
+        }
+    }
+
+    /** Captures the changes since the last call, which must have been followed by {@link #markWritten}. */
+    Changes captureChanges() {
+        WriteBatch batch = new WriteBatch();
+        new PartitionHeader(
+                        appliedIndex,
+                        leaseTimestamp,
+                        lowWatermark,
+                        highestAttemptTimestamp,
+                        highestCommitTimestamp,
+                        intentLog.getTrimmedPosition(),
+                        intentLog.getEnd(),
+                        schema,
+                        featureVersion,
+                        epochState.toStored())
+                .writeTo(keys, batch);
+        prepared.writeChanges(batch);
+        outcomes.writeChanges(batch);
+        return new Changes(appliedIndex, batch, intentLog.captureChanges(), graph.captureDirtyState());
+    }
+
+    void markWritten(Changes changes) {
+        graph.markWritten(changes.graph());
+    }
+
+    public int getPartition() {
+        return keys.partition();
+    }
+
+    public GraphStore getGraph() {
+        return graph;
+    }
+
+    public EpochState getEpochState() {
+        return epochState;
+    }
+
+    public IntentLog getIntentLog() {
+        return intentLog;
+    }
+
+    public OutcomeTable getOutcomes() {
+        return outcomes;
+    }
+
+    public Collection<PreparedTransaction> getPreparedTransactions() {
+        return prepared.getAll();
+    }
+
+    public long getAppliedIndex() {
+        return appliedIndex;
+    }
+
+    public void setAppliedIndex(long index) {
+        appliedIndex = index;
+    }
+
+    public long getLeaseTimestamp() {
+        return leaseTimestamp;
+    }
+
+    public long getLowWatermark() {
+        return lowWatermark;
+    }
+
+    public long getHighestAttemptTimestamp() {
+        return highestAttemptTimestamp;
+    }
+
+    /** Returns the highest timestamp in the state, apart from those of unresolved transactions and of expiries. */
+    public long getHighestTimestamp() {
+        return Math.max(
+                Math.max(leaseTimestamp, lowWatermark), Math.max(highestAttemptTimestamp, highestCommitTimestamp));
+    }
+
+    public long getHighestCommitTimestamp() {
+        return highestCommitTimestamp;
+    }
+
+    public FeatureVersion getFeatureVersion() {
+        return featureVersion;
+    }
+
+    public Schema getSchema() {
+        return schema;
+    }
+
+    @Override
+    public void close() {
+        graph.close();
+    }
+}

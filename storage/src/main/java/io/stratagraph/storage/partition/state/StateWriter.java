@@ -1,0 +1,111 @@
+package io.stratagraph.storage.partition.state;
+
+import io.stratagraph.runtime.Cancellable;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Writes a {@link PartitionState} back to the state store in the background, one atomic batch at a time. A batch is not
+ * durable until the store is flushed; until then the Raft log holds its entries.
+ */
+public final class StateWriter {
+    /** Changes wait this long, so that repeated writes of a key and short-lived prepare records cost nothing. */
+    private static final long WRITE_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
+
+    private static final long WRITE_THRESHOLD_BYTES = 2 << 20;
+
+    private final PartitionContext context;
+    private final PartitionState state;
+
+    /** Completed directly after the next batch, before any later batch is written. */
+    private List<CompletableFuture<Void>> nextWriteListeners = new ArrayList<>();
+
+    private CompletableFuture<Void> currentWrite = CompletableFuture.completedFuture(null);
+    private @Nullable Cancellable timer;
+    private boolean isWriting;
+    private boolean isDue;
+    private boolean isStopped;
+    private long writtenIndex;
+
+    public StateWriter(PartitionContext context, PartitionState state) {
+        this.context = context;
+        this.state = state;
+        this.writtenIndex = state.getAppliedIndex();
+    }
+
+    /** Returns the applied index of the state in the store. */
+    public long getWrittenIndex() {
+        return writtenIndex;
+    }
+
+    /** Returns whether a caller of {@link #writeNow} waits for a batch that has not been captured. */
+    public boolean isCapturePending() {
+        return !nextWriteListeners.isEmpty();
+    }
+
+    /** Schedules a write of the state, which has changed. */
+    public void markChanged() {
+        if (state.getGraph().getDirtyBytes() >= WRITE_THRESHOLD_BYTES) {
+            requestWrite();
+        } else if (timer == null) {
+            timer = context.loop().schedule(WRITE_DELAY_NANOS, this::requestWrite);
+        }
+    }
+
+    /** Writes the state as soon as the batch in flight allows. {@link #stop} cancels a write that has not begun. */
+    public CompletableFuture<Void> writeNow() {
+        CompletableFuture<Void> written = new CompletableFuture<>();
+        nextWriteListeners.add(written);
+        requestWrite();
+        return written;
+    }
+
+    /** Starts no more batches, and completes when none is in flight. */
+    public CompletableFuture<Void> stop() {
+        isStopped = true;
+        nextWriteListeners.forEach(listener -> listener.cancel(false));
+        return currentWrite;
+    }
+
+    private void requestWrite() {
+        isDue = true;
+        if (isWriting || isStopped) {
+            return;
+        }
+        if (timer != null) {
+            timer.cancel();
+            timer = null;
+        }
+        isDue = false;
+        isWriting = true;
+        List<CompletableFuture<Void>> listeners = nextWriteListeners;
+        nextWriteListeners = new ArrayList<>();
+        PartitionState.Changes changes = state.captureChanges();
+        CompletableFuture<Void> write = new CompletableFuture<>();
+        currentWrite = write;
+        context.loop()
+                .runInBackground(() -> {
+                    context.store().write(changes.toBatch());
+                    return changes;
+                })
+                .thenRun(() -> {
+                    state.markWritten(changes);
+                    writtenIndex = changes.appliedIndex();
+                    listeners.forEach(listener -> listener.complete(null));
+                    isWriting = false;
+                    write.complete(null);
+                    if (isDue) {
+                        requestWrite();
+                    } else if (!isStopped && state.getGraph().getDirtyBytes() > 0) {
+                        markChanged();
+                    }
+                })
+                .exceptionally(error -> {
+                    context.runtime().failNode("Cannot write the state of partition=" + state.getPartition(), error);
+                    return null;
+                });
+    }
+}
