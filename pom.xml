@@ -23,6 +23,8 @@
     <module>storage</module>
     <module>index</module>
     <module>front</module>
+    <module>server</module>
+    <module>client</module>
     <module>cli</module>
     <module>bench</module>
     <module>distribution</module>

@@ -7,58 +7,26 @@
     <version>0.1.0</version>
   </parent>
   <artifactId>stratagraph-cli</artifactId>
-  <description>Commands, the local cluster launcher and the loader.</description>
+  <description>Commands and the local cluster launcher.</description>
 
   <properties>
-    <boundary.runtime>io.stratagraph:stratagraph-runtime</boundary.runtime>
-    <boundary.protocol>io.stratagraph:stratagraph-protocol</boundary.protocol>
-    <boundary.raft>io.stratagraph:stratagraph-raft</boundary.raft>
-    <boundary.storage>io.stratagraph:stratagraph-storage</boundary.storage>
-    <boundary.index>io.stratagraph:stratagraph-index</boundary.index>
-    <boundary.front>io.stratagraph:stratagraph-front</boundary.front>
+    <boundary.any>io.stratagraph:*</boundary.any>
   </properties>
 
   <dependencies>
     <dependency>
       <groupId>io.stratagraph</groupId>
-      <artifactId>stratagraph-storage</artifactId>
+      <artifactId>stratagraph-client</artifactId>
       <version>${project.version}</version>
     </dependency>
     <dependency>
       <groupId>io.stratagraph</groupId>
-      <artifactId>stratagraph-index</artifactId>
-      <version>${project.version}</version>
-    </dependency>
-    <dependency>
-      <groupId>io.stratagraph</groupId>
-      <artifactId>stratagraph-front</artifactId>
+      <artifactId>stratagraph-server</artifactId>
       <version>${project.version}</version>
     </dependency>
     <dependency>
       <groupId>info.picocli</groupId>
       <artifactId>picocli</artifactId>
-    </dependency>
-    <dependency>
-      <groupId>org.slf4j</groupId>
-      <artifactId>slf4j-simple</artifactId>
-    </dependency>
-    <dependency>
-      <groupId>com.fasterxml.jackson.dataformat</groupId>
-      <artifactId>jackson-dataformat-yaml</artifactId>
-    </dependency>
-    <dependency>
-      <groupId>de.siegmar</groupId>
-      <artifactId>fastcsv</artifactId>
-      <version>4.4.1</version>
-    </dependency>
-    <dependency>
-      <groupId>commons-io</groupId>
-      <artifactId>commons-io</artifactId>
-    </dependency>
-    <dependency>
-      <groupId>org.apache.commons</groupId>
-      <artifactId>commons-compress</artifactId>
-      <version>1.28.0</version>
     </dependency>
   </dependencies>
 </project>

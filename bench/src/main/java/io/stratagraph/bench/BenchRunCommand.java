@@ -10,7 +10,7 @@ import io.stratagraph.bench.report.RunReport;
 import io.stratagraph.bench.run.Benchmark;
 import io.stratagraph.bench.run.RateSearch;
 import io.stratagraph.bench.run.RunSettings;
-import io.stratagraph.cli.OutputOptions;
+import io.stratagraph.cli.options.OutputOptions;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;

@@ -4,7 +4,7 @@ import io.stratagraph.bench.client.StockSender;
 import io.stratagraph.bench.contention.ContentionBenchmarks;
 import io.stratagraph.bench.contention.ContentionReport;
 import io.stratagraph.bench.contention.PacedStream;
-import io.stratagraph.cli.OutputOptions;
+import io.stratagraph.cli.options.OutputOptions;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;

@@ -1,8 +1,8 @@
 package io.stratagraph.bench;
 
 import io.stratagraph.bench.client.Servers;
-import io.stratagraph.cli.AdminClient;
-import io.stratagraph.cli.CredentialOptions;
+import io.stratagraph.cli.options.CredentialOptions;
+import io.stratagraph.client.AdminClient;
 import io.stratagraph.runtime.NodeAddress;
 import java.util.List;
 import picocli.CommandLine.Mixin;

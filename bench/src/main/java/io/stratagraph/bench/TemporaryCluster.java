@@ -1,8 +1,8 @@
 package io.stratagraph.bench;
 
-import io.stratagraph.cli.CommandException;
 import io.stratagraph.cli.cluster.ClusterLayout;
 import io.stratagraph.cli.cluster.LocalCluster;
+import io.stratagraph.model.CommandException;
 import io.stratagraph.runtime.NodeAddress;
 import java.io.IOException;
 import java.io.UncheckedIOException;

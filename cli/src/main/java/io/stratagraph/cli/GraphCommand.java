@@ -1,10 +1,11 @@
 package io.stratagraph.cli;
 
-import io.stratagraph.front.admin.GraphOperations;
+import io.stratagraph.cli.options.EndpointOptions;
+import io.stratagraph.cli.options.OutputOptions;
+import io.stratagraph.protocol.admin.AdminProtocol;
 import io.stratagraph.protocol.audit.AuditReport;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
 import picocli.CommandLine.Mixin;
@@ -19,7 +20,7 @@ final class GraphCommand {
             description =
                     "Compare both halves of every edge, and every unique value and edge id with its claim. Exits with 1 on a difference.")
     int verifyGraph(@Mixin EndpointOptions endpoint, @Mixin OutputOptions output) {
-        AuditReport report = runAudit(endpoint, GraphOperations.VERIFY);
+        AuditReport report = endpoint.createClient().callWithoutTimeout(AdminProtocol.VERIFY_GRAPH);
         output.printResult(report, formatReport(report, "Found %d differences; `graph repair` removes them."));
         return report.countDifferences() == 0 ? ExitCode.OK : ExitCode.SOFTWARE;
     }
@@ -29,13 +30,8 @@ final class GraphCommand {
             description =
                     "Remove the differences that `graph verify` finds. An edge without a vertex is removed, and the second holder of a unique value loses it.")
     void repairGraph(@Mixin EndpointOptions endpoint, @Mixin OutputOptions output) {
-        AuditReport report = runAudit(endpoint, GraphOperations.REPAIR);
+        AuditReport report = endpoint.createClient().callWithoutTimeout(AdminProtocol.REPAIR_GRAPH);
         output.printResult(report, formatReport(report, "Repaired %d differences; the front server's log names each."));
-    }
-
-    private static AuditReport runAudit(EndpointOptions endpoint, String operation) {
-        return Json.MAPPER.convertValue(
-                endpoint.createClient().callJsonWithoutTimeout(operation, Map.of()), AuditReport.class);
     }
 
     private static String formatReport(AuditReport report, String summaryFormat) {

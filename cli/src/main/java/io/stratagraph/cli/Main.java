@@ -3,12 +3,13 @@ package io.stratagraph.cli;
 import io.stratagraph.cli.backup.BackupCommand;
 import io.stratagraph.cli.cluster.ClusterCommand;
 import io.stratagraph.cli.index.IndexCommand;
-import io.stratagraph.cli.load.LoadCommand;
 import io.stratagraph.cli.node.NodeCommand;
 import io.stratagraph.cli.schema.SchemaCommand;
+import io.stratagraph.client.TerminalText;
+import io.stratagraph.model.CommandException;
 import io.stratagraph.model.StratagraphException;
 import io.stratagraph.runtime.Futures;
-import io.stratagraph.runtime.NodeAddress;
+import io.stratagraph.server.CommandSyntax;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.AccessDeniedException;
@@ -48,17 +49,7 @@ public final class Main {
         for (CommandProvider provider : ServiceLoader.load(CommandProvider.class)) {
             provider.createCommands().forEach(commandLine::addSubcommand);
         }
-        return configure(commandLine);
-    }
-
-    /** Applies the conventions that all commands share. */
-    public static CommandLine configure(CommandLine commandLine) {
-        return commandLine
-                .registerConverter(NodeAddress.class, NodeAddress::parse)
-                .setCaseInsensitiveEnumValuesAllowed(true)
-                .setExpandAtFiles(false)
-                // For --node-option=--tls-ca=FILE, whose value is also an option of the command.
-                .setAllowOptionsAsOptionParameters(true)
+        return CommandSyntax.configureParser(commandLine)
                 .setExecutionExceptionHandler((error, command, parseResult) -> reportFailure(error, command));
     }
 

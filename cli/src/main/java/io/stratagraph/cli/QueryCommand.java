@@ -1,6 +1,8 @@
 package io.stratagraph.cli;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import io.stratagraph.cli.options.EndpointOptions;
+import io.stratagraph.cli.options.OutputOptions;
 import java.util.Map;
 import java.util.stream.Collectors;
 import picocli.CommandLine.Command;

@@ -1,9 +1,11 @@
 package io.stratagraph.cli;
 
+import io.stratagraph.cli.options.OutputOptions;
 import io.stratagraph.front.server.access.PasswordHash;
 import io.stratagraph.front.server.access.Role;
 import io.stratagraph.front.server.access.UserFile;
 import io.stratagraph.front.server.access.UserFile.User;
+import io.stratagraph.model.CommandException;
 import java.io.BufferedReader;
 import java.io.Console;
 import java.io.IOException;

@@ -1,2 +1,2 @@
-/** Commands, the local cluster launcher and the loader. */
+/** The {@code stratagraph} command line. */
 package io.stratagraph.cli;

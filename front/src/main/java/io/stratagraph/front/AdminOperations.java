@@ -13,6 +13,7 @@ import io.stratagraph.front.server.access.Role;
 import io.stratagraph.front.transaction.TransactionManager;
 import io.stratagraph.model.ClusterId;
 import io.stratagraph.model.StratagraphException;
+import io.stratagraph.protocol.admin.AdminProtocol;
 import io.stratagraph.protocol.cluster.ClusterView;
 import io.stratagraph.runtime.NodeRuntime;
 import java.nio.charset.StandardCharsets;
@@ -35,7 +36,7 @@ final class AdminOperations {
         operations.addAll(BackupOperations.create(runtime, view));
         operations.addAll(RestoreOperations.create(transactions));
         operations.add(new AdminOperation(
-                AdminOperation.CLUSTER_ID_OPERATION,
+                AdminProtocol.CLUSTER_ID_OPERATION,
                 Role.READ,
                 _ -> CompletableFuture.completedFuture(
                         getClusterId(view).toString().getBytes(StandardCharsets.UTF_8))));

@@ -1,7 +1,8 @@
 package io.stratagraph.bench.report;
 
-import com.fasterxml.jackson.databind.JsonNode;
-import io.stratagraph.cli.AdminClient;
+import io.stratagraph.client.AdminClient;
+import io.stratagraph.protocol.admin.AdminProtocol;
+import io.stratagraph.protocol.admin.StatusReport;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
@@ -19,11 +20,11 @@ public final class ClusterMonitor implements ResourceMonitor {
     private static final Duration TIMEOUT = Duration.ofSeconds(3);
 
     private final HttpClient http = AdminClient.createHttpBuilder().build();
-    private final JsonNode nodes;
+    private final List<StatusReport.Node> nodes;
 
     /** Takes the list of nodes from the cluster's status, and opens the connections before a run needs them. */
     public ClusterMonitor(AdminClient client) {
-        this.nodes = client.callJson("status", Map.of()).path("nodes");
+        this.nodes = client.call(AdminProtocol.GET_STATUS).nodes();
         readCounters();
     }
 
@@ -31,13 +32,11 @@ public final class ClusterMonitor implements ResourceMonitor {
     public Map<String, ProcessCounters> readCounters() {
         Map<String, ProcessCounters> counters = new ConcurrentHashMap<>();
         List<CompletableFuture<?>> reads = new ArrayList<>();
-        for (JsonNode node : nodes) {
-            URI uri = URI.create("http://" + node.path("admin_address").asText() + "/metrics");
+        for (StatusReport.Node node : nodes) {
+            URI uri = URI.create("http://" + node.adminAddress() + "/metrics");
             reads.add(http.sendAsync(
                             HttpRequest.newBuilder(uri).timeout(TIMEOUT).build(), HttpResponse.BodyHandlers.ofString())
-                    .thenAccept(response -> counters.put(
-                            node.path("name").asText(),
-                            parseCounters(node.path("role").asText(), response.body())))
+                    .thenAccept(response -> counters.put(node.name(), parseCounters(node.role(), response.body())))
                     .exceptionally(_ -> null));
         }
         reads.forEach(CompletableFuture::join);
@@ -46,7 +45,7 @@ public final class ClusterMonitor implements ResourceMonitor {
 
     @Override
     public List<String> getProcessNames() {
-        return nodes.valueStream().map(node -> node.path("name").asText()).toList();
+        return nodes.stream().map(StatusReport.Node::name).toList();
     }
 
     private static ProcessCounters parseCounters(String tier, String page) {

@@ -12,7 +12,7 @@ import io.stratagraph.bench.report.RunResult;
 import io.stratagraph.bench.run.BenchmarkRecords.LoadState;
 import io.stratagraph.bench.traffic.Schedule;
 import io.stratagraph.bench.traffic.WriteLog;
-import io.stratagraph.cli.CommandException;
+import io.stratagraph.model.CommandException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;

@@ -6,7 +6,7 @@ import io.stratagraph.bench.report.Measurements;
 import io.stratagraph.bench.run.BenchmarkRecords.Kind;
 import io.stratagraph.bench.traffic.Schedule;
 import io.stratagraph.bench.traffic.WriteLog;
-import io.stratagraph.cli.CommandException;
+import io.stratagraph.model.CommandException;
 import io.stratagraph.model.codec.Codec;
 import io.stratagraph.model.codec.Codecs;
 import java.time.Duration;

@@ -1,8 +1,11 @@
 package io.stratagraph.cli.backup;
 
-import io.stratagraph.cli.CommandException;
-import io.stratagraph.cli.EndpointOptions;
-import io.stratagraph.cli.OutputOptions;
+import io.stratagraph.cli.options.EndpointOptions;
+import io.stratagraph.cli.options.OutputOptions;
+import io.stratagraph.client.backup.BackupDirectory;
+import io.stratagraph.client.backup.BackupManifest;
+import io.stratagraph.client.backup.SnapshotExporter;
+import io.stratagraph.model.CommandException;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.concurrent.Callable;

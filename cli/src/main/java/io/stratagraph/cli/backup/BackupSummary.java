@@ -1,6 +1,8 @@
 package io.stratagraph.cli.backup;
 
-import io.stratagraph.cli.OutputOptions;
+import io.stratagraph.cli.options.OutputOptions;
+import io.stratagraph.client.backup.BackupDirectory;
+import io.stratagraph.client.backup.BackupManifest;
 import java.util.Locale;
 
 /** The result of each backup command. */

@@ -1,6 +1,7 @@
 package io.stratagraph.cli.backup;
 
-import io.stratagraph.cli.OutputOptions;
+import io.stratagraph.cli.options.OutputOptions;
+import io.stratagraph.client.backup.BackupDirectory;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.concurrent.Callable;

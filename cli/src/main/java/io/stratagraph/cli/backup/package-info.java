@@ -1,2 +1,2 @@
-/** {@code backup create} and {@code backup restore}. This process reads and writes the files; no server does. */
+/** The backup commands. */
 package io.stratagraph.cli.backup;

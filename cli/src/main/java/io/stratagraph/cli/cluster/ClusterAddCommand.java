@@ -1,7 +1,8 @@
 package io.stratagraph.cli.cluster;
 
-import io.stratagraph.cli.OutputOptions;
+import io.stratagraph.cli.options.OutputOptions;
 import io.stratagraph.protocol.cluster.NodeRole;
+import io.stratagraph.server.local.LocalNode;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.concurrent.Callable;

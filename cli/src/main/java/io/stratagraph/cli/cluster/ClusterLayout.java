@@ -2,6 +2,8 @@ package io.stratagraph.cli.cluster;
 
 import io.stratagraph.protocol.cluster.ClusterShape;
 import io.stratagraph.protocol.cluster.NodeRole;
+import io.stratagraph.server.local.ClusterFile;
+import io.stratagraph.server.local.LocalNode;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;

@@ -1,6 +1,7 @@
 package io.stratagraph.cli.cluster;
 
-import io.stratagraph.cli.OutputOptions;
+import io.stratagraph.cli.options.OutputOptions;
+import io.stratagraph.client.RecoveryClient;
 import java.io.IOException;
 import java.util.List;
 import java.util.concurrent.Callable;

@@ -1,14 +1,17 @@
 package io.stratagraph.cli.cluster;
 
-import io.stratagraph.cli.CommandException;
-import io.stratagraph.cli.CredentialOptions;
-import io.stratagraph.cli.OutputOptions;
-import io.stratagraph.cli.node.ShapeOptions;
-import io.stratagraph.cli.schema.SchemaClient;
-import io.stratagraph.cli.schema.SchemaFile;
-import io.stratagraph.front.admin.schema.ApplyOptions;
+import io.stratagraph.cli.options.CredentialOptions;
+import io.stratagraph.cli.options.OutputOptions;
+import io.stratagraph.client.RecoveryClient;
+import io.stratagraph.client.schema.SchemaClient;
+import io.stratagraph.client.schema.SchemaFile;
+import io.stratagraph.model.CommandException;
 import io.stratagraph.model.schema.SchemaSpec;
+import io.stratagraph.protocol.admin.ApplyOptions;
 import io.stratagraph.runtime.NodeAddress;
+import io.stratagraph.server.ShapeOptions;
+import io.stratagraph.server.local.ClusterFile;
+import io.stratagraph.server.local.NodeSettings;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;

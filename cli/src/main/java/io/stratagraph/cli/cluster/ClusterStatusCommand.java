@@ -1,11 +1,11 @@
 package io.stratagraph.cli.cluster;
 
-import com.fasterxml.jackson.databind.JsonNode;
-import io.stratagraph.cli.OutputOptions;
+import io.stratagraph.cli.options.OutputOptions;
+import io.stratagraph.protocol.admin.AdminProtocol;
+import io.stratagraph.protocol.admin.StatusReport;
 import java.io.IOException;
-import java.util.Map;
+import java.util.List;
 import java.util.concurrent.Callable;
-import java.util.stream.Stream;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 
@@ -22,29 +22,30 @@ final class ClusterStatusCommand implements Callable<Integer> {
 
     @Override
     public Integer call() throws IOException {
-        JsonNode status = front.createClient().callJson("status", Map.of());
+        StatusReport status = front.createClient().call(AdminProtocol.GET_STATUS);
         output.printResult(status, formatStatus(status));
         return 0;
     }
 
-    private static String formatStatus(JsonNode status) {
+    private static String formatStatus(StatusReport status) {
         StringBuilder text = new StringBuilder(
                 String.format(ROW_FORMAT, "NODE", "ROLE", "ADDRESS", "STATE", "LEADERS", "REPLICAS", "INDEX LAG"));
-        for (JsonNode node : status.path("nodes")) {
+        for (StatusReport.Node node : status.nodes()) {
             text.append(String.format(
                     ROW_FORMAT,
-                    Stream.of("name", "role", "address", "state", "leader_count", "replica_count", "index_lag")
-                            .map(field -> node.path(field).asText("-"))
-                            .toArray()));
+                    node.name(),
+                    node.role(),
+                    node.address(),
+                    node.state(),
+                    node.leaderCount(),
+                    node.replicaCount(),
+                    node.indexLag()));
         }
         text.append("%n%d partitions, %d index shards, metadata leader %s%n"
-                .formatted(
-                        status.path("partitions").size(),
-                        status.path("shards").size(),
-                        status.path("metadata_leader").asText()));
-        JsonNode problems = status.path("attention");
+                .formatted(status.partitions().size(), status.shards().size(), status.metadataLeader()));
+        List<String> problems = status.attention();
         text.append(problems.isEmpty() ? "Nothing needs attention.\n" : "Needs attention:\n");
-        problems.forEach(problem -> text.append("- ").append(problem.asText()).append('\n'));
+        problems.forEach(problem -> text.append("- ").append(problem).append('\n'));
         return text.toString();
     }
 }

@@ -2,6 +2,7 @@ package io.stratagraph.cli.cluster;
 
 import io.stratagraph.protocol.cluster.ClusterShape;
 import io.stratagraph.protocol.cluster.NodeRole;
+import io.stratagraph.server.local.ClusterFile;
 import java.util.List;
 import picocli.CommandLine;
 import picocli.CommandLine.ParameterException;

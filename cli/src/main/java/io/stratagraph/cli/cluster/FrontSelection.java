@@ -1,7 +1,7 @@
 package io.stratagraph.cli.cluster;
 
-import io.stratagraph.cli.AdminClient;
-import io.stratagraph.cli.EndpointOptions;
+import io.stratagraph.cli.options.EndpointOptions;
+import io.stratagraph.client.AdminClient;
 import java.io.IOException;
 import java.nio.file.Path;
 import org.jspecify.annotations.Nullable;

@@ -1,10 +1,12 @@
 package io.stratagraph.cli.cluster;
 
-import io.stratagraph.cli.CommandException;
+import io.stratagraph.model.CommandException;
 import io.stratagraph.protocol.cluster.NodeRole;
 import io.stratagraph.runtime.NodeAddress;
+import io.stratagraph.server.local.ClusterFile;
+import io.stratagraph.server.local.LocalNode;
+import io.stratagraph.server.local.NodeSettings;
 import java.io.IOException;
-import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
@@ -30,10 +32,6 @@ public final class LocalCluster implements AutoCloseable {
 
     private interface NodeListUpdate {
         List<LocalNode> apply(ClusterFile cluster) throws IOException;
-    }
-
-    private interface FileUpdate {
-        ClusterFile apply(ClusterFile cluster) throws IOException;
     }
 
     private final Path directory;
@@ -123,7 +121,7 @@ public final class LocalCluster implements AutoCloseable {
 
     /** Stores the settings of every later launch. All nodes must be down, or some would run with the old ones. */
     void changeSettings(NodeSettings settings) throws IOException {
-        updateFile(cluster -> {
+        ClusterFile.update(directory, cluster -> {
             if (cluster.nodes().stream().anyMatch(node -> node.findProcess().isPresent())) {
                 throw new CommandException(
                         "--node-option and --memory-mib cannot change while nodes are running; first run: cluster stop --directory "
@@ -178,14 +176,7 @@ public final class LocalCluster implements AutoCloseable {
     public void retireNode(String name) throws IOException, InterruptedException {
         terminateNodes(
                 getNodes().stream().filter(node -> node.name().equals(name)).toList(), false);
-        forgetNode(name);
-    }
-
-    /** Removes a decommissioned node from the list, so that it is not started again. */
-    public void forgetNode(String name) throws IOException {
-        updateNodes(cluster -> cluster.nodes().stream()
-                .filter(node -> !node.name().equals(name))
-                .toList());
+        ClusterFile.removeNode(directory, name);
     }
 
     /** Sends SIGKILL to the node and returns when its process has ended. */
@@ -238,20 +229,8 @@ public final class LocalCluster implements AutoCloseable {
     }
 
     private List<LocalNode> updateNodes(NodeListUpdate update) throws IOException {
-        return updateFile(cluster -> cluster.withNodes(update.apply(cluster))).nodes();
-    }
-
-    /** Rewrites {@code cluster.json} under a lock that excludes other threads and processes. */
-    private ClusterFile updateFile(FileUpdate update) throws IOException {
-        synchronized (LocalCluster.class) {
-            try (FileChannel lockFile = FileChannel.open(
-                    directory.resolve("cluster.lock"), StandardOpenOption.CREATE, StandardOpenOption.WRITE)) {
-                lockFile.lock();
-                ClusterFile updated = update.apply(ClusterFile.read(directory));
-                updated.write(directory);
-                return updated;
-            }
-        }
+        return ClusterFile.update(directory, cluster -> cluster.withNodes(update.apply(cluster)))
+                .nodes();
     }
 
     private static void terminateNodes(List<LocalNode> nodes, boolean force) throws InterruptedException {

@@ -3,6 +3,8 @@ package io.stratagraph.cli.cluster;
 import com.sun.management.OperatingSystemMXBean;
 import io.stratagraph.protocol.cluster.ClusterShape;
 import io.stratagraph.protocol.cluster.NodeRole;
+import io.stratagraph.server.local.ClusterFile;
+import io.stratagraph.server.local.LocalNode;
 import java.io.IOException;
 import java.io.InputStream;
 import java.lang.management.ManagementFactory;
@@ -20,7 +22,7 @@ final class NodeProcessBuilder {
     static final String SECRET_FILE = "secret";
 
     private static final String NATIVE_DIRECTORY = "native";
-    private static final String MAIN_CLASS = "io.stratagraph.cli.node.NodeRunCommand";
+    private static final String MAIN_CLASS = "io.stratagraph.server.NodeRunCommand";
     private static final String JAVA_OPTIONS_VARIABLE = "STRATAGRAPH_NODE_JAVA_OPTIONS";
 
     /** The rest of the host's memory is left to the page cache and to clients. */

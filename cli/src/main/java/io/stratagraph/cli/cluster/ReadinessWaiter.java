@@ -1,7 +1,9 @@
 package io.stratagraph.cli.cluster;
 
-import io.stratagraph.cli.AdminClient;
-import io.stratagraph.cli.CommandException;
+import io.stratagraph.client.AdminClient;
+import io.stratagraph.model.CommandException;
+import io.stratagraph.server.local.ClusterFile;
+import io.stratagraph.server.local.LocalNode;
 import java.io.IOException;
 import java.net.URI;
 import java.net.http.HttpClient;

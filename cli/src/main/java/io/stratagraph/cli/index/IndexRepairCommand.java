@@ -1,11 +1,9 @@
 package io.stratagraph.cli.index;
 
-import io.stratagraph.cli.EndpointOptions;
-import io.stratagraph.cli.Json;
-import io.stratagraph.cli.OutputOptions;
-import io.stratagraph.front.admin.index.IndexOperations;
-import io.stratagraph.front.admin.index.RepairReport;
-import java.util.Map;
+import io.stratagraph.cli.options.EndpointOptions;
+import io.stratagraph.cli.options.OutputOptions;
+import io.stratagraph.protocol.admin.AdminProtocol;
+import io.stratagraph.protocol.admin.RepairReport;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
@@ -24,8 +22,7 @@ final class IndexRepairCommand implements Callable<Integer> {
 
     @Override
     public Integer call() {
-        RepairReport report = Json.MAPPER.convertValue(
-                endpoint.createClient().callJsonWithoutTimeout(IndexOperations.REPAIR, Map.of()), RepairReport.class);
+        RepairReport report = endpoint.createClient().callWithoutTimeout(AdminProtocol.REPAIR_INDEX);
         output.printResult(report, ReportFormatter.format(report));
         return report.verification().clean() ? ExitCode.OK : ExitCode.SOFTWARE;
     }

@@ -1,11 +1,9 @@
 package io.stratagraph.cli.index;
 
-import io.stratagraph.cli.EndpointOptions;
-import io.stratagraph.cli.Json;
-import io.stratagraph.cli.OutputOptions;
-import io.stratagraph.front.admin.index.IndexOperations;
-import io.stratagraph.front.admin.index.VerificationReport;
-import java.util.Map;
+import io.stratagraph.cli.options.EndpointOptions;
+import io.stratagraph.cli.options.OutputOptions;
+import io.stratagraph.protocol.admin.AdminProtocol;
+import io.stratagraph.protocol.admin.VerificationReport;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
@@ -25,9 +23,7 @@ final class IndexVerifyCommand implements Callable<Integer> {
 
     @Override
     public Integer call() {
-        VerificationReport report = Json.MAPPER.convertValue(
-                endpoint.createClient().callJsonWithoutTimeout(IndexOperations.VERIFY, Map.of()),
-                VerificationReport.class);
+        VerificationReport report = endpoint.createClient().callWithoutTimeout(AdminProtocol.VERIFY_INDEX);
         output.printResult(report, ReportFormatter.format(report));
         return report.clean() ? ExitCode.OK : ExitCode.SOFTWARE;
     }

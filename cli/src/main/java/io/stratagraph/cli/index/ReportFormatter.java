@@ -1,9 +1,9 @@
 package io.stratagraph.cli.index;
 
-import io.stratagraph.front.admin.index.RepairReport;
-import io.stratagraph.front.admin.index.VerificationReport;
-import io.stratagraph.front.admin.index.VerificationReport.Difference;
-import io.stratagraph.front.admin.index.VerificationReport.Replica;
+import io.stratagraph.protocol.admin.RepairReport;
+import io.stratagraph.protocol.admin.VerificationReport;
+import io.stratagraph.protocol.admin.VerificationReport.Difference;
+import io.stratagraph.protocol.admin.VerificationReport.Replica;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;

@@ -1,5 +1,6 @@
 package io.stratagraph.cli.node;
 
+import io.stratagraph.server.NodeRunCommand;
 import picocli.CommandLine.Command;
 
 /** Groups the commands that act on one node. */

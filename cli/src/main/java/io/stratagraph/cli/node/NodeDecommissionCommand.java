@@ -1,17 +1,16 @@
 package io.stratagraph.cli.node;
 
-import com.fasterxml.jackson.databind.JsonNode;
-import io.stratagraph.cli.AdminClient;
-import io.stratagraph.cli.CommandException;
-import io.stratagraph.cli.EndpointOptions;
-import io.stratagraph.cli.Json;
-import io.stratagraph.cli.OutputOptions;
 import io.stratagraph.cli.cluster.LocalCluster;
-import io.stratagraph.cli.cluster.RecoveryClient;
+import io.stratagraph.cli.options.EndpointOptions;
+import io.stratagraph.cli.options.OutputOptions;
+import io.stratagraph.client.AdminClient;
+import io.stratagraph.client.RecoveryClient;
+import io.stratagraph.model.CommandException;
 import io.stratagraph.model.StratagraphException;
+import io.stratagraph.protocol.admin.AdminProtocol;
 import io.stratagraph.protocol.cluster.Decommission.State;
+import io.stratagraph.protocol.cluster.MetadataProtocol.DecommissionProgress;
 import java.io.IOException;
-import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -77,7 +76,7 @@ final class NodeDecommissionCommand implements Callable<Integer> {
         RecoveryClient recovery = new RecoveryClient(client, names, output::printProgress);
         boolean isLost = false;
         for (String name : names) {
-            if (getState(pollProgress(client, recovery, name, acceptsDataLoss)) == State.LOST) {
+            if (pollProgress(client, recovery, name, acceptsDataLoss).state() == State.LOST) {
                 isLost = true;
                 output.printProgress(
                         "%s is down and is declared lost. Acknowledged writes are lost only where a majority of a partition's replicas were lost or have old disks."
@@ -99,30 +98,30 @@ final class NodeDecommissionCommand implements Callable<Integer> {
     private void waitUntilRemoved(AdminClient client, RecoveryClient recovery, String name)
             throws IOException, InterruptedException {
         while (true) {
-            JsonNode progress = pollProgress(client, recovery, name, false);
-            if (getState(progress) == State.REMOVED) {
+            DecommissionProgress progress = pollProgress(client, recovery, name, false);
+            if (progress.state() == State.REMOVED) {
                 return;
             }
-            if (progress.hasNonNull("blocking_reason")) {
+            if (progress.blockingReason() != null) {
                 throw new CommandException(
                         "The replicas of node=%s cannot be rebuilt yet. %s The rebuild then starts by itself."
-                                .formatted(
-                                        name, progress.path("blocking_reason").asText()));
+                                .formatted(name, progress.blockingReason()));
             }
-            printChangedProgress("%d replicas of %s remain to be replaced"
-                    .formatted(progress.path("remaining_replica_count").asInt(), name));
+            printChangedProgress(
+                    "%d replicas of %s remain to be replaced".formatted(progress.remainingReplicaCount(), name));
             Thread.sleep(POLL_INTERVAL);
         }
     }
 
     /** Each attempt resumes the node's partitions first, since the cluster declares it lost only while they serve. */
-    private JsonNode pollProgress(AdminClient client, RecoveryClient recovery, String name, boolean mayLoseData)
+    private DecommissionProgress pollProgress(
+            AdminClient client, RecoveryClient recovery, String name, boolean mayLoseData)
             throws IOException, InterruptedException {
         recoveredPartitions.addAll(recovery.resumePartitions(mayLoseData));
         long startNanos = System.nanoTime();
         while (true) {
             try {
-                return Json.MAPPER.readTree(client.call("decommission", name.getBytes(StandardCharsets.UTF_8)));
+                return client.call(AdminProtocol.DECOMMISSION_NODE, name);
             } catch (StratagraphException e) {
                 if (!e.getCode().isTransient() || System.nanoTime() - startNanos > UNAVAILABLE_TIMEOUT.toNanos()) {
                     throw e;
@@ -132,10 +131,6 @@ final class NodeDecommissionCommand implements Callable<Integer> {
             Thread.sleep(POLL_INTERVAL);
             recoveredPartitions.addAll(recovery.resumePartitions(mayLoseData));
         }
-    }
-
-    private static State getState(JsonNode progress) {
-        return State.valueOf(progress.path("state").asText());
     }
 
     private void printChangedProgress(String line) {

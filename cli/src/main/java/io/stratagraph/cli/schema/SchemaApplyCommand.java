@@ -1,10 +1,12 @@
 package io.stratagraph.cli.schema;
 
-import io.stratagraph.cli.EndpointOptions;
-import io.stratagraph.cli.OutputOptions;
-import io.stratagraph.front.admin.schema.ApplyOptions;
-import io.stratagraph.front.admin.schema.SchemaChange;
+import io.stratagraph.cli.options.EndpointOptions;
+import io.stratagraph.cli.options.OutputOptions;
+import io.stratagraph.client.schema.SchemaClient;
+import io.stratagraph.client.schema.SchemaFile;
 import io.stratagraph.model.schema.SchemaSpec;
+import io.stratagraph.protocol.admin.ApplyOptions;
+import io.stratagraph.protocol.admin.SchemaChange;
 import java.nio.file.Path;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;

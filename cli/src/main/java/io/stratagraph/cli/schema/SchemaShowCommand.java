@@ -1,8 +1,10 @@
 package io.stratagraph.cli.schema;
 
-import io.stratagraph.cli.EndpointOptions;
-import io.stratagraph.cli.OutputOptions;
-import io.stratagraph.front.admin.schema.SchemaReport;
+import io.stratagraph.cli.options.EndpointOptions;
+import io.stratagraph.cli.options.OutputOptions;
+import io.stratagraph.client.schema.SchemaClient;
+import io.stratagraph.client.schema.SchemaFile;
+import io.stratagraph.protocol.admin.SchemaReport;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 

@@ -1,2 +1,2 @@
-/** The schema file and the {@code schema} commands. */
+/** The schema commands. */
 package io.stratagraph.cli.schema;

@@ -3,11 +3,11 @@ package io.stratagraph.front.admin;
 import io.stratagraph.front.server.AdminOperation;
 import io.stratagraph.front.server.access.Role;
 import io.stratagraph.model.StratagraphException;
+import io.stratagraph.protocol.admin.AdminProtocol;
+import io.stratagraph.protocol.admin.StatusReport;
 import io.stratagraph.protocol.cluster.ClusterView;
-import io.stratagraph.protocol.cluster.MajorityRecovery;
 import io.stratagraph.protocol.cluster.MetadataProtocol;
 import io.stratagraph.protocol.cluster.Outage;
-import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
@@ -21,7 +21,7 @@ public final class ClusterOperations {
             ClusterView view, Supplier<CompletableFuture<List<String>>> indexNotices) {
         return List.of(
                 JsonOperation.of(
-                        "status",
+                        AdminProtocol.GET_STATUS,
                         Role.READ,
                         () -> getStatus(view)
                                 .thenCompose(report -> indexNotices.get().thenApply(notices -> {
@@ -29,18 +29,14 @@ public final class ClusterOperations {
                                     return report;
                                 }))),
                 JsonOperation.of(
-                        "outages",
+                        AdminProtocol.FIND_OUTAGES,
                         Role.READ,
                         () -> view.createMajorityRecovery().findOutages()),
                 JsonOperation.of(
-                        "recover",
+                        AdminProtocol.RECOVER_PARTITIONS,
                         Role.ADMIN,
-                        MajorityRecovery.Request.class,
                         request -> view.createMajorityRecovery().poll(request)),
-                JsonOperation.ofRawRequest(
-                        "decommission",
-                        Role.ADMIN,
-                        name -> view.decommissionNode(new String(name, StandardCharsets.UTF_8))));
+                JsonOperation.ofText(AdminProtocol.DECOMMISSION_NODE, Role.ADMIN, view::decommissionNode));
     }
 
     @SuppressWarnings("NullAway") // null is the only value of Void.
@@ -55,7 +51,7 @@ public final class ClusterOperations {
                         lines.isEmpty() ? error : StratagraphException.retryable(String.join("\n", lines)))))
                 .thenCombine(
                         advice,
-                        (status, lines) -> StatusReport.create(
+                        (status, lines) -> StatusReports.create(
                                 status, view.getConfig().metadataVoters().keySet(), lines));
     }
 }

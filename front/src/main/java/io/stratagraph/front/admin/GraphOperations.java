@@ -2,6 +2,7 @@ package io.stratagraph.front.admin;
 
 import io.stratagraph.front.server.AdminOperation;
 import io.stratagraph.front.server.access.Role;
+import io.stratagraph.protocol.admin.AdminProtocol;
 import io.stratagraph.protocol.audit.AuditReport;
 import io.stratagraph.protocol.audit.GraphAudit;
 import io.stratagraph.protocol.cluster.ClusterView;
@@ -10,14 +11,12 @@ import java.util.List;
 
 /** The operator commands that audit claims and edge halves. Each returns an {@link AuditReport}. */
 public final class GraphOperations {
-    public static final String VERIFY = "graph/verify";
-    public static final String REPAIR = "graph/repair";
 
     private GraphOperations() {}
 
     public static List<AdminOperation> create(NodeRuntime runtime, ClusterView view) {
         return List.of(
-                JsonOperation.of(VERIFY, Role.ADMIN, () -> GraphAudit.verifyGraph(runtime, view)),
-                JsonOperation.of(REPAIR, Role.ADMIN, () -> GraphAudit.repairGraph(runtime, view)));
+                JsonOperation.of(AdminProtocol.VERIFY_GRAPH, Role.ADMIN, () -> GraphAudit.verifyGraph(runtime, view)),
+                JsonOperation.of(AdminProtocol.REPAIR_GRAPH, Role.ADMIN, () -> GraphAudit.repairGraph(runtime, view)));
     }
 }

@@ -1,50 +1,53 @@
 package io.stratagraph.front.admin;
 
-import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.databind.DeserializationFeature;
-import com.fasterxml.jackson.databind.ObjectMapper;
-import com.fasterxml.jackson.databind.PropertyNamingStrategies;
 import io.stratagraph.front.server.AdminOperation;
 import io.stratagraph.front.server.access.Role;
 import io.stratagraph.model.StratagraphException;
+import io.stratagraph.protocol.admin.AdminMethod;
+import io.stratagraph.protocol.admin.Json;
 import java.io.IOException;
-import java.io.UncheckedIOException;
+import java.nio.charset.StandardCharsets;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.Supplier;
 
 /** Creates operator commands whose request and response are records in JSON with snake-case names. */
 public final class JsonOperation {
-    /** Created on first use, since most front servers never need it. */
-    private static final class Json {
-        static final ObjectMapper MAPPER = new ObjectMapper()
-                .setPropertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE)
-                .enable(DeserializationFeature.FAIL_ON_NULL_CREATOR_PROPERTIES);
-    }
-
     private JsonOperation() {}
 
     /** Creates a command that ignores the request body. */
-    public static AdminOperation of(String name, Role requiredRole, Supplier<CompletableFuture<?>> handler) {
-        return ofRawRequest(name, requiredRole, _ -> handler.get());
+    public static <R> AdminOperation of(
+            AdminMethod<Void, R> method, Role requiredRole, Supplier<CompletableFuture<R>> handler) {
+        return createOperation(method, requiredRole, _ -> handler.get());
     }
 
-    /** Creates a command whose request must have every component of {@code requestType}. */
-    public static <Q> AdminOperation of(
-            String name, Role requiredRole, Class<Q> requestType, Function<Q, CompletableFuture<?>> handler) {
-        return ofRawRequest(name, requiredRole, request -> handler.apply(parseRequest(name, request, requestType)));
+    /** Creates a command whose request must have every component of its record. */
+    public static <Q extends Record, R> AdminOperation of(
+            AdminMethod<Q, R> method, Role requiredRole, Function<Q, CompletableFuture<R>> handler) {
+        return createOperation(
+                method, requiredRole, body -> handler.apply(parseRequest(method.name(), body, method.requestType())));
     }
 
     /** Creates a command of which only the response is JSON. */
-    static AdminOperation ofRawRequest(String name, Role requiredRole, Function<byte[], CompletableFuture<?>> handler) {
+    static <R> AdminOperation ofText(
+            AdminMethod<String, R> method, Role requiredRole, Function<String, CompletableFuture<R>> handler) {
+        return createOperation(method, requiredRole, body -> handler.apply(new String(body, StandardCharsets.UTF_8)));
+    }
+
+    private static <R> AdminOperation createOperation(
+            AdminMethod<?, R> method, Role requiredRole, Function<byte[], CompletableFuture<R>> handler) {
         return new AdminOperation(
-                name, requiredRole, request -> handler.apply(request).thenApply(JsonOperation::toJson));
+                method.name(), requiredRole, body -> handler.apply(body).thenApply(Json::toBytes));
     }
 
     private static <Q> Q parseRequest(String name, byte[] request, Class<Q> requestType) {
         Q value;
         try {
-            value = Json.MAPPER.readValue(request, requestType);
+            value = Json.MAPPER
+                    .readerFor(requestType)
+                    .with(DeserializationFeature.FAIL_ON_NULL_CREATOR_PROPERTIES)
+                    .readValue(request);
         } catch (IOException e) {
             throw e.getCause() instanceof StratagraphException refusal
                     ? refusal
@@ -55,13 +58,5 @@ public final class JsonOperation {
             throw StratagraphException.invalidRequest("The request for operation=%s is null".formatted(name));
         }
         return value;
-    }
-
-    private static byte[] toJson(Object response) {
-        try {
-            return Json.MAPPER.writeValueAsBytes(response);
-        } catch (JsonProcessingException e) {
-            throw new UncheckedIOException(e);
-        }
     }
 }

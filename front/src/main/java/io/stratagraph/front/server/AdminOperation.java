@@ -18,18 +18,6 @@ import java.util.function.Function;
  * @param handler called on the lane's loop, which it must not block; may throw or fail the future
  */
 public record AdminOperation(String name, Role requiredRole, Function<byte[], CompletableFuture<byte[]>> handler) {
-    /** Covers the bodies of all operations. A backup stores responses as they are, so they must have its format. */
-    public static final String PROTOCOL_VERSION = "2";
-
-    /** Optional, so that curl can call an operation. */
-    public static final String VERSION_HEADER = "Stratagraph-Admin-Version";
-
-    /** Optional. A server of another cluster refuses the request with status 421. */
-    public static final String CLUSTER_ID_HEADER = "Stratagraph-Cluster-Id";
-
-    /** The operation that returns the text form of the server's cluster id. */
-    public static final String CLUSTER_ID_OPERATION = "cluster/id";
-
     /** The largest request body. */
     static final int MAX_REQUEST_BYTES = 64 << 20;
 

@@ -21,6 +21,7 @@ import io.stratagraph.front.server.wire.MalformedRequestException;
 import io.stratagraph.front.server.wire.WireFormat;
 import io.stratagraph.front.server.wire.WireRequest;
 import io.stratagraph.model.StratagraphException;
+import io.stratagraph.protocol.admin.AdminProtocol;
 import java.util.ArrayDeque;
 import java.util.Locale;
 import java.util.Map;
@@ -145,13 +146,13 @@ final class HttpHandler extends ChannelInboundHandlerAdapter {
 
         private void runAdminOperation(Role role, String name) {
             AdminOperation operation = connection.getLane().adminOperations().get(name);
-            String version = request.headers().get(AdminOperation.VERSION_HEADER, AdminOperation.PROTOCOL_VERSION);
-            String clusterId = request.headers().get(AdminOperation.CLUSTER_ID_HEADER);
-            if (!version.equals(AdminOperation.PROTOCOL_VERSION)) {
+            String version = request.headers().get(AdminProtocol.VERSION_HEADER, AdminProtocol.VERSION);
+            String clusterId = request.headers().get(AdminProtocol.CLUSTER_ID_HEADER);
+            if (!version.equals(AdminProtocol.VERSION)) {
                 sendFailure(ClientError.invalidHttpRequest(
                         HttpResponseStatus.NOT_FOUND,
                         "the command has protocolVersion=%s, and the server %s; use the command of the server's release"
-                                .formatted(version, AdminOperation.PROTOCOL_VERSION)));
+                                .formatted(version, AdminProtocol.VERSION)));
             } else if (operation == null) {
                 sendFailure(ClientError.invalidHttpRequest(HttpResponseStatus.NOT_FOUND, "unknown operation " + name));
             } else if (!role.includes(operation.requiredRole())) {

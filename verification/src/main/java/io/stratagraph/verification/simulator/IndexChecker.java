@@ -1,12 +1,12 @@
 package io.stratagraph.verification.simulator;
 
 import io.stratagraph.front.admin.index.IndexVerifier;
-import io.stratagraph.front.admin.index.VerificationReport;
 import io.stratagraph.model.ElementId;
 import io.stratagraph.model.StratagraphException;
 import io.stratagraph.model.graph.PropertyValue;
 import io.stratagraph.model.graph.VertexRecord;
 import io.stratagraph.model.schema.IndexDefinition;
+import io.stratagraph.protocol.admin.VerificationReport;
 import io.stratagraph.protocol.cluster.ClusterMap;
 import io.stratagraph.protocol.cluster.ShardPlacement;
 import io.stratagraph.protocol.index.IndexMethods;

@@ -1,7 +1,7 @@
 package io.stratagraph.verification.cluster;
 
 import com.sun.net.httpserver.HttpServer;
-import io.stratagraph.cli.AdminClient;
+import io.stratagraph.client.AdminClient;
 import io.stratagraph.runtime.NodeAddress;
 import java.io.IOException;
 import java.net.InetAddress;

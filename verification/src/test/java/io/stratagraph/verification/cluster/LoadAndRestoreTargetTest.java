@@ -4,10 +4,10 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.stratagraph.cli.AdminClient;
-import io.stratagraph.cli.CommandException;
 import io.stratagraph.cli.cluster.ClusterLayout;
-import io.stratagraph.front.server.AdminOperation;
+import io.stratagraph.client.AdminClient;
+import io.stratagraph.model.CommandException;
+import io.stratagraph.protocol.admin.AdminProtocol;
 import io.stratagraph.protocol.backup.BackupMethods;
 import io.stratagraph.protocol.backup.RestoreBatch;
 import io.stratagraph.protocol.load.LoadBatch;
@@ -174,6 +174,6 @@ class LoadAndRestoreTargetTest {
 
     private static String getClusterId(TestCluster cluster) {
         return new String(
-                new AdminClient(cluster.getEndpoint(0)).call(AdminOperation.CLUSTER_ID_OPERATION, new byte[0]), UTF_8);
+                new AdminClient(cluster.getEndpoint(0)).call(AdminProtocol.CLUSTER_ID_OPERATION, new byte[0]), UTF_8);
     }
 }

@@ -3,11 +3,11 @@ package io.stratagraph.verification.cluster;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import io.stratagraph.cli.AdminClient;
 import io.stratagraph.cli.cluster.LocalCluster;
-import io.stratagraph.cli.cluster.LocalNode;
+import io.stratagraph.client.AdminClient;
 import io.stratagraph.model.StratagraphException;
 import io.stratagraph.protocol.cluster.NodeRole;
+import io.stratagraph.server.local.LocalNode;
 import io.stratagraph.verification.cluster.TestCluster.CommandResult;
 import java.nio.file.Path;
 import java.util.ArrayList;

@@ -3,8 +3,8 @@ package io.stratagraph.verification.cluster;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
-import io.stratagraph.cli.AdminClient;
-import io.stratagraph.cli.cluster.LocalNode;
+import io.stratagraph.client.AdminClient;
+import io.stratagraph.server.local.LocalNode;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;

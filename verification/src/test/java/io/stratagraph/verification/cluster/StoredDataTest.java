@@ -3,7 +3,7 @@ package io.stratagraph.verification.cluster;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.stratagraph.cli.cluster.ClusterLayout;
-import io.stratagraph.cli.schema.SchemaFile;
+import io.stratagraph.client.schema.SchemaFile;
 import io.stratagraph.model.schema.SchemaSpec;
 import io.stratagraph.verification.differential.CanonicalForm;
 import java.io.IOException;

@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.stratagraph.cli.cluster.ClusterLayout;
-import io.stratagraph.cli.schema.SchemaFile;
+import io.stratagraph.client.schema.SchemaFile;
 import java.nio.file.Path;
 import java.util.List;
 import org.apache.tinkerpop.gremlin.driver.Client;

@@ -2,8 +2,8 @@ package io.stratagraph.verification.cluster;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.stratagraph.cli.AdminClient;
 import io.stratagraph.cli.cluster.ClusterLayout;
+import io.stratagraph.client.AdminClient;
 import io.stratagraph.protocol.cluster.ClusterShape;
 import java.io.IOException;
 import java.io.InputStream;

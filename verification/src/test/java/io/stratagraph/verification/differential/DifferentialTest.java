@@ -2,7 +2,7 @@ package io.stratagraph.verification.differential;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.stratagraph.cli.AdminClient;
+import io.stratagraph.client.AdminClient;
 import io.stratagraph.verification.cluster.TestCluster;
 import java.nio.file.Path;
 import java.util.ArrayList;

@@ -3,7 +3,7 @@ package io.stratagraph.verification.gremlin;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
-import io.stratagraph.cli.cluster.LocalNode;
+import io.stratagraph.server.local.LocalNode;
 import io.stratagraph.verification.cluster.TestCluster;
 import java.io.BufferedReader;
 import java.io.File;

@@ -3,13 +3,13 @@ package io.stratagraph.verification.index;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.stratagraph.front.admin.index.RepairReport;
-import io.stratagraph.front.admin.index.VerificationReport;
-import io.stratagraph.front.admin.index.VerificationReport.Replica;
-import io.stratagraph.front.admin.index.VerificationReport.State;
 import io.stratagraph.model.ElementId;
 import io.stratagraph.model.graph.IntentRecord;
 import io.stratagraph.model.schema.IndexType;
+import io.stratagraph.protocol.admin.RepairReport;
+import io.stratagraph.protocol.admin.VerificationReport;
+import io.stratagraph.protocol.admin.VerificationReport.Replica;
+import io.stratagraph.protocol.admin.VerificationReport.State;
 import io.stratagraph.protocol.index.IndexMethods;
 import io.stratagraph.protocol.index.IntentBatch;
 import io.stratagraph.protocol.index.KeyRanges;

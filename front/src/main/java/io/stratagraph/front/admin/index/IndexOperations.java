@@ -3,22 +3,19 @@ package io.stratagraph.front.admin.index;
 import io.stratagraph.front.admin.JsonOperation;
 import io.stratagraph.front.server.AdminOperation;
 import io.stratagraph.front.server.access.Role;
+import io.stratagraph.protocol.admin.AdminProtocol;
 import io.stratagraph.protocol.cluster.ClusterView;
 import io.stratagraph.runtime.NodeRuntime;
 import java.util.List;
 
 /** The operator commands for the index tier. */
 public final class IndexOperations {
-    /** Returns a {@link VerificationReport}. */
-    public static final String VERIFY = "index/verify";
-    /** Returns a {@link RepairReport}. */
-    public static final String REPAIR = "index/repair";
 
     private IndexOperations() {}
 
     public static List<AdminOperation> create(NodeRuntime runtime, ClusterView view) {
         return List.of(
-                JsonOperation.of(VERIFY, Role.ADMIN, new IndexVerifier(runtime, view)::verify),
-                JsonOperation.of(REPAIR, Role.ADMIN, new IndexRepairer(runtime, view)::repair));
+                JsonOperation.of(AdminProtocol.VERIFY_INDEX, Role.ADMIN, new IndexVerifier(runtime, view)::verify),
+                JsonOperation.of(AdminProtocol.REPAIR_INDEX, Role.ADMIN, new IndexRepairer(runtime, view)::repair));
     }
 }

@@ -1,7 +1,9 @@
 package io.stratagraph.front.admin.index;
 
-import io.stratagraph.front.admin.index.VerificationReport.Replica;
-import io.stratagraph.front.admin.index.VerificationReport.State;
+import io.stratagraph.protocol.admin.RepairReport;
+import io.stratagraph.protocol.admin.VerificationReport;
+import io.stratagraph.protocol.admin.VerificationReport.Replica;
+import io.stratagraph.protocol.admin.VerificationReport.State;
 import io.stratagraph.protocol.cluster.ClusterView;
 import io.stratagraph.protocol.cluster.PartitionRouter;
 import io.stratagraph.protocol.cluster.ShardPlacement;

@@ -1,6 +1,7 @@
 package io.stratagraph.front.admin.index;
 
 import io.stratagraph.model.StratagraphException;
+import io.stratagraph.protocol.admin.VerificationReport;
 import io.stratagraph.protocol.cluster.ClusterView;
 import io.stratagraph.protocol.cluster.ShardPlacement;
 import io.stratagraph.runtime.Futures;

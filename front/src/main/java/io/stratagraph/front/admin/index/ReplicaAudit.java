@@ -1,7 +1,8 @@
 package io.stratagraph.front.admin.index;
 
-import io.stratagraph.front.admin.index.VerificationReport.Difference;
-import io.stratagraph.front.admin.index.VerificationReport.State;
+import io.stratagraph.protocol.admin.VerificationReport;
+import io.stratagraph.protocol.admin.VerificationReport.Difference;
+import io.stratagraph.protocol.admin.VerificationReport.State;
 import io.stratagraph.protocol.index.AuditMethods;
 import io.stratagraph.protocol.index.AuditMethods.AuditKey;
 import io.stratagraph.protocol.index.PostingDigest;

@@ -1,9 +1,10 @@
 package io.stratagraph.front.admin.index;
 
-import io.stratagraph.front.admin.index.VerificationReport.Difference;
 import io.stratagraph.model.StratagraphException;
 import io.stratagraph.model.schema.IndexDefinition;
 import io.stratagraph.model.schema.Schema;
+import io.stratagraph.protocol.admin.VerificationReport;
+import io.stratagraph.protocol.admin.VerificationReport.Difference;
 import io.stratagraph.protocol.cluster.ClusterView;
 import io.stratagraph.protocol.cluster.ShardPlacement;
 import io.stratagraph.protocol.index.AuditMethods.AuditKey;

@@ -4,6 +4,7 @@ import io.stratagraph.model.StratagraphException;
 import io.stratagraph.model.schema.IndexDefinition;
 import io.stratagraph.model.schema.Schema;
 import io.stratagraph.model.schema.SchemaSpec;
+import io.stratagraph.protocol.admin.SchemaChange;
 import java.util.List;
 import java.util.stream.Stream;
 

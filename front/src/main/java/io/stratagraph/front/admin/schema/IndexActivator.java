@@ -11,6 +11,7 @@ import io.stratagraph.model.schema.EdgeOrder;
 import io.stratagraph.model.schema.IndexDefinition;
 import io.stratagraph.model.schema.IndexKeys;
 import io.stratagraph.model.schema.Schema;
+import io.stratagraph.protocol.admin.BuildProgress;
 import io.stratagraph.protocol.cluster.ClusterView;
 import io.stratagraph.protocol.index.KeyRanges;
 import io.stratagraph.protocol.index.ReplicaStatus;

@@ -3,6 +3,8 @@ package io.stratagraph.front.admin.schema;
 import io.stratagraph.model.StratagraphException;
 import io.stratagraph.model.schema.Schema;
 import io.stratagraph.model.schema.SchemaSpec;
+import io.stratagraph.protocol.admin.ApplyOptions;
+import io.stratagraph.protocol.admin.SchemaChange;
 import io.stratagraph.protocol.cluster.ClusterView;
 import io.stratagraph.protocol.cluster.MetadataProtocol;
 import java.util.List;

@@ -6,6 +6,7 @@ import io.stratagraph.model.schema.EdgeOrder;
 import io.stratagraph.model.schema.IndexType;
 import io.stratagraph.model.schema.Schema;
 import io.stratagraph.model.schema.SchemaSpec;
+import io.stratagraph.protocol.admin.SchemaChange;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 

@@ -1,6 +1,6 @@
 package io.stratagraph.verification.faults.cluster;
 
-import io.stratagraph.cli.cluster.LocalNode;
+import io.stratagraph.server.local.LocalNode;
 import io.stratagraph.verification.faults.cluster.SocketOwners.PortPair;
 import java.io.Closeable;
 import java.io.IOException;

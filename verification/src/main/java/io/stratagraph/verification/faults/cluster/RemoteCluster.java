@@ -1,6 +1,6 @@
 package io.stratagraph.verification.faults.cluster;
 
-import io.stratagraph.cli.CredentialOptions;
+import io.stratagraph.cli.options.CredentialOptions;
 import io.stratagraph.runtime.NodeAddress;
 import java.io.IOException;
 import java.util.ArrayList;

@@ -1,6 +1,6 @@
 package io.stratagraph.verification.faults.cluster;
 
-import io.stratagraph.cli.cluster.LocalNode;
+import io.stratagraph.server.local.LocalNode;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;

@@ -1,11 +1,11 @@
 package io.stratagraph.verification.simulator.workload;
 
-import io.stratagraph.front.admin.schema.ApplyOptions;
 import io.stratagraph.front.admin.schema.IndexActivator;
 import io.stratagraph.front.admin.schema.SchemaStore;
 import io.stratagraph.model.schema.IndexDefinition;
 import io.stratagraph.model.schema.IndexType;
 import io.stratagraph.model.schema.SchemaSpec;
+import io.stratagraph.protocol.admin.ApplyOptions;
 import io.stratagraph.verification.simulator.cluster.OperatorClient;
 import io.stratagraph.verification.simulator.cluster.SimulatedCluster;
 import java.util.ArrayList;

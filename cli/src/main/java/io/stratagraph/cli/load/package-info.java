@@ -1,2 +1,0 @@
-/** The bulk loader, and the reader of Amazon Neptune's Gremlin CSV format. */
-package io.stratagraph.cli.load;

@@ -1,0 +1,23 @@
+package io.stratagraph.cli.options;
+
+import io.stratagraph.client.AdminClient;
+import io.stratagraph.runtime.NodeAddress;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+/** The options of every command that talks to a front server. */
+public final class EndpointOptions {
+    @Option(names = "--endpoint", paramLabel = "HOST:PORT", description = "A front server (default: ${DEFAULT-VALUE}).")
+    private NodeAddress endpoint = new NodeAddress("127.0.0.1", 8182);
+
+    @Mixin
+    private CredentialOptions credentials = new CredentialOptions();
+
+    public NodeAddress getEndpoint() {
+        return endpoint;
+    }
+
+    public AdminClient createClient() {
+        return credentials.createClient(endpoint);
+    }
+}

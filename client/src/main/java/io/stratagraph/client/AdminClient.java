@@ -1,0 +1,219 @@
+package io.stratagraph.client;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.stratagraph.model.ClusterId;
+import io.stratagraph.model.CommandException;
+import io.stratagraph.model.ErrorCode;
+import io.stratagraph.model.StratagraphException;
+import io.stratagraph.protocol.admin.AdminMethod;
+import io.stratagraph.protocol.admin.AdminProtocol;
+import io.stratagraph.protocol.admin.Json;
+import io.stratagraph.runtime.NodeAddress;
+import java.io.IOException;
+import java.net.ConnectException;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpConnectTimeoutException;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.nio.charset.StandardCharsets;
+import java.time.Duration;
+import java.util.Objects;
+import java.util.Set;
+import javax.net.ssl.SSLHandshakeException;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Calls one front server over HTTP. Thread-safe.
+ *
+ * <p>A refusal of the request is a {@link StratagraphException} with the server's code, and a refusal of the caller a
+ * {@link CommandException}. A server that cannot be reached gives {@code RETRYABLE}, and a connection that breaks gives
+ * {@code UNKNOWN_OUTCOME}.
+ */
+public final class AdminClient {
+    private static final Duration CONNECT_TIMEOUT = Duration.ofSeconds(10);
+    private static final Duration CLUSTER_ID_TIMEOUT = Duration.ofSeconds(15);
+    private static final Duration RESPONSE_TIMEOUT = Duration.ofMinutes(10);
+    /** Credentials, role, a path that the server lacks, or another cluster: no other request body would fare better. */
+    private static final Set<Integer> ACCESS_STATUSES = Set.of(401, 403, 404, 421);
+
+    /** What a load balancer answers when it has lost its front server. */
+    private static final Set<Integer> GATEWAY_STATUSES = Set.of(502, 503, 504);
+
+    /** Above the longest {@code evaluationTimeout} that a query can set. */
+    private static final Duration QUERY_TIMEOUT = Duration.ofMinutes(61);
+
+    private static final String PLAIN_JSON = "application/vnd.gremlin-v3.0+json;types=false";
+
+    private record QueryRequest(String gremlin) {}
+
+    private record QueryResult(JsonNode data) {}
+
+    private record QueryResponse(QueryResult result) {}
+
+    private record ErrorResponse(@Nullable String message) {}
+
+    private final HttpClient http;
+    private final String scheme;
+    private final NodeAddress endpoint;
+    private final @Nullable String authorization;
+    private final @Nullable ClusterId clusterId;
+
+    /** Creates a client without TLS and credentials. */
+    public AdminClient(NodeAddress endpoint) {
+        this(createHttpBuilder().build(), "http", endpoint, null);
+    }
+
+    public AdminClient(HttpClient http, String scheme, NodeAddress endpoint, @Nullable String authorization) {
+        this(http, scheme, endpoint, authorization, null);
+    }
+
+    private AdminClient(
+            HttpClient http,
+            String scheme,
+            NodeAddress endpoint,
+            @Nullable String authorization,
+            @Nullable ClusterId clusterId) {
+        this.clusterId = clusterId;
+        this.http = http;
+        this.scheme = scheme;
+        this.endpoint = endpoint;
+        this.authorization = authorization;
+    }
+
+    public static HttpClient.Builder createHttpBuilder() {
+        return HttpClient.newBuilder()
+                .version(HttpClient.Version.HTTP_1_1)
+                .proxy(HttpClient.Builder.NO_PROXY)
+                .connectTimeout(CONNECT_TIMEOUT);
+    }
+
+    public NodeAddress getEndpoint() {
+        return endpoint;
+    }
+
+    /** Returns a client of another front server with the same credentials and cluster id. */
+    public AdminClient withEndpoint(NodeAddress otherEndpoint) {
+        return new AdminClient(http, scheme, otherEndpoint, authorization, clusterId);
+    }
+
+    /**
+     * Asks the server for its cluster id, and returns a client whose operator commands only that cluster accepts. If this
+     * client is bound already, the call checks that the server belongs to its cluster.
+     */
+    public AdminClient bindToCluster() {
+        String id = new String(
+                postRequest(
+                        "/admin/" + AdminProtocol.CLUSTER_ID_OPERATION,
+                        "application/octet-stream",
+                        new byte[0],
+                        CLUSTER_ID_TIMEOUT),
+                StandardCharsets.UTF_8);
+        if (!id.matches("\\p{XDigit}{16}")) {
+            throw new CommandException("endpoint=%s did not answer with a cluster id".formatted(endpoint));
+        }
+        return new AdminClient(http, scheme, endpoint, authorization, ClusterId.parse(id));
+    }
+
+    /** Runs the operator command {@code operation} and returns its response body. */
+    public byte[] call(String operation, byte[] body) {
+        return postRequest("/admin/" + operation, "application/octet-stream", body, RESPONSE_TIMEOUT);
+    }
+
+    /** Like {@link #call}, for an idempotent operation: retries it while it fails as retryable or unknown. */
+    public byte[] callWithRetries(String operation, byte[] body) {
+        return Retries.callWithRetries(() -> call(operation, body));
+    }
+
+    public <R> R call(AdminMethod<Void, R> method) {
+        return parseResponse(call(method.name(), new byte[0]), method.responseType());
+    }
+
+    public <Q, R> R call(AdminMethod<Q, R> method, Q request) {
+        byte[] body = request instanceof String text ? text.getBytes(StandardCharsets.UTF_8) : Json.toBytes(request);
+        return parseResponse(call(method.name(), body), method.responseType());
+    }
+
+    /** For an operation whose duration grows with the graph. The server times out each step. */
+    public <R> R callWithoutTimeout(AdminMethod<Void, R> method) {
+        return parseResponse(
+                postRequest("/admin/" + method.name(), "application/octet-stream", new byte[0], null),
+                method.responseType());
+    }
+
+    /** Runs a gremlin-lang script and returns the array of its results as plain JSON. */
+    public JsonNode runQuery(String script) {
+        byte[] body =
+                postRequest("/gremlin", "application/json", Json.toBytes(new QueryRequest(script)), QUERY_TIMEOUT);
+        return parseResponse(body, QueryResponse.class).result().data();
+    }
+
+    private byte[] postRequest(String path, String contentType, byte[] body, @Nullable Duration timeout) {
+        HttpRequest.Builder request = HttpRequest.newBuilder(URI.create(scheme + "://" + endpoint + path))
+                .header("Content-Type", contentType)
+                .header("Accept", PLAIN_JSON)
+                .header(AdminProtocol.VERSION_HEADER, AdminProtocol.VERSION)
+                .POST(HttpRequest.BodyPublishers.ofByteArray(body));
+        if (timeout != null) {
+            request.timeout(timeout);
+        }
+        if (authorization != null) {
+            request.header("Authorization", authorization);
+        }
+        if (clusterId != null) {
+            request.header(AdminProtocol.CLUSTER_ID_HEADER, clusterId.toString());
+        }
+        HttpResponse<byte[]> response;
+        try {
+            response = http.send(request.build(), HttpResponse.BodyHandlers.ofByteArray());
+        } catch (ConnectException | HttpConnectTimeoutException e) {
+            throw StratagraphException.retryable(
+                    "No front server accepts connections at endpoint=%s; check --endpoint and that the cluster runs"
+                            .formatted(endpoint));
+        } catch (SSLHandshakeException e) {
+            throw new CommandException(
+                    "The TLS handshake with endpoint=%s failed: %s".formatted(endpoint, e.getMessage()), e);
+        } catch (IOException e) {
+            throw StratagraphException.unknownOutcome("The connection to endpoint=%s failed: %s%s"
+                    .formatted(endpoint, e, scheme.equals("http") ? ". If the server uses TLS, pass --tls-ca." : ""));
+        } catch (InterruptedException e) {
+            Thread.currentThread().interrupt();
+            throw new CommandException("Interrupted while waiting for endpoint=" + endpoint, e);
+        }
+        if (response.statusCode() != 200) {
+            throw createError(response);
+        }
+        return response.body();
+    }
+
+    private RuntimeException createError(HttpResponse<byte[]> response) {
+        boolean isJson =
+                response.headers().firstValue("Content-Type").orElse("").contains("json");
+        String message = isJson
+                ? Objects.requireNonNullElse(
+                        parseResponse(response.body(), ErrorResponse.class).message(), "")
+                : new String(response.body(), StandardCharsets.UTF_8);
+        if (ACCESS_STATUSES.contains(response.statusCode()) && message.startsWith(ErrorCode.INVALID_REQUEST + ": ")) {
+            return new CommandException(message);
+        }
+        for (ErrorCode code : ErrorCode.values()) {
+            if (message.startsWith(code + ": ")) {
+                return new StratagraphException(
+                        code, message.substring(code.name().length() + 2));
+            }
+        }
+        String detail = "endpoint=%s answered status=%d: %s".formatted(endpoint, response.statusCode(), message);
+        return GATEWAY_STATUSES.contains(response.statusCode())
+                ? StratagraphException.unknownOutcome(detail)
+                : new CommandException(detail);
+    }
+
+    private <R> R parseResponse(byte[] body, Class<R> type) {
+        try {
+            return Json.readResponse(body, type);
+        } catch (IOException e) {
+            throw new CommandException(
+                    "endpoint=%s did not answer with JSON: %s".formatted(endpoint, e.getMessage()), e);
+        }
+    }
+}

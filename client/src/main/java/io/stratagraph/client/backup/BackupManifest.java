@@ -1,0 +1,20 @@
+package io.stratagraph.client.backup;
+
+import io.stratagraph.model.schema.SchemaSpec;
+
+/**
+ * The content of a backup's {@code manifest.json}.
+ *
+ * @param formatVersion covers the manifest and the data files
+ * @param snapshotTimestamp the source cluster's timestamp of the snapshot
+ * @param partitionCount of the source cluster; each partition has one vertex file and one edge file
+ */
+public record BackupManifest(
+        int formatVersion,
+        long snapshotTimestamp,
+        int partitionCount,
+        long vertexCount,
+        long edgeCount,
+        SchemaSpec schema) {
+    static final int FORMAT_VERSION = 1;
+}

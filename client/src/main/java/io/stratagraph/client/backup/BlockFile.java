@@ -1,0 +1,71 @@
+package io.stratagraph.client.backup;
+
+import java.io.BufferedInputStream;
+import java.io.DataInputStream;
+import java.io.DataOutputStream;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.zip.Deflater;
+import java.util.zip.GZIPInputStream;
+import java.util.zip.GZIPOutputStream;
+import org.jspecify.annotations.Nullable;
+
+/** A data file of a backup: a gzip stream of blocks, each after its 4-byte length, and then a length of 0. */
+final class BlockFile {
+    private static final int BUFFER_BYTES = 1 << 16;
+
+    private BlockFile() {}
+
+    /** Writes a new file, which is complete once it is closed after {@link #finish}. */
+    static final class Writer implements AutoCloseable {
+        private final DataOutputStream output;
+
+        Writer(OutputStream file) throws IOException {
+            output = new DataOutputStream(new FastGzipStream(file));
+        }
+
+        void writeBlock(byte[] block) throws IOException {
+            output.writeInt(block.length);
+            output.write(block);
+        }
+
+        void finish() throws IOException {
+            output.writeInt(0);
+        }
+
+        @Override
+        public void close() throws IOException {
+            output.close();
+        }
+    }
+
+    /** Reads the blocks in order. */
+    static final class Reader implements AutoCloseable {
+        private final DataInputStream input;
+
+        Reader(Path file) throws IOException {
+            input = new DataInputStream(
+                    new BufferedInputStream(new GZIPInputStream(Files.newInputStream(file), BUFFER_BYTES)));
+        }
+
+        /** Returns null after the last block. */
+        byte @Nullable [] readBlock() throws IOException {
+            int length = input.readInt();
+            return length == 0 ? null : input.readNBytes(length);
+        }
+
+        @Override
+        public void close() throws IOException {
+            input.close();
+        }
+    }
+
+    private static final class FastGzipStream extends GZIPOutputStream {
+        FastGzipStream(OutputStream output) throws IOException {
+            super(output, BUFFER_BYTES);
+            def.setLevel(Deflater.BEST_SPEED);
+        }
+    }
+}

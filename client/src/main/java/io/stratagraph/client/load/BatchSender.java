@@ -1,0 +1,79 @@
+package io.stratagraph.client.load;
+
+import io.stratagraph.client.AdminClient;
+import io.stratagraph.client.Retries;
+import io.stratagraph.model.CommandException;
+import io.stratagraph.model.StratagraphException;
+import io.stratagraph.protocol.load.LoadBatch;
+import io.stratagraph.protocol.load.LoadResult;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Consumer;
+import java.util.function.Function;
+
+/** Sends batches to all front servers, and resends them until they are applied or refused for good. Thread-safe. */
+public final class BatchSender {
+    private static final Duration RETRY_TIMEOUT = Duration.ofMinutes(2);
+
+    private final List<Function<LoadBatch, LoadResult>> servers;
+    private final AtomicInteger nextServer = new AtomicInteger();
+    private final AtomicInteger resendCount = new AtomicInteger();
+    /** A thread stays with one server until that fails, so an unreachable server delays each thread only once. */
+    @SuppressWarnings("ThreadLocalUsage") // The threads end with the load.
+    private final ThreadLocal<Integer> serverIndex = ThreadLocal.withInitial(nextServer::getAndIncrement);
+
+    /** Each of {@code servers} applies a batch or throws a {@link StratagraphException}. */
+    public BatchSender(List<Function<LoadBatch, LoadResult>> servers) {
+        this.servers = servers;
+    }
+
+    /** Returns a sender to the servers that {@link ServerDiscovery#discoverServers} finds. */
+    public static BatchSender discoverServers(AdminClient client, Consumer<String> notices) {
+        return forOperation(ServerDiscovery.discoverServers(client, notices), LoadBatch.OPERATION, LoadBatch::toBytes);
+    }
+
+    /** Returns a sender that calls {@code operation} with the request that {@code encoder} makes of each batch. */
+    public static BatchSender forOperation(
+            List<AdminClient> servers, String operation, Function<LoadBatch, byte[]> encoder) {
+        return new BatchSender(servers.stream()
+                .<Function<LoadBatch, LoadResult>>map(
+                        server -> batch -> LoadResult.CODEC.fromBytes(server.call(operation, encoder.apply(batch))))
+                .toList());
+    }
+
+    int getServerCount() {
+        return servers.size();
+    }
+
+    int getResendCount() {
+        return resendCount.get();
+    }
+
+    /**
+     * Returns once {@code batch} is applied.
+     *
+     * @throws StratagraphException if a row is invalid or violates a constraint; nothing was applied then
+     */
+    LoadResult send(LoadBatch batch) {
+        try {
+            return Retries.callWithRetries(
+                    RETRY_TIMEOUT,
+                    _ -> switchServer(),
+                    () -> servers.get(serverIndex.get() % servers.size()).apply(batch));
+        } catch (StratagraphException exception) {
+            if (!exception.getCode().isTransient()) {
+                throw exception;
+            }
+            throw new CommandException(
+                    "A batch failed for timeoutSeconds=%d; run the same command again to resume. Last error: %s"
+                            .formatted(RETRY_TIMEOUT.toSeconds(), exception.getMessage()),
+                    exception);
+        }
+    }
+
+    private void switchServer() {
+        resendCount.incrementAndGet();
+        serverIndex.set(serverIndex.get() + 1);
+    }
+}

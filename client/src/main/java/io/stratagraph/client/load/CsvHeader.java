@@ -1,0 +1,246 @@
+package io.stratagraph.client.load;
+
+import static io.stratagraph.model.StratagraphException.invalidRequest;
+
+import io.stratagraph.model.ElementId;
+import io.stratagraph.model.StratagraphException;
+import io.stratagraph.model.graph.EdgeKey;
+import io.stratagraph.model.graph.EdgeRecord;
+import io.stratagraph.protocol.load.LoadRow;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Objects;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+
+/** The columns of a vertex file or an edge file, and the conversion of its rows. Immutable. */
+final class CsvHeader {
+    private static final String ID = "~id";
+    private static final String LABEL = "~label";
+    private static final String FROM = "~from";
+    private static final String TO = "~to";
+    /** neptune-export can add the labels of an edge's vertices. They are ignored, since the vertex files have them too. */
+    private static final List<String> SYSTEM_COLUMNS = List.of(ID, LABEL, FROM, TO, "~fromLabels", "~toLabels");
+
+    private static final String DEFAULT_EDGE_LABEL = "edge";
+    private static final Pattern TOTALS_ROW_ID = Pattern.compile("(?i)(?:(?:grand |sub)?totals?|sum):?");
+
+    /** Distinct long ids become equal in this form, which would merge their vertices. */
+    private static final Pattern ROUNDED_ID = Pattern.compile("\\d(?:[.,]\\d+)?E\\+\\d\\d");
+
+    private final CsvRow header;
+    private final CsvOptions options;
+    private final boolean isEdgeFile;
+    private final boolean readsEmptyStringAsBlank;
+    private final Map<String, Integer> systemPositions = new HashMap<>();
+    private final List<PropertyColumn> propertyColumns = new ArrayList<>();
+    /** Spreadsheets append columns without a header, which must then stay empty. */
+    private final List<Integer> unnamedPositions = new ArrayList<>();
+
+    /** Throws a {@code StratagraphException} that names the cause if {@code header} is invalid. */
+    CsvHeader(CsvRow header, CsvOptions options) {
+        this.options = options;
+        this.header = header;
+        // A writer that quotes every field writes an absent value as "".
+        this.readsEmptyStringAsBlank = header.isFullyQuoted() && !options.keepsEmptyStrings();
+        List<String> names = header.fields().stream()
+                .map(name -> Objects.requireNonNullElse(name, "").strip())
+                .toList();
+        for (int position = 0; position < names.size(); position++) {
+            if (names.get(position).startsWith("~")) {
+                addSystemColumn(names.get(position), position);
+            }
+        }
+        this.isEdgeFile = !List.of(ID, LABEL).containsAll(systemPositions.keySet());
+        for (String name : isEdgeFile() ? List.of(ID, FROM, TO) : List.of(ID)) {
+            if (!systemPositions.containsKey(name)) {
+                throw invalidRequest("the header has no %s column".formatted(name));
+            }
+        }
+        for (int position = 0; position < names.size(); position++) {
+            if (names.get(position).isEmpty()) {
+                unnamedPositions.add(position);
+            } else if (!systemPositions.containsValue(position)) {
+                addPropertyColumn(PropertyColumn.parseHeader(position, names.get(position), isEdgeFile, options));
+            }
+        }
+    }
+
+    private void addSystemColumn(String name, int position) {
+        String normalizedName = SYSTEM_COLUMNS.stream()
+                .filter(name::equalsIgnoreCase)
+                .findAny()
+                .orElseThrow(() ->
+                        invalidRequest("the column header \"%s\" is not one of %s".formatted(name, SYSTEM_COLUMNS)));
+        if (systemPositions.put(normalizedName, position) != null) {
+            throw invalidRequest("the header has two %s columns".formatted(normalizedName));
+        }
+    }
+
+    private void addPropertyColumn(PropertyColumn column) {
+        if (propertyColumns.stream()
+                .anyMatch(other -> other.key().equals(column.key()) && (other.isSingle() || column.isSingle()))) {
+            throw invalidRequest(
+                    "the header has two columns for the single-valued property \"%s\"".formatted(column.key()));
+        }
+        propertyColumns.add(column);
+    }
+
+    boolean isEdgeFile() {
+        return isEdgeFile;
+    }
+
+    /** Describes each way in which the file may be read differently from what its author intended. */
+    List<String> getNotices() {
+        List<String> notices = new ArrayList<>();
+        if (readsEmptyStringAsBlank) {
+            notices.add("the whole header is quoted, so \"\" is read as a blank field; --keep-empty-strings stores it");
+        }
+        String idName = Objects.requireNonNull(header.fields().get(Objects.requireNonNull(systemPositions.get(ID))))
+                .strip();
+        if (!idName.equals(ID) && !propertyColumns.isEmpty()) {
+            notices.add("%s is read as %s, but property names keep their letter case: %s"
+                    .formatted(
+                            idName,
+                            ID,
+                            propertyColumns.stream().map(PropertyColumn::key).toList()));
+        }
+        for (PropertyColumn column : propertyColumns) {
+            String systemName = "~" + column.key().toLowerCase(Locale.ROOT);
+            if (SYSTEM_COLUMNS.contains(systemName) && !systemPositions.containsKey(systemName)) {
+                notices.add("the header has no %s column, and \"%s\" is read as a property"
+                        .formatted(systemName, column.key()));
+            }
+        }
+        return notices;
+    }
+
+    /** Returns whether {@code row} is the header again in any spelling, as in files that were concatenated. */
+    boolean isRepeatedIn(CsvRow row) {
+        try {
+            CsvHeader other = new CsvHeader(row, options);
+            return other.systemPositions.equals(systemPositions)
+                    && other.propertyColumns.equals(propertyColumns)
+                    && other.readsEmptyStringAsBlank == readsEmptyStringAsBlank;
+        } catch (StratagraphException invalidHeader) {
+            return false;
+        }
+    }
+
+    /** Throws a {@code StratagraphException} that names the cause if {@code row} is invalid. */
+    LoadRow convertRow(CsvRow row) {
+        int columnCount = header.fields().size();
+        if (row.fields().size() > columnCount) {
+            throw invalidRequest(
+                    "the row has %d fields, but the header has %d; quote a value that contains the separator"
+                            .formatted(row.fields().size(), columnCount));
+        }
+        for (int position = row.fields().size(); position < columnCount; position++) {
+            if (!unnamedPositions.contains(position)) {
+                throw invalidRequest(
+                        "the row has %d fields, but the header has %d: the field for column \"%s\" is missing; a blank field needs its separator too"
+                                .formatted(
+                                        row.fields().size(),
+                                        columnCount,
+                                        header.fields().get(position)));
+            }
+        }
+        for (int position : unnamedPositions) {
+            if (position < row.fields().size() && getField(row, position) != null) {
+                throw invalidRequest("column %d has a value but no header".formatted(position + 1));
+            }
+        }
+        return isEdgeFile() ? convertEdge(row) : convertVertex(row);
+    }
+
+    private LoadRow convertVertex(CsvRow row) {
+        List<LoadRow.Property> properties = new ArrayList<>(propertyColumns.size());
+        for (PropertyColumn column : propertyColumns) {
+            List<Object> values = getValues(row, column);
+            if (!values.isEmpty()) {
+                properties.add(new LoadRow.Property(column.key(), values, column.isSingle()));
+            }
+        }
+        ElementId id = getId(row, ID);
+        String label = getLabel(row);
+        if (label == null
+                && systemPositions.containsKey(LABEL)
+                && TOTALS_ROW_ID
+                        .matcher(Objects.requireNonNull(getSystemField(row, ID)))
+                        .matches()) {
+            throw invalidRequest(
+                    "the row looks like a spreadsheet's totals; delete it, or fill in its ~label if it is a vertex");
+        }
+        return new LoadRow.VertexRow(id, label, properties);
+    }
+
+    private LoadRow convertEdge(CsvRow row) {
+        Map<String, Object> properties = new LinkedHashMap<>();
+        for (PropertyColumn column : propertyColumns) {
+            getValues(row, column).forEach(value -> properties.put(column.key(), value));
+        }
+        String label = Objects.requireNonNullElse(getLabel(row), DEFAULT_EDGE_LABEL);
+        EdgeKey key = new EdgeKey(getId(row, FROM), label, getId(row, TO), getId(row, ID), true);
+        return new LoadRow.EdgeRow(new EdgeRecord(key, properties));
+    }
+
+    private List<Object> getValues(CsvRow row, PropertyColumn column) {
+        String field = getField(row, column.position());
+        return field == null ? List.of() : column.parseValues(field);
+    }
+
+    private ElementId getId(CsvRow row, String columnName) {
+        String id = getSystemField(row, columnName);
+        if (id == null) {
+            throw invalidRequest("the %s field is blank".formatted(columnName));
+        }
+        if (id.indexOf('+') >= 0
+                && !row.isFullyQuoted()
+                && ROUNDED_ID.matcher(id).matches()) {
+            throw invalidRequest(
+                    "the %s field \"%s\" looks like a number that a spreadsheet rounded; export the column as text, or quote every field of the row to keep this id"
+                            .formatted(columnName, id));
+        }
+        return ElementId.of(id);
+    }
+
+    private @Nullable String getLabel(CsvRow row) {
+        String label = getSystemField(row, LABEL);
+        if (label != null && label.isEmpty()) {
+            throw invalidRequest("the ~label field is an empty string");
+        }
+        if (label == null || !label.contains(";")) {
+            return label;
+        }
+        // An edge's label is no array, so neptune-export does not escape its semicolons.
+        return isEdgeFile ? label.replace("\\;", ";") : getOnlyLabel(label);
+    }
+
+    private static String getOnlyLabel(String field) {
+        List<String> labels =
+                PropertyColumn.splitArray(field).stream().distinct().toList();
+        if (labels.isEmpty()) {
+            throw invalidRequest("the ~label field has only separators");
+        }
+        if (labels.size() > 1) {
+            throw invalidRequest(
+                    "the ~label field \"%s\" has several labels, but a vertex has one; keep one, put the others into a column such as labels:String[], and filter them with has('labels', ...)"
+                            .formatted(field));
+        }
+        return labels.getFirst();
+    }
+
+    private @Nullable String getSystemField(CsvRow row, String columnName) {
+        Integer position = systemPositions.get(columnName);
+        return position == null ? null : getField(row, position);
+    }
+
+    private @Nullable String getField(CsvRow row, int position) {
+        String field = row.fields().get(position);
+        return field != null && field.isEmpty() && readsEmptyStringAsBlank ? null : field;
+    }
+}

@@ -1,0 +1,149 @@
+package io.stratagraph.client.load;
+
+import io.stratagraph.model.CommandException;
+import io.stratagraph.protocol.load.LoadRow;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
+
+/** Loads a set of CSV files: checks all headers first, then loads the vertex files, then the edge files. */
+public final class CsvLoader {
+    /** Keeps a batch of wide rows well below the size limit of a transaction. */
+    private static final int MAX_BATCH_CHARACTERS = 1 << 20;
+
+    /** Other files of a directory, such as a README, are loaded only if they have a valid header. */
+    private static final Pattern CSV_FILE_NAME = Pattern.compile("(?i).*\\.[ct]sv(\\.gz|\\.bz2)?");
+
+    private record Batch(Path path, CsvHeader header, List<CsvRow> rows, double progress) implements BatchSource {
+        @Override
+        public int getRowCount() {
+            return rows.size();
+        }
+
+        @Override
+        public LoadRow buildRow(int rowIndex) {
+            return header.convertRow(rows.get(rowIndex));
+        }
+
+        @Override
+        public String getLocation(int rowIndex) {
+            return path + ":" + rows.get(rowIndex).line();
+        }
+
+        @Override
+        public double getProgress() {
+            return progress;
+        }
+    }
+
+    private final CsvOptions options;
+    private final int batchRowCount;
+    private final List<Path> vertexFiles = new ArrayList<>();
+    private final List<Path> edgeFiles = new ArrayList<>();
+    private long totalBytes;
+    private long finishedBytes;
+
+    /** Reads the headers of {@code paths}. A directory stands for the files below it that are not hidden. */
+    public CsvLoader(List<Path> paths, CsvOptions options, int batchRowCount, Consumer<String> notices)
+            throws IOException {
+        this.options = options;
+        this.batchRowCount = batchRowCount;
+        for (Path path : paths) {
+            if (Files.isRegularFile(path)) {
+                addFile(path, notices);
+            } else if (Files.isDirectory(path)) {
+                if (addDirectory(path, notices) == 0) {
+                    throw new CommandException(path + ": the directory has no file with an ~id header");
+                }
+            } else {
+                throw new CommandException(path + ": no such regular file or directory");
+            }
+        }
+    }
+
+    /** Returns the number of files added. As in Neptune, a file may have any name. */
+    private int addDirectory(Path directory, Consumer<String> notices) throws IOException {
+        int fileCount = 0;
+        try (Stream<Path> entries = Files.list(directory)) {
+            for (Path path : entries.sorted().toList()) {
+                if (Files.isHidden(path)) {
+                    continue;
+                }
+                if (Files.isDirectory(path)) {
+                    fileCount += addDirectory(path, notices);
+                } else if (Files.isRegularFile(path) && tryAddFile(path, notices)) {
+                    fileCount++;
+                }
+            }
+        }
+        return fileCount;
+    }
+
+    private boolean tryAddFile(Path path, Consumer<String> notices) throws IOException {
+        try {
+            addFile(path, notices);
+            return true;
+        } catch (CommandException exception) {
+            if (Files.size(path) > 0
+                    && CSV_FILE_NAME.matcher(path.getFileName().toString()).matches()) {
+                throw exception;
+            }
+            notices.accept("Skipping " + exception.getMessage());
+            return false;
+        }
+    }
+
+    private void addFile(Path path, Consumer<String> notices) throws IOException {
+        try (CsvFile file = new CsvFile(path, options)) {
+            (file.getHeader().isEdgeFile() ? edgeFiles : vertexFiles).add(path);
+            totalBytes += Files.size(path);
+            if (file.getTitleLineCount() > 0) {
+                notices.accept("%s: skipping %d lines above the header".formatted(path, file.getTitleLineCount()));
+            }
+            file.getHeader().getNotices().forEach(notice -> notices.accept(path + ": " + notice));
+        }
+    }
+
+    public BulkLoader.Summary loadFiles(BulkLoader loader) throws IOException, InterruptedException {
+        for (Path path : vertexFiles) {
+            submitFile(path, loader);
+        }
+        loader.awaitBatches();
+        for (Path path : edgeFiles) {
+            submitFile(path, loader);
+        }
+        return loader.awaitBatches();
+    }
+
+    private void submitFile(Path path, BulkLoader loader) throws IOException, InterruptedException {
+        try (CsvFile file = new CsvFile(path, options)) {
+            List<CsvRow> rows;
+            do {
+                rows = readBatch(file);
+            } while (!rows.isEmpty() && loader.submit(new Batch(path, file.getHeader(), rows, getProgress(file))));
+            finishedBytes += file.getPosition();
+        }
+    }
+
+    private List<CsvRow> readBatch(CsvFile file) {
+        List<CsvRow> rows = new ArrayList<>();
+        for (long characterCount = 0; rows.size() < batchRowCount && characterCount < MAX_BATCH_CHARACTERS; ) {
+            CsvRow row = file.readRow();
+            if (row == null) {
+                break;
+            }
+            rows.add(row);
+            characterCount += row.characterCount();
+        }
+        return rows;
+    }
+
+    private double getProgress(CsvFile file) throws IOException {
+        return Math.min(1, (double) (finishedBytes + file.getPosition()) / totalBytes);
+    }
+}

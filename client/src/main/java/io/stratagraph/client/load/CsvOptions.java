@@ -1,0 +1,25 @@
+package io.stratagraph.client.load;
+
+import java.nio.charset.Charset;
+import java.util.Locale;
+
+/**
+ * How to read what a file leaves ambiguous.
+ *
+ * @param defaultCharset the encoding of a file without a byte order mark
+ * @param keepsEmptyStrings whether {@code ""} is the empty string even in a file whose whole header is quoted
+ * @param defaultCardinality of a vertex property column that names none and is no array
+ * @param roundsNumbers whether a number may have more digits than the type of its column holds
+ */
+public record CsvOptions(
+        Charset defaultCharset, boolean keepsEmptyStrings, Cardinality defaultCardinality, boolean roundsNumbers) {
+    public enum Cardinality {
+        SET,
+        SINGLE;
+
+        @Override
+        public String toString() {
+            return name().toLowerCase(Locale.ROOT);
+        }
+    }
+}

@@ -1,0 +1,83 @@
+package io.stratagraph.client.load;
+
+import de.siegmar.fastcsv.reader.AbstractBaseCsvCallbackHandler;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The fields of one record, which starts at {@code line}. A blank field is null; a quoted empty one is "".
+ *
+ * @param isHeader whether a field names a system column. Quotes make it a value, unless all values have them
+ */
+record CsvRow(long line, List<@Nullable String> fields, boolean isFullyQuoted, boolean isHeader, int characterCount) {
+    /** The name of a system column, and the field separators around it. */
+    static final Pattern SYSTEM_COLUMN =
+            Pattern.compile("(?i)(?:^|(?<before>[,;\\t|]))[ \"]*~(?:id|from|to|label)[ \"]*(?:(?<after>[,;\\t|])|$)");
+
+    boolean isEmpty() {
+        return fields.stream().allMatch(field -> field == null || field.isEmpty());
+    }
+
+    /** Builds rows from the parser's callbacks, which alone tell a quoted field from an unquoted one. */
+    static final class Handler extends AbstractBaseCsvCallbackHandler<CsvRow> {
+        private static final String BYTE_ORDER_MARK = "\uFEFF";
+
+        private final long skippedLineCount;
+        private List<@Nullable String> fields = new ArrayList<>();
+        private boolean isFullyQuoted;
+        private boolean hasQuotedSystemColumn;
+        private boolean hasUnquotedSystemColumn;
+        private boolean hasUnquotedValue;
+        private int characterCount;
+
+        Handler(long skippedLineCount) {
+            this.skippedLineCount = skippedLineCount;
+        }
+
+        /** Returns the line at which the record that is being parsed starts. */
+        long getLine() {
+            return skippedLineCount + Math.max(1, getStartingLineNumber());
+        }
+
+        @Override
+        protected void handleBegin(long startingLineNumber) {
+            fields = new ArrayList<>();
+            isFullyQuoted = true;
+            hasQuotedSystemColumn = false;
+            hasUnquotedSystemColumn = false;
+            hasUnquotedValue = false;
+            characterCount = 0;
+        }
+
+        @Override
+        protected void handleField(int fieldIndex, char[] buffer, int offset, int length, boolean isQuoted) {
+            String text = new String(buffer, offset, length);
+            if (fieldIndex == 0 && !isQuoted && text.startsWith(BYTE_ORDER_MARK)) {
+                // Concatenated files have one before each part. It hides an opening quote from the parser.
+                isQuoted = text.length() > 2 && text.charAt(1) == '"' && text.indexOf('"', 2) == text.length() - 1;
+                text = isQuoted ? text.substring(2, text.length() - 1) : text.substring(1);
+            }
+            fields.add(isQuoted ? text : text.isBlank() ? null : text.strip());
+            if (text.indexOf('~') >= 0) {
+                hasQuotedSystemColumn |= isQuoted && SYSTEM_COLUMN.matcher(text).matches();
+                hasUnquotedSystemColumn |=
+                        !isQuoted && SYSTEM_COLUMN.matcher(text).find();
+            }
+            hasUnquotedValue |= !isQuoted && fields.getLast() != null;
+            isFullyQuoted &= isQuoted;
+            characterCount += length;
+        }
+
+        @Override
+        protected CsvRow buildRecord() {
+            return new CsvRow(
+                    getLine(),
+                    fields,
+                    isFullyQuoted,
+                    hasUnquotedSystemColumn || (hasQuotedSystemColumn && !hasUnquotedValue),
+                    characterCount);
+        }
+    }
+}

@@ -1,0 +1,2 @@
+/** The operator protocol's client. */
+package io.stratagraph.client;

@@ -1,0 +1,84 @@
+package io.stratagraph.client.schema;
+
+import io.stratagraph.client.AdminClient;
+import io.stratagraph.client.Retries;
+import io.stratagraph.model.CommandException;
+import io.stratagraph.model.schema.SchemaSpec;
+import io.stratagraph.protocol.admin.AdminMethod;
+import io.stratagraph.protocol.admin.AdminProtocol;
+import io.stratagraph.protocol.admin.ApplyOptions;
+import io.stratagraph.protocol.admin.BuildProgress;
+import io.stratagraph.protocol.admin.SchemaChange;
+import io.stratagraph.protocol.admin.SchemaReport;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+
+/** Drives a schema change through a front server. */
+public final class SchemaClient {
+    private static final Duration PROGRESS_INTERVAL = Duration.ofSeconds(1);
+
+    private final AdminClient client;
+
+    public SchemaClient(AdminClient client) {
+        this.client = client;
+    }
+
+    public SchemaReport show() {
+        return client.call(AdminProtocol.SHOW_SCHEMA);
+    }
+
+    /**
+     * Makes {@code spec} the schema and returns when its indexes are ready. An index that existing data violates is not
+     * added; the others are finished before that failure is thrown. A dry run returns the change at once.
+     */
+    public SchemaChange apply(SchemaSpec spec, ApplyOptions options, Consumer<String> progressListener) {
+        // Fails at once, without retries, if the endpoint is wrong.
+        show();
+        SchemaChange change =
+                callWithRetries(AdminProtocol.APPLY_SCHEMA, new AdminProtocol.ApplyRequest(spec, options));
+        if (!options.dryRun()) {
+            buildIndexes(progressListener);
+            checkReady(spec);
+        }
+        return change;
+    }
+
+    private void buildIndexes(Consumer<String> progressListener) {
+        List<String> failures = new ArrayList<>();
+        long reportedNanos = System.nanoTime();
+        byte[] continuation = new byte[0];
+        BuildProgress progress;
+        do {
+            progress = callWithRetries(AdminProtocol.BUILD_INDEXES, new AdminProtocol.BuildRequest(continuation));
+            continuation = progress.continuation();
+            failures.addAll(progress.failures());
+            if (System.nanoTime() - reportedNanos >= PROGRESS_INTERVAL.toNanos()) {
+                reportedNanos = System.nanoTime();
+                progressListener.accept(progress.message());
+            }
+        } while (!progress.done());
+        if (!failures.isEmpty()) {
+            throw new CommandException(String.join("\n", failures));
+        }
+    }
+
+    private void checkReady(SchemaSpec spec) {
+        SchemaReport schema = Retries.callWithRetries(this::show);
+        for (SchemaSpec.Index index : spec.indexes()) {
+            SchemaReport.Index expected = new SchemaReport.Index(
+                    index.label(), index.property(), index.type().getName(), index.unique(), SchemaReport.Index.READY);
+            if (!schema.indexes().contains(expected)) {
+                throw new CommandException(
+                        "index=%s.%s was dropped while it was being built; apply the schema again to see why"
+                                .formatted(index.label(), index.property()));
+            }
+        }
+    }
+
+    /** Every schema operation is idempotent, so an unknown outcome is retried too. */
+    private <Q, R> R callWithRetries(AdminMethod<Q, R> method, Q request) {
+        return Retries.callWithRetries(() -> client.call(method, request));
+    }
+}

@@ -1,0 +1,2 @@
+/** Reads schema files and applies them. */
+package io.stratagraph.client.schema;

@@ -1,0 +1,60 @@
+package io.stratagraph.client;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.sun.net.httpserver.HttpServer;
+import io.stratagraph.model.CommandException;
+import io.stratagraph.runtime.NodeAddress;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+class AdminClientTest {
+    private record Response(int status, String body) {}
+
+    private final Queue<Response> responses = new ConcurrentLinkedQueue<>();
+    private HttpServer server;
+    private AdminClient client;
+
+    @BeforeEach
+    void startServer() throws IOException {
+        server = HttpServer.create(new InetSocketAddress(InetAddress.ofLiteral("127.0.0.1"), 0), 0, "/", exchange -> {
+            try (exchange) {
+                Response response = responses.remove();
+                exchange.sendResponseHeaders(response.status(), 0);
+                exchange.getResponseBody().write(response.body().getBytes(UTF_8));
+            }
+        });
+        server.start();
+        client =
+                new AdminClient(new NodeAddress("127.0.0.1", server.getAddress().getPort()));
+    }
+
+    @AfterEach
+    void stopServer() {
+        server.stop(0);
+    }
+
+    @Test
+    void retriesWhenALoadBalancerHasLostItsFrontServer() {
+        responses.add(new Response(502, "<h1>502 Bad Gateway</h1>"));
+        responses.add(new Response(200, "done"));
+        assertThat(client.callWithRetries("load", new byte[0])).asString(UTF_8).isEqualTo("done");
+    }
+
+    /** The loader takes a {@code StratagraphException} for a bad row, and would report every row. */
+    @Test
+    void endsTheCommandWhenTheRoleIsMissing() {
+        responses.add(new Response(403, "INVALID_REQUEST: the request needs the role write"));
+        assertThatThrownBy(() -> client.call("load", new byte[0]))
+                .isInstanceOf(CommandException.class)
+                .hasMessageContaining("role write");
+    }
+}

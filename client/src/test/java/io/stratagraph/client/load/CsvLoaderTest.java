@@ -1,0 +1,385 @@
+package io.stratagraph.client.load;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.nio.charset.StandardCharsets.UTF_16;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.stratagraph.client.load.BulkLoader.BadRow;
+import io.stratagraph.client.load.CsvOptions.Cardinality;
+import io.stratagraph.model.CommandException;
+import io.stratagraph.model.ElementId;
+import io.stratagraph.model.StratagraphException;
+import io.stratagraph.model.graph.EdgeKey;
+import io.stratagraph.model.graph.EdgeRecord;
+import io.stratagraph.protocol.load.LoadBatch;
+import io.stratagraph.protocol.load.LoadResult;
+import io.stratagraph.protocol.load.LoadRow;
+import io.stratagraph.protocol.load.LoadRow.Property;
+import io.stratagraph.protocol.load.LoadRow.VertexRow;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.io.PrintWriter;
+import java.io.StringWriter;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.OffsetDateTime;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.zip.GZIPOutputStream;
+import org.apache.commons.compress.compressors.bzip2.BZip2CompressorOutputStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class CsvLoaderTest {
+    private static final String PLAIN = "~id,~label,name:String,age:Int\nv1,person,Zoë,29\nv2,person,,3\n";
+    private static final List<LoadRow> PLAIN_ROWS = List.of(
+            new VertexRow(ElementId.of("v1"), "person", List.of(createSet("name", "Zoë"), createSet("age", 29))),
+            new VertexRow(ElementId.of("v2"), "person", List.of(createSet("age", 3))));
+
+    @TempDir
+    private Path directory;
+
+    private final List<LoadRow> loadedRows = new ArrayList<>();
+    private final List<String> notices = new ArrayList<>();
+    private final StringWriter errorOutput = new StringWriter();
+    private CsvOptions options = new CsvOptions(UTF_8, false, Cardinality.SET, false);
+    private Consumer<LoadBatch> validator = _ -> {};
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                PLAIN,
+                "~id,~label,name,age:Int\nv1,person,Zoë,29\n\uFEFF~ID, ~label,name:String,age:int\nv2,person,,3\n",
+                "\"~id\",\"~label\",\"name\",\"age:Int\"\nv1,person,Zoë,29\n\uFEFF\"~id\",\"~label\",\"name\",\"age:Int\"\nv2,person,,3",
+                "~id,~label,name(set),age:Int,,\nv1,person;,Zoë,29\nv2,person;person,,3,\n",
+                "\uFEFF~id,~label,name:String,age:Int\r\nv1,person,Zoë,29\r\nv2,person,,3",
+                "~id,~label,name:String,age:Int\rv1,person,Zoë,29\rv2,person,,3\r",
+                "sep=;\n~id;~label;name:String;age:Int\nv1;person;Zoë;29\nv2;person;;3\n",
+                "~ID\t~Label\tname:STRING\tage:int\nv1\tperson\tZoë\t29\nv2\tperson\t\t3\n",
+                "People, \"2024\n\n~id,~label,name,age:Int(set)\n\nv1,person,Zoë,29\n,,,\n  \nv2,person,,3\n\n",
+                "~id, ~label, name:String, age:Int,\nv1, person, \"Zoë\" , 29,\nv2, person, , 3,\n",
+                "\"~id\",\"~label\",\"name\",\"age:Int\"\n\"v1\",\"person\",\"Zoë\",\"29\"\n\"v2\",\"person\",\"\",\"3\"\n",
+                "~id,~label,name,age:Int\nv1,person,Zoë,29\n~id,~label,name,age:Int\nv2,person,,3\n"
+            })
+    void readsEverySpellingAsTheSameGraph(String text) throws Exception {
+        assertThat(loadFiles(text.getBytes(UTF_8)).badRows()).isEmpty();
+        assertThat(loadedRows).isEqualTo(PLAIN_ROWS);
+    }
+
+    @Test
+    void readsGzipAndUtf16() throws Exception {
+        loadFiles(compressBytes(PLAIN.getBytes(UTF_16)));
+        assertThat(loadedRows).isEqualTo(PLAIN_ROWS);
+    }
+
+    @Test
+    void readsBzip2() throws Exception {
+        ByteArrayOutputStream compressed = new ByteArrayOutputStream();
+        try (OutputStream output = new BZip2CompressorOutputStream(compressed)) {
+            output.write(PLAIN.getBytes(UTF_8));
+        }
+        loadFiles(compressed.toByteArray());
+        assertThat(loadedRows).isEqualTo(PLAIN_ROWS);
+    }
+
+    @Test
+    void loadsFilesOfAnyNameBelowADirectoryAndNamesTheSkippedOnes() throws Exception {
+        Path nodes = Files.createDirectory(directory.resolve("nodes"));
+        Files.writeString(nodes.resolve("part-00000"), PLAIN);
+        Files.writeString(nodes.resolve("part-00001.csv"), "");
+        Files.writeString(nodes.resolve(".part-00000.swp"), PLAIN);
+        Files.writeString(directory.resolve("README"), "An export");
+        loadFiles();
+        assertThat(loadedRows).isEqualTo(PLAIN_ROWS);
+        assertThat(notices)
+                .satisfiesExactly(
+                        notice -> assertThat(notice).contains("Skipping", "README:1: no header"),
+                        notice -> assertThat(notice).contains("Skipping", "part-00001.csv"));
+    }
+
+    @Test
+    void keepsEmptyStringsUnderAQuotedHeaderOnRequest() throws Exception {
+        options = new CsvOptions(UTF_8, true, Cardinality.SET, false);
+        loadFiles("\"~id\",\"a\",\"b\"\n\"v\",\"\",\n".getBytes(UTF_8));
+        assertThat(((VertexRow) loadedRows.getFirst()).properties()).containsExactly(createSet("a", ""));
+    }
+
+    @Test
+    void warnsThatPropertyNamesOfAnUpperCaseHeaderKeepTheirCase() throws Exception {
+        loadFiles("~ID,NAME:STRING\nv,a\n".getBytes(UTF_8));
+        assertThat(notices).singleElement().asString().endsWith("keep their letter case: [NAME]");
+    }
+
+    @Test
+    void readsOtherSpellingsThatHaveOneMeaning() throws Exception {
+        loadFiles("~id,a:Int,b:Date,c:Double[]\nv,41.0,2024/01/02 08:30,−１．５;inf\n".getBytes(UTF_8));
+        assertThat(((VertexRow) loadedRows.getFirst()).properties())
+                .containsExactly(
+                        createSet("a", 41),
+                        createSet("b", OffsetDateTime.parse("2024-01-02T08:30Z")),
+                        createSet("c", -1.5, Double.POSITIVE_INFINITY));
+    }
+
+    @Test
+    void printsABadValueWithoutItsControlCharacters() throws Exception {
+        loadFiles("~id,a:Int\nv,\"1\n\033[2J\"\n".getBytes(UTF_8));
+        assertThat(errorOutput.toString()).hasLineCount(1).contains("\"1\\u000A\\u001B[2J\"");
+    }
+
+    @Test
+    void readsAllTypesAndCardinalities() throws Exception {
+        loadFiles("""
+                ~id,a:Bool,b:Byte,c:Short,d:Long(single),e:Float,f:Double[],g:Date[],h\\:i:String[],j,k
+                v,TRUE,-128,7,9000000000,1.5,NaN;-Infinity;1e3,2024-01-31;2024-01-31T08:30+02:00,"x\\;y; z","","a,""b""\nc"
+                """.getBytes(UTF_8));
+        assertThat(((VertexRow) loadedRows.getFirst()).properties())
+                .containsExactly(
+                        createSet("a", true),
+                        createSet("b", (byte) -128),
+                        createSet("c", (short) 7),
+                        new Property("d", List.of(9_000_000_000L), true),
+                        createSet("e", 1.5f),
+                        createSet("f", Double.NaN, Double.NEGATIVE_INFINITY, 1000.0),
+                        createSet(
+                                "g",
+                                OffsetDateTime.parse("2024-01-31T00:00Z"),
+                                OffsetDateTime.parse("2024-01-31T06:30Z")),
+                        createSet("h:i", "x;y", "z"),
+                        createSet("j", ""),
+                        createSet("k", "a,\"b\"\nc"));
+    }
+
+    @Test
+    void loadsVerticesBeforeEdges() throws Exception {
+        loadFiles("~id,~from,~to,weight:Double\ne1,v1,v2,0.4\n".getBytes(UTF_8), PLAIN.getBytes(UTF_8));
+        EdgeKey key = new EdgeKey(ElementId.of("v1"), "edge", ElementId.of("v2"), ElementId.of("e1"), true);
+        assertThat(loadedRows)
+                .startsWith(PLAIN_ROWS.getFirst())
+                .endsWith(new LoadRow.EdgeRow(new EdgeRecord(key, Map.of("weight", 0.4))));
+    }
+
+    @ParameterizedTest
+    @CsvSource(
+            delimiter = '|',
+            quoteCharacter = '\'',
+            value = {
+                "x:Int    | v,1.000         | expected a 32-bit integer",
+                "x:Byte   | v,128           | expected an integer from -128",
+                "x:Double | v,\"1,5\"       | with a decimal point",
+                "x:Double | v,1d            | with a decimal point",
+                "x:Float  | v,1e99          | expected a 32-bit number",
+                "x:Bool   | v,yes           | expected true or false",
+                "x:Date   | v,01/02/2024    | expected an ISO 8601 date",
+                "x:Date   | v,2024-02-30    | expected an ISO 8601 date",
+                "x        | v,a,b           | the row has 3 fields, but the header has 2",
+                "x:Date   | v,30 Feb 2024   | expected an ISO 8601 date",
+                "x:Float  | v,1234567.89    | would round to 1234567.9",
+                "x:Double | v,9007199254740993 | pass --round-numbers",
+                "x:Int    | v               | the field for column \"x:Int\" is missing",
+                "~label   | Total,          | a spreadsheet",
+                "x        | 4.11111E+15,a   | a spreadsheet rounded",
+                "x        | ,a              | the ~id field is blank",
+                "~label   | v,a;b           | has several labels"
+            })
+    void reportsBadRowWithFileLineAndCause(String column, String row, String expectedCause) throws Exception {
+        List<BadRow> badRows = loadFiles(
+                        "Title\n~id,%s\n\n%s\nw,\n".formatted(column, row).getBytes(UTF_8))
+                .badRows();
+        assertThat(badRows).hasSize(1);
+        assertThat(badRows.getFirst().location()).endsWith("0.csv:4");
+        assertThat(badRows.getFirst().cause()).contains(expectedCause);
+        assertThat(loadedRows).hasSize(1);
+    }
+
+    @ParameterizedTest
+    @CsvSource(
+            delimiter = '|',
+            value = {
+                "id,name                | no header with an ~id column",
+                "~label,name            | no ~id column",
+                "~id,~from              | no ~to column",
+                "~id,~id                | two ~id columns",
+                "~id,~name              | is not one of",
+                "~id,~fromLabels        | no ~from column",
+                "~id,tags[]:String      | in this order",
+                "~id,x(single):Int      | in this order",
+                "~id,x(list)            | must be single or set",
+                "~id,x(singel)          | append :String",
+                "~id,age (Int)          | append :String",
+                "~id,age[Int]           | append :String",
+                "~id,name;age           | append :String",
+                "~id,name:              | expected name:type",
+                "~id,:LABEL             | expected name:type",
+                "~id,a:b:Int            | a colon in the name",
+                "~id,\u200B~label       | invisible character U+200B",
+                "~id,name\u00A0,x       | invisible character U+00A0",
+                "~id,x:Integer          | the type must be",
+                "~id,x:Int(list)        | must be single or set",
+                "~id,x:Int(single)[]    | cannot have the cardinality single",
+                "~id,~from,~to,x:Int[]  | an edge property has one value"
+            })
+    void refusesBadHeaderBeforeLoadingAnything(String header, String expectedCause) {
+        assertThatThrownBy(() -> loadFiles(PLAIN.getBytes(UTF_8), header.getBytes(UTF_8)))
+                .isInstanceOf(CommandException.class)
+                .hasMessageContainingAll("1.csv:1: ", expectedCause);
+        assertThat(loadedRows).isEmpty();
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "~id,city,name",
+                "city,~ID,name",
+                "~id,name,city:Int",
+                "~id,name",
+                "~id,~from,~to",
+                "~id;city;name",
+                "\uFEFF~id,city,name",
+                "\"~id\",\"city\",\"name\",",
+                "~label,name,city"
+            })
+    void loadsNothingFromBelowADifferentHeader(String header) {
+        assertThatThrownBy(() -> loadFiles(
+                        "~id,name,city\n%s\nb,Rome,Bo\n".formatted(header).getBytes(UTF_8)))
+                .hasMessageContaining("0.csv:2: the row is a header that differs from the one in line 1");
+        assertThat(loadedRows).isEmpty();
+    }
+
+    @Test
+    void loadsValuesThatResembleSystemColumns() throws Exception {
+        loadFiles("~id,a,b,c\nv,\"~id\",~ida,\"x,~to,y\"\n".getBytes(UTF_8));
+        assertThat(((VertexRow) loadedRows.getFirst()).properties())
+                .containsExactly(createSet("a", "~id"), createSet("b", "~ida"), createSet("c", "x,~to,y"));
+    }
+
+    @Test
+    void readsArraysAndCardinalitiesWithoutAType() throws Exception {
+        loadFiles("~id,tags[],name(single),amount (EUR),mass(kg):Int,a\\:b\nv,x;y,Ann,1,2,3\n".getBytes(UTF_8));
+        assertThat(((VertexRow) loadedRows.getFirst()).properties())
+                .containsExactly(
+                        createSet("tags", "x", "y"),
+                        new Property("name", List.of("Ann"), true),
+                        createSet("amount (EUR)", "1"),
+                        createSet("mass(kg)", 2),
+                        createSet("a:b", "3"));
+    }
+
+    @Test
+    void readsTheLabelsOfNeptuneExport() throws Exception {
+        loadFiles(
+                "~id,~label\n\"a\",\"Temp\\;Holidays\"\n".getBytes(UTF_8),
+                "~id,~label,~from,~to,~fromLabels,~toLabels\n\"e\",\"x;y\",\"a\",\"b\",\"Temp\\;Holidays\",\"p;q\"\n"
+                        .getBytes(UTF_8));
+        EdgeKey key = new EdgeKey(ElementId.of("a"), "x;y", ElementId.of("b"), ElementId.of("e"), true);
+        assertThat(loadedRows)
+                .containsExactly(
+                        new VertexRow(ElementId.of("a"), "Temp;Holidays", List.of()),
+                        new LoadRow.EdgeRow(new EdgeRecord(key, Map.of())));
+    }
+
+    @Test
+    void appliesTheDefaultCardinalityAndRoundsOnRequest() throws Exception {
+        options = new CsvOptions(UTF_8, false, Cardinality.SINGLE, true);
+        loadFiles("~id,a:Float,b[],c(set)\nv,16777217,x;y,z\n".getBytes(UTF_8));
+        assertThat(((VertexRow) loadedRows.getFirst()).properties())
+                .containsExactly(
+                        new Property("a", List.of(16_777_216f), true), createSet("b", "x", "y"), createSet("c", "z"));
+    }
+
+    @Test
+    void warnsOfASystemColumnWithoutItsTilde() throws Exception {
+        loadFiles("~id,Label\nv,person\n".getBytes(UTF_8));
+        assertThat(notices).singleElement().asString().contains("no ~label column");
+    }
+
+    @Test
+    void refusesUnreadableFiles() {
+        assertThatThrownBy(() -> loadFiles(PLAIN.getBytes(ISO_8859_1))).hasMessageContaining("--encoding");
+        assertThatThrownBy(() -> loadFiles(new byte[] {'P', 'K', 3, 4, 20, 0})).hasMessageContaining("workbook");
+        assertThatThrownBy(() -> loadFiles("~id,x\na,b\nv,\"open\nw,y\n".getBytes(UTF_8)))
+                .hasMessageContaining("0.csv:3: the row is not valid CSV");
+        assertThatThrownBy(() -> loadFiles(Arrays.copyOf(compressBytes(PLAIN.getBytes(UTF_8)), 50)))
+                .hasMessageContaining("cannot be read");
+    }
+
+    @Test
+    void isolatesTheRowsThatTheServerRefuses() throws Exception {
+        validator = batch -> {
+            if (batch.rows().stream()
+                    .anyMatch(row -> ((VertexRow) row).id().toString().endsWith("77"))) {
+                throw StratagraphException.constraintViolation("The value is taken");
+            }
+        };
+        BulkLoader.Summary summary = loadFiles(createNumberedRows(200));
+        assertThat(summary.badRows().stream().map(row -> row.location().replaceAll(".*:", "")))
+                .containsExactly("79", "179");
+        assertThat(loadedRows).hasSize(198).doesNotHaveDuplicates();
+    }
+
+    @Test
+    void stopsAfterTooManyBadRows() throws Exception {
+        validator = _ -> {
+            throw StratagraphException.invalidRequest("No vertex has this id");
+        };
+        BulkLoader.Summary summary = loadFiles(createNumberedRows(10_000));
+        assertThat(summary.stopped()).isTrue();
+        assertThat(summary.badRows()).hasSize(10);
+    }
+
+    @Test
+    void resendsAfterRetryableAndUnknownOutcomes() throws Exception {
+        List<StratagraphException> failures = new ArrayList<>(
+                List.of(StratagraphException.retryable("Busy"), StratagraphException.unknownOutcome("Lost")));
+        validator = _ -> {
+            if (!failures.isEmpty()) {
+                throw failures.removeFirst();
+            }
+        };
+        assertThat(loadFiles(PLAIN.getBytes(UTF_8)).resendCount()).isEqualTo(2);
+        assertThat(loadedRows).isEqualTo(PLAIN_ROWS);
+    }
+
+    private BulkLoader.Summary loadFiles(byte[]... files) throws IOException, InterruptedException {
+        for (int index = 0; index < files.length; index++) {
+            Files.write(directory.resolve(index + ".csv"), files[index]);
+        }
+        BatchSender sender = new BatchSender(List.of(batch -> {
+            validator.accept(batch);
+            loadedRows.addAll(LoadBatch.CODEC.fromBytes(batch.toBytes()).rows());
+            return LoadResult.EMPTY;
+        }));
+        try (BulkLoader loader = new BulkLoader(sender, new ProgressBar(new PrintWriter(errorOutput)), 1, 10, false)) {
+            return new CsvLoader(List.of(directory), options, 64, notices::add).loadFiles(loader);
+        }
+    }
+
+    private static byte[] createNumberedRows(int rowCount) {
+        return IntStream.range(0, rowCount)
+                .mapToObj(Integer::toString)
+                .collect(Collectors.joining("\n", "~id\n", "\n"))
+                .getBytes(UTF_8);
+    }
+
+    private static Property createSet(String key, Object... values) {
+        return new Property(key, List.of(values), false);
+    }
+
+    private static byte[] compressBytes(byte[] bytes) throws IOException {
+        ByteArrayOutputStream compressed = new ByteArrayOutputStream();
+        try (OutputStream output = new GZIPOutputStream(compressed)) {
+            output.write(bytes);
+        }
+        return compressed.toByteArray();
+    }
+}

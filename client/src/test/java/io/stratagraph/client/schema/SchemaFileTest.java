@@ -1,0 +1,67 @@
+package io.stratagraph.client.schema;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.stratagraph.model.CommandException;
+import io.stratagraph.model.schema.EdgeOrder;
+import io.stratagraph.model.schema.IndexType;
+import io.stratagraph.model.schema.SchemaSpec;
+import io.stratagraph.protocol.admin.SchemaReport;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class SchemaFileTest {
+    @Test
+    void parsesFileWithByteOrderMarkAndCrlf() {
+        String yaml = """
+                \uFEFFindexes:
+                  - {label: account, property: email, type: string, unique: true}
+                edge_order:    # comment
+                  - {label: paid, property: created_at}
+                """.replace("\n", "\r\n");
+
+        assertThat(SchemaFile.parse(yaml, "schema.yaml"))
+                .isEqualTo(new SchemaSpec(
+                        List.of(new SchemaSpec.Index("account", "email", IndexType.STRING, true)),
+                        List.of(new EdgeOrder("paid", "created_at"))));
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"card", "no", "007", "a: {b}, #c", "quote\"\\", "line\nbreak", "straße"})
+    void readsWhatShowPrints(String name) {
+        SchemaReport report = new SchemaReport(
+                1,
+                List.of(new SchemaReport.Index(name, name, "ip", false, "building")),
+                List.of(new EdgeOrder(name, name)),
+                List.of(name, "a\nindexes: []\u2028b: c\u0085d: \uFFFF"));
+
+        assertThat(SchemaFile.parse(SchemaFile.format(report), "schema.yaml"))
+                .isEqualTo(new SchemaSpec(
+                        List.of(new SchemaSpec.Index(name, name, IndexType.IP, false)), report.edgeOrder()));
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '"', textBlock = """
+            ""                                                      | the file is empty
+            index: []                                               | unknown key 'index'
+            indexes: {label: a}                                     | must be a list
+            indexes: [a]                                            | entry 1 of 'indexes' must be a mapping
+            indexes: [{label: a, type: long}]                       | lacks 'property'
+            indexes: [{label: a, property: b, type: int}]           | type='int'; expected one of [string, long
+            indexes: [{label: a, property: b, type: ip, uniqe: on}] | unknown key 'uniqe'
+            indexes: [{label: a, property: b, type: ip, unique: 1}] | expected true or false
+            indexes: [{label: 007, property: b, type: ip}]          | in quotes
+            indexes: [{label: a                                     | schema.yaml:1: invalid YAML
+            {indexes: [], indexes: []}                              | Duplicate
+            edge_order: [{label: a, property: b}, {label: a, property: c}] | two edge orders
+            """)
+    void namesMistake(String yaml, String expectedMessage) {
+        assertThatThrownBy(() -> SchemaFile.parse(yaml, "schema.yaml"))
+                .isInstanceOf(CommandException.class)
+                .hasMessageContaining(expectedMessage);
+    }
+}

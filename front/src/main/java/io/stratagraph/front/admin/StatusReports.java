@@ -1,0 +1,126 @@
+package io.stratagraph.front.admin;
+
+import io.stratagraph.protocol.admin.StatusReport;
+import io.stratagraph.protocol.admin.StatusReport.Node;
+import io.stratagraph.protocol.admin.StatusReport.Partition;
+import io.stratagraph.protocol.cluster.ClusterMap;
+import io.stratagraph.protocol.cluster.ClusterStatus;
+import io.stratagraph.protocol.cluster.ClusterStatus.NodeReport;
+import io.stratagraph.protocol.cluster.Decommission;
+import io.stratagraph.protocol.cluster.NodeInfo;
+import io.stratagraph.protocol.cluster.NodeStatus;
+import io.stratagraph.protocol.cluster.PartitionPlacement;
+import io.stratagraph.protocol.cluster.ShardPlacement;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** Derives the result of {@code cluster status} from the heartbeats of the nodes. */
+final class StatusReports {
+    /** An index replica that is further behind than this needs attention. */
+    private static final long MAX_NORMAL_INDEX_LAG = 100_000;
+
+    private StatusReports() {}
+
+    /** {@code outageAdvice} describes the partitions that have no leader. */
+    static StatusReport create(ClusterStatus status, Set<String> configuredVoters, List<String> outageAdvice) {
+        ClusterMap map = status.map();
+        List<String> attention = new ArrayList<>(outageAdvice);
+        Map<String, NodeStatus> liveStatuses = new HashMap<>();
+        List<Node> nodes = new ArrayList<>();
+        for (NodeReport report : status.reports()) {
+            NodeStatus nodeStatus = report.isUp() ? report.status() : null;
+            if (nodeStatus != null) {
+                liveStatuses.put(report.node().name(), nodeStatus);
+            }
+            nodes.add(describeNode(map, report, nodeStatus, attention));
+        }
+        if (!map.isPlaced()) {
+            attention.add(
+                    "The cluster has no partitions yet. Start all storage and index nodes that --storage and --index count.");
+        }
+        if (map.isPlaced() && !map.recovery().isServing()) {
+            attention.add(map.recovery().describePhase());
+        }
+        List<Partition> partitions = map.partitions().stream()
+                .map(placement -> describePartition(placement, liveStatuses))
+                .toList();
+        for (ShardPlacement shard : map.shards()) {
+            if (shard.replicas().stream().noneMatch(liveStatuses::containsKey)) {
+                attention.add("Index shard %d has no running replica, so searches fail. Restart one of %s."
+                        .formatted(shard.id(), shard.replicas()));
+            }
+        }
+        Partition metadata = describePartition(map.metadata(), liveStatuses);
+        attention.addAll(new PlacementAdvice(map, liveStatuses.keySet(), configuredVoters).listNotices());
+        return new StatusReport(status.metadataLeader(), nodes, metadata, partitions, map.shards(), attention);
+    }
+
+    private static Node describeNode(
+            ClusterMap map, NodeReport report, @Nullable NodeStatus liveStatus, List<String> attention) {
+        NodeInfo node = report.node();
+        NodeStatus status = Objects.requireNonNullElse(liveStatus, NodeStatus.of(false));
+        Decommission.State decommission = map.findDecommissionState(node.name());
+        if (liveStatus == null && decommission != Decommission.State.LOST) {
+            attention.add(
+                    "%s has sent no heartbeat for %d s. Restart it, or run `node decommission %s` if it is gone for good."
+                            .formatted(node.name(), report.silentMillis() / 1000, node.name()));
+        }
+        if (status.indexLag() > MAX_NORMAL_INDEX_LAG) {
+            attention.add(
+                    "%s is %d index updates behind. It catches up by itself; check its CPU and disk if the lag grows."
+                            .formatted(node.name(), status.indexLag()));
+        }
+        status.problems().forEach(problem -> attention.add(node.name() + ": " + problem));
+        return new Node(
+                node.name(),
+                node.role().toString(),
+                node.address().toString(),
+                node.adminAddress().toString(),
+                node.zone(),
+                describeState(decommission, liveStatus),
+                status.replicas().stream().filter(NodeStatus.Replica::leader).count(),
+                status.replicas().size(),
+                status.indexLag());
+    }
+
+    private static String describeState(Decommission.@Nullable State decommission, @Nullable NodeStatus liveStatus) {
+        if (decommission == Decommission.State.LOST) {
+            return "lost";
+        }
+        if (liveStatus == null) {
+            return "down";
+        }
+        if (decommission == Decommission.State.DRAINING) {
+            return "draining";
+        }
+        return liveStatus.ready() ? "ready" : "starting";
+    }
+
+    private static Partition describePartition(PartitionPlacement placement, Map<String, NodeStatus> liveStatuses) {
+        String leader = null;
+        List<String> activeReplicas = new ArrayList<>();
+
+        for (String name : placement.replicas()) {
+            NodeStatus status = liveStatuses.get(name);
+            if (status == null) {
+
+                continue;
+            }
+            for (NodeStatus.Replica replica : status.replicas()) {
+                if (replica.partition() == placement.id()) {
+                    leader = replica.leader() ? name : leader;
+
+                    if (replica.active()) {
+                        activeReplicas.add(name);
+                    }
+                }
+            }
+        }
+        return new Partition(placement.id(), leader, placement.replicas(), activeReplicas, placement.retiring());
+    }
+}

@@ -1,0 +1,61 @@
+package io.stratagraph.protocol.admin;
+
+import io.stratagraph.model.schema.SchemaSpec;
+import io.stratagraph.protocol.audit.AuditReport;
+import io.stratagraph.protocol.cluster.MajorityRecovery;
+import io.stratagraph.protocol.cluster.MetadataProtocol.DecommissionProgress;
+
+/** The headers and operations of {@code POST /admin/NAME} on a front server's Gremlin port. */
+public final class AdminProtocol {
+    /**
+     * Covers the bodies of all operations. A backup stores responses as they are, so they must have its format. A new
+     * field of a JSON response needs no new version, since clients ignore unknown fields.
+     */
+    public static final String VERSION = "2";
+
+    /** Optional, so that curl can call an operation. */
+    public static final String VERSION_HEADER = "Stratagraph-Admin-Version";
+
+    /** Optional. A server of another cluster refuses the request with status 421. */
+    public static final String CLUSTER_ID_HEADER = "Stratagraph-Cluster-Id";
+
+    /** The operation that returns the text form of the server's cluster id. */
+    public static final String CLUSTER_ID_OPERATION = "cluster/id";
+
+    public static final AdminMethod<Void, StatusReport> GET_STATUS =
+            new AdminMethod<>("status", Void.class, StatusReport.class);
+    public static final AdminMethod<Void, MajorityRecovery.Progress> FIND_OUTAGES =
+            new AdminMethod<>("outages", Void.class, MajorityRecovery.Progress.class);
+    public static final AdminMethod<MajorityRecovery.Request, MajorityRecovery.Progress> RECOVER_PARTITIONS =
+            new AdminMethod<>("recover", MajorityRecovery.Request.class, MajorityRecovery.Progress.class);
+
+    /** Takes the node's name. */
+    public static final AdminMethod<String, DecommissionProgress> DECOMMISSION_NODE =
+            new AdminMethod<>("decommission", String.class, DecommissionProgress.class);
+
+    public static final AdminMethod<Void, SchemaReport> SHOW_SCHEMA =
+            new AdminMethod<>("schema/show", Void.class, SchemaReport.class);
+    public static final AdminMethod<ApplyRequest, SchemaChange> APPLY_SCHEMA =
+            new AdminMethod<>("schema/apply", ApplyRequest.class, SchemaChange.class);
+
+    /** Sent after {@link #APPLY_SCHEMA}, until it is done. */
+    public static final AdminMethod<BuildRequest, BuildProgress> BUILD_INDEXES =
+            new AdminMethod<>("schema/build", BuildRequest.class, BuildProgress.class);
+
+    public static final AdminMethod<Void, VerificationReport> VERIFY_INDEX =
+            new AdminMethod<>("index/verify", Void.class, VerificationReport.class);
+    public static final AdminMethod<Void, RepairReport> REPAIR_INDEX =
+            new AdminMethod<>("index/repair", Void.class, RepairReport.class);
+    public static final AdminMethod<Void, AuditReport> VERIFY_GRAPH =
+            new AdminMethod<>("graph/verify", Void.class, AuditReport.class);
+    public static final AdminMethod<Void, AuditReport> REPAIR_GRAPH =
+            new AdminMethod<>("graph/repair", Void.class, AuditReport.class);
+
+    /** The content of a schema file, and how to apply it. */
+    public record ApplyRequest(SchemaSpec schema, ApplyOptions options) {}
+
+    /** {@code continuation} is empty at first, and then from the previous {@link BuildProgress}. */
+    public record BuildRequest(byte[] continuation) {}
+
+    private AdminProtocol() {}
+}

@@ -1,0 +1,55 @@
+package io.stratagraph.protocol.admin;
+
+import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
+import com.fasterxml.jackson.core.JsonParser;
+import com.fasterxml.jackson.core.util.JsonParserDelegate;
+import com.fasterxml.jackson.databind.DeserializationFeature;
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import com.fasterxml.jackson.databind.PropertyNamingStrategies;
+import com.fasterxml.jackson.databind.cfg.JsonNodeFeature;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Path;
+
+/** The JSON conventions of the operator protocol, of command output, of backup manifests and of {@code cluster.json}. */
+public final class Json {
+    public static final ObjectMapper MAPPER =
+            new ObjectMapper().setPropertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE);
+
+    @JsonIgnoreProperties(ignoreUnknown = true)
+    private record VersionedFile(int formatVersion) {}
+
+    private Json() {}
+
+    /** Returns the {@code format_version} of a file whose other fields depend on it, or 0 if it has none. */
+    public static int readFormatVersion(Path file) throws IOException {
+        VersionedFile content = MAPPER.readValue(file.toFile(), VersionedFile.class);
+        return content == null ? 0 : content.formatVersion();
+    }
+
+    public static byte[] toBytes(Object value) {
+        try {
+            return MAPPER.writeValueAsBytes(value);
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    /** Ignores unknown fields. Each number in a {@link JsonNode} is written back with the same digits and sign. */
+    public static <T> T readResponse(byte[] json, Class<T> type) throws IOException {
+        try (JsonParser parser = new JsonParserDelegate(MAPPER.createParser(json)) {
+            // A double rounds long fractions, and a decimal has no negative zero.
+            @Override
+            public NumberTypeFP getNumberTypeFP() throws IOException {
+                String text = getText();
+                return Double.valueOf(text).toString().equals(text) ? NumberTypeFP.DOUBLE64 : NumberTypeFP.BIG_DECIMAL;
+            }
+        }) {
+            return MAPPER.reader()
+                    .without(JsonNodeFeature.STRIP_TRAILING_BIGDECIMAL_ZEROES)
+                    .without(DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES)
+                    .readValue(parser, type);
+        }
+    }
+}

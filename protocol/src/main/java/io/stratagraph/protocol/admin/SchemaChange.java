@@ -1,0 +1,42 @@
+package io.stratagraph.protocol.admin;
+
+import io.stratagraph.model.schema.EdgeOrder;
+import io.stratagraph.model.schema.IndexDefinition;
+import io.stratagraph.model.schema.Schema;
+import java.util.List;
+import java.util.stream.Stream;
+
+/** The entries that one schema change adds and drops, as text for the operator. */
+public record SchemaChange(List<String> added, List<String> dropped, boolean needsAllowDrop) {
+    /** An index that {@code after} keeps only until its replacement is ready counts as dropped. */
+    public static SchemaChange between(Schema before, Schema after, boolean needsAllowDrop) {
+        List<IndexDefinition> remaining = after.indexes().stream()
+                .filter(index -> index.equals(
+                        after.findIndexes(index.label(), index.property()).getLast()))
+                .toList();
+        List<String> oldEntries = describeEntries(before.indexes(), before.edgeOrders());
+        List<String> newEntries = describeEntries(remaining, after.edgeOrders());
+        return new SchemaChange(
+                listDifference(newEntries, oldEntries), listDifference(oldEntries, newEntries), needsAllowDrop);
+    }
+
+    public static String describeIndex(IndexDefinition index) {
+        return "%s%s index %s"
+                .formatted(index.unique() ? "unique " : "", index.type().getName(), index.getName());
+    }
+
+    public static String describeEdgeOrder(EdgeOrder order) {
+        return "edge order %s.%s".formatted(order.label(), order.property());
+    }
+
+    private static List<String> listDifference(List<String> entries, List<String> excluded) {
+        return entries.stream().filter(entry -> !excluded.contains(entry)).toList();
+    }
+
+    private static List<String> describeEntries(List<IndexDefinition> indexes, List<EdgeOrder> orders) {
+        return Stream.concat(
+                        indexes.stream().map(SchemaChange::describeIndex),
+                        orders.stream().map(SchemaChange::describeEdgeOrder))
+                .toList();
+    }
+}

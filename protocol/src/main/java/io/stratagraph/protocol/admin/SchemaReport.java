@@ -1,0 +1,32 @@
+package io.stratagraph.protocol.admin;
+
+import io.stratagraph.model.schema.EdgeOrder;
+import io.stratagraph.model.schema.IndexDefinition;
+import io.stratagraph.model.schema.Schema;
+import java.util.List;
+
+/** The schema as an operator sees it, with the names of a schema file, and notices about its indexes. */
+public record SchemaReport(long version, List<Index> indexes, List<EdgeOrder> edgeOrder, List<String> notices) {
+
+    /** An index; {@code state} is {@code ready}, {@code building} or {@code dropping}. */
+    public record Index(String label, String property, String type, boolean unique, String state) {
+        public static final String READY = "ready";
+
+        static Index of(IndexDefinition index) {
+            return new Index(
+                    index.label(),
+                    index.property(),
+                    index.type().getName(),
+                    index.unique(),
+                    index.isBuilding() ? "building" : index.isDropping() ? "dropping" : READY);
+        }
+    }
+
+    public static SchemaReport of(Schema schema, List<String> notices) {
+        return new SchemaReport(
+                schema.version(),
+                schema.withoutRebuilds().indexes().stream().map(Index::of).toList(),
+                schema.edgeOrders(),
+                notices);
+    }
+}

@@ -1,0 +1,46 @@
+<?xml version="1.0" encoding="UTF-8"?>
+<project xmlns="http://maven.apache.org/POM/4.0.0">
+  <modelVersion>4.0.0</modelVersion>
+  <parent>
+    <groupId>io.stratagraph</groupId>
+    <artifactId>stratagraph-parent</artifactId>
+    <version>0.1.0</version>
+  </parent>
+  <artifactId>stratagraph-server</artifactId>
+  <description>The entry point of a node, and its JVM options.</description>
+
+  <properties>
+    <boundary.runtime>io.stratagraph:stratagraph-runtime</boundary.runtime>
+    <boundary.protocol>io.stratagraph:stratagraph-protocol</boundary.protocol>
+    <boundary.raft>io.stratagraph:stratagraph-raft</boundary.raft>
+    <boundary.storage>io.stratagraph:stratagraph-storage</boundary.storage>
+    <boundary.index>io.stratagraph:stratagraph-index</boundary.index>
+    <boundary.front>io.stratagraph:stratagraph-front</boundary.front>
+  </properties>
+
+  <dependencies>
+    <dependency>
+      <groupId>io.stratagraph</groupId>
+      <artifactId>stratagraph-storage</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>io.stratagraph</groupId>
+      <artifactId>stratagraph-index</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>io.stratagraph</groupId>
+      <artifactId>stratagraph-front</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>info.picocli</groupId>
+      <artifactId>picocli</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>org.slf4j</groupId>
+      <artifactId>slf4j-simple</artifactId>
+    </dependency>
+  </dependencies>
+</project>

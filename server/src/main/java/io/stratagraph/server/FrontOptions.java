@@ -1,0 +1,48 @@
+package io.stratagraph.server;
+
+import io.stratagraph.front.server.ServerOptions;
+import io.stratagraph.front.server.access.AccessOptions;
+import java.time.Duration;
+import picocli.CommandLine.Option;
+
+/** The options of {@code node run} that only a front server uses. */
+final class FrontOptions {
+    @Option(
+            names = "--query-timeout-ms",
+            paramLabel = "MILLIS",
+            description = "The deadline of a request without evaluationTimeout (default: ${DEFAULT-VALUE}).")
+    private long timeoutMillis = ServerOptions.DEFAULT_TIMEOUT.toMillis();
+
+    @Option(
+            names = "--slow-query-ms",
+            paramLabel = "MILLIS",
+            description = "Log slower requests, without their values (default: ${DEFAULT-VALUE}).")
+    private long slowQueryMillis = ServerOptions.DEFAULT_SLOW_QUERY_THRESHOLD.toMillis();
+
+    @Option(
+            names = "--max-connections",
+            paramLabel = "N",
+            description = "Refuse client connections beyond this many (default: ${DEFAULT-VALUE}).")
+    private int maxConnections = ServerOptions.DEFAULT_MAX_CONNECTIONS;
+
+    /**
+     * Off because a search pulls anyway: it gains no latency beyond our measurement noise, and raised the index tier's
+     * CPU by 23% or more. Turn it on only if the link from storage to index nodes limits their pulls. See
+     * journal/index-freshness.md.
+     */
+    @Option(
+            names = "--forward-intents",
+            description = "Send each commit's index updates to the index replicas ahead of their own pull.")
+    private boolean forwardsIntents;
+
+    ServerOptions toServerOptions(String host, int port, AccessOptions access) {
+        return new ServerOptions(
+                host,
+                port,
+                access,
+                Duration.ofMillis(timeoutMillis),
+                Duration.ofMillis(slowQueryMillis),
+                maxConnections,
+                forwardsIntents);
+    }
+}

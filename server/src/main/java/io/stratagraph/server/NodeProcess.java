@@ -1,0 +1,108 @@
+package io.stratagraph.server;
+
+import io.stratagraph.front.FrontServer;
+import io.stratagraph.front.server.ServerOptions;
+import io.stratagraph.index.IndexNode;
+import io.stratagraph.protocol.cluster.NodeConfig;
+import io.stratagraph.raft.RaftOptions;
+import io.stratagraph.runtime.Futures;
+import io.stratagraph.runtime.NodeAddress;
+import io.stratagraph.runtime.process.NettyRuntime;
+import io.stratagraph.runtime.process.ProcessRuntime;
+import io.stratagraph.runtime.process.RuntimeOptions;
+import io.stratagraph.storage.StorageNode;
+import io.stratagraph.storage.partition.state.PartitionOptions;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
+import java.util.stream.IntStream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Assembles the node of this process on the real runtime. */
+final class NodeProcess {
+    private static final Logger LOG = LoggerFactory.getLogger(NodeProcess.class);
+
+    private final ProcessRuntime process;
+    private final NodeConfig config;
+    private final String listenHost;
+    private final int ioThreadCount;
+
+    NodeProcess(RuntimeOptions options, NodeConfig config, String listenHost, int ioThreadCount) {
+        this.process = new ProcessRuntime(options);
+        this.config = config;
+        this.listenHost = listenHost;
+        this.ioThreadCount = ioThreadCount;
+        ProcessMetrics.register(process.getMeterRegistry(), config.node());
+    }
+
+    void startFront(int laneCount, ServerOptions options) throws IOException {
+        List<NettyRuntime> lanes = IntStream.range(0, laneCount)
+                .mapToObj(lane -> process.createRuntime("lane-" + lane, null))
+                .toList();
+        FrontServer server = new FrontServer(lanes, config, options);
+        server.start();
+        finishStart(lanes.getFirst(), server::isReady, server::close);
+    }
+
+    void startStorage(Path dataDirectory, Duration rebuildDelay) {
+        NettyRuntime runtime = createStatefulRuntime(dataDirectory);
+        StorageNode node = runtime.callAndWait(
+                () -> new StorageNode(runtime, config, RaftOptions.DEFAULT, PartitionOptions.DEFAULT, rebuildDelay));
+        listen(runtime, node::start);
+        finishStart(runtime, node::isReady, () -> {
+            Futures.callOnLoop(runtime.getLoop(), node::handOffLeadership).join();
+            runOnLoop(runtime, node::close);
+        });
+    }
+
+    void startIndex(Path dataDirectory) {
+        NettyRuntime runtime = createStatefulRuntime(dataDirectory);
+        IndexNode node = runtime.callAndWait(() -> new IndexNode(runtime, config));
+        listen(runtime, node::start);
+        finishStart(runtime, node::isReady, () -> runOnLoop(runtime, node::close));
+    }
+
+    boolean hasFailed() {
+        return process.getFailure().isDone();
+    }
+
+    /** Blocks until the node goes out of service, and returns the reason. */
+    String waitForFailure() {
+        return process.getFailure().join();
+    }
+
+    private NettyRuntime createStatefulRuntime(Path dataDirectory) {
+        ProcessMetrics.registerDataDirectory(process.getMeterRegistry(), dataDirectory);
+        return process.createRuntime(config.node().role().toString(), dataDirectory);
+    }
+
+    private void listen(NettyRuntime runtime, Runnable start) {
+        runtime.getRpc().listen(new NodeAddress(listenHost, config.address().port()), ioThreadCount);
+        runOnLoop(runtime, start);
+    }
+
+    private void finishStart(NettyRuntime runtime, BooleanSupplier isReady, Runnable stop) {
+        process.startAdminServer(
+                new NodeAddress(listenHost, config.node().adminAddress().port()), runtime.getLoop(), isReady);
+        Runtime.getRuntime().addShutdownHook(new Thread(() -> {
+            if (!process.getFailure().isDone()) {
+                LOG.info("Stopping node={}", config.name());
+                stop.run();
+                process.close();
+            }
+        }));
+        LOG.info(
+                "Started node={} with role={} at address={}",
+                config.name(),
+                config.node().role(),
+                config.address());
+    }
+
+    private static void runOnLoop(NettyRuntime runtime, Runnable task) {
+        CompletableFuture.runAsync(task, runtime.getLoop()).join();
+    }
+}

@@ -1,0 +1,48 @@
+package io.stratagraph.server.local;
+
+import io.stratagraph.protocol.cluster.NodeRole;
+import io.stratagraph.runtime.NodeAddress;
+import java.nio.file.Path;
+import java.util.Optional;
+
+/**
+ * One process of a local cluster, as {@code cluster.json} lists it.
+ *
+ * @param role {@code front}, {@code storage} or {@code index}
+ * @param pid the process that was started last, or 0
+ * @param port the Gremlin port of a front server, and the RPC port of another node
+ */
+public record LocalNode(String name, String role, long pid, int port, int adminPort, String dataDirectory) {
+    public static final String HOST = "127.0.0.1";
+
+    public boolean hasRole(NodeRole expected) {
+        return role.equals(expected.toString());
+    }
+
+    public NodeAddress toAddress() {
+        return new NodeAddress(HOST, port);
+    }
+
+    public NodeAddress toAdminAddress() {
+        return new NodeAddress(HOST, adminPort);
+    }
+
+    public LocalNode withPid(long newPid) {
+        return new LocalNode(name, role, newPid, port, adminPort, dataDirectory);
+    }
+
+    LocalNode withDataDirectory(Path directory) {
+        return new LocalNode(name, role, pid, port, adminPort, directory.toString());
+    }
+
+    /** The first JVM argument of this node's process, which tells it from a process that reuses its pid. */
+    public String toProcessMarker() {
+        return "-Dstratagraph.node=" + name + ":" + port;
+    }
+
+    /** Returns the process if it is running or paused. */
+    public Optional<ProcessHandle> findProcess() {
+        return ProcessHandle.of(pid)
+                .filter(process -> process.info().commandLine().orElse("").contains(toProcessMarker() + " "));
+    }
+}
