@@ -19,6 +19,12 @@ The election needs so many intact voters that every majority includes one. That 
 of a move is not stopped without need. A majority of *old* disks passes; the state machines are told of every election
 without an active majority so that they can compare partitions.
 
+A data partition can be created only until the cluster first serves. The metadata partition has no such authority above it:
+three empty voters look like a new cluster until a surviving node tells them its cluster id, about a second later. Waiting
+that long would slow every first start. So they do create the group, but it is unreachable for the survivors until then, and
+its leader then commits an entry that empties every replica. Merely refusing requests would let that group overwrite the
+first original disk that the operator brings back.
+
 ## Starting a new history
 
 The high 32 bits of a term are an epoch. A separate field would have had to be compared wherever terms and log positions are,

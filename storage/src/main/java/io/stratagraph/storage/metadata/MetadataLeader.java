@@ -86,8 +86,7 @@ final class MetadataLeader {
         livenessChecks.values().forEach(check -> check.completeExceptionally(createNotLeaderError(config)));
     }
 
-    CompletableFuture<Grant> grantTimestamp(TimestampRequest request) {
-        if (closed) {
+    CompletableFuture<Grant> grantTimestamp(TimestampRequest request) { if (closed || isRecreated()) {
             return CompletableFuture.failedFuture(createNotLeaderError(config));
         }
         MetadataState state = stateSupplier.get();
@@ -134,7 +133,7 @@ final class MetadataLeader {
         recovery.requestRecovery(partition);
     }
 
-    CompletableFuture<Long> handleHeartbeat(Heartbeat heartbeat) {
+    CompletableFuture<Long> handleHeartbeat(Heartbeat heartbeat) { if (isRecreated()) { throw createNotLeaderError(config); }
         NodeInfo node = heartbeat.node();
         ClusterMap map = stateSupplier.get().map();
         NodeInfo registered = map.findNode(node.name());
@@ -168,7 +167,7 @@ final class MetadataLeader {
                 .thenApply(map -> map.schema().equals(schema));
     }
 
-    ClusterStatus getStatus() {
+    ClusterStatus getStatus() { if (isRecreated()) { throw createNotLeaderError(config); }
         ClusterMap map = stateSupplier.get().map();
         return new ClusterStatus(
                 map,
@@ -223,7 +222,7 @@ final class MetadataLeader {
         return state == Decommission.State.LOST || state == Decommission.State.REMOVED;
     }
 
-    private void updatePlacement() {
+    private void updatePlacement() { if (isRecreated()) { replicateCommand(new MetadataCommand.DeleteGroup()); return; }
         recovery.resumeRecovery();
         ClusterMap map = stateSupplier.get().map();
         ClusterMap next = placement.tick(map);
@@ -282,12 +281,12 @@ final class MetadataLeader {
     }
 
     /** The node has an id and the map has none only if the metadata partition has lost data. */
-    private ClusterId chooseClusterId() {
-        ClusterId known = membership.getClusterId();
-        return known.isAssigned() ? known : ClusterId.generate(loop.getRandom());
-    }
+ private ClusterId chooseClusterId() { ClusterId known = membership.getClusterId(); return known.isAssigned() ? known : ClusterId.generate(loop.getRandom()); }
 
-    private static boolean needsInitialization(ClusterMap map) {
+ /** Returns whether the cluster existed before this group: it has an id only once its partitions are placed. */
+ private boolean isRecreated() { return !stateSupplier.get().map().isPlaced() && membership.getClusterId().isAssigned(); }
+
+ private static boolean needsInitialization(ClusterMap map) {
         return map.isPlaced() && !map.clusterId().isAssigned();
     }
 

@@ -1,5 +1,6 @@
 package io.stratagraph.storage.metadata;
 
+import java.util.concurrent.CompletableFuture;
 import io.stratagraph.protocol.cluster.ClusterMap;
 import io.stratagraph.protocol.cluster.ClusterView;
 import io.stratagraph.raft.KeyValueSnapshots;
@@ -24,6 +25,7 @@ final class MetadataReplica implements StateMachine {
     private final byte[] stateKey;
     private final KeyValueSnapshots snapshots;
     private final RaftGroup group;
+private final CompletableFuture<Void> deletionRequest = new CompletableFuture<>();
 
     private MetadataState state = MetadataState.EMPTY;
 
@@ -65,7 +67,10 @@ final class MetadataReplica implements StateMachine {
         return state.map();
     }
 
-    void deleteState() {
+    /** Completes when a {@link MetadataCommand.DeleteGroup} is applied. */
+CompletableFuture<Void> getDeletionRequest() { return deletionRequest; }
+
+void deleteState() {
         snapshots.deleteState();
     }
 
@@ -102,7 +107,7 @@ final class MetadataReplica implements StateMachine {
 
     @Override
     public void apply(long index, long term, byte[] command) {
-        state = state.apply(index, command);
+        state = state.apply(index, command); if (!state.map().isPlaced() && command.length > 0 && MetadataCommand.CODEC.fromBytes(command) instanceof MetadataCommand.DeleteGroup) { deletionRequest.complete(null); }
     }
 
     @Override

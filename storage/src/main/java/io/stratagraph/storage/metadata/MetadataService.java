@@ -1,5 +1,6 @@
 package io.stratagraph.storage.metadata;
 
+import java.util.concurrent.TimeUnit;
 import io.stratagraph.model.codec.Codec;
 import io.stratagraph.model.codec.Codecs;
 import io.stratagraph.protocol.cluster.ClusterMap;
@@ -32,7 +33,11 @@ public final class MetadataService {
     private static final byte REPLICA_KEY_SUFFIX = 0;
     private static final byte DIRECTORY_KEY_SUFFIX = 1;
     private static final byte STORED_MAP_KEY_SUFFIX = 2;
-    private static final Codec<Directory> DIRECTORY_CODEC = Codecs.forType(Directory.class);
+    
+/** The leader keeps its replica this long after it has applied a deletion, so that its followers apply it too. */
+private static final long DELETION_DELAY_NANOS = TimeUnit.SECONDS.toNanos(1);
+
+private static final Codec<Directory> DIRECTORY_CODEC = Codecs.forType(Directory.class);
 
     /** The metadata replicas since {@code mapVersion}, which is 0 on a node that has never seen a placed map. */
     record Directory(long mapVersion, List<NodeInfo> replicas) {
@@ -164,9 +169,7 @@ public final class MetadataService {
         if (replica == null && isListed()) {
             openReplica(List.of());
         } else if (replica != null && !isListed() && map.recovery().isMapConfirmed()) {
-            host.removeGroup(ClusterMap.METADATA_PARTITION);
-            replica.deleteState();
-            replica = null;
+            removeReplica(replica);
         }
     }
 
@@ -175,8 +178,12 @@ public final class MetadataService {
     }
 
     private void openReplica(List<String> initialVoters) {
-        replica = new MetadataReplica(runtime, view, host, store, replicaPrefix, initialVoters, rebuildDelay);
-    }
+        MetadataReplica opened = new MetadataReplica(runtime, view, host, store, replicaPrefix, initialVoters, rebuildDelay);
+ replica = opened;
+ opened.getDeletionRequest().thenRun(() -> runtime.getLoop().schedule(DELETION_DELAY_NANOS, () -> { if (opened.equals(replica)) { removeReplica(opened); openReplica(List.of()); } }));
+ }
+
+ private void removeReplica(MetadataReplica current) { host.removeGroup(ClusterMap.METADATA_PARTITION); current.deleteState(); replica = null; }
 
     private static byte[] appendByte(byte[] prefix, byte suffix) {
         byte[] key = Arrays.copyOf(prefix, prefix.length + 1);

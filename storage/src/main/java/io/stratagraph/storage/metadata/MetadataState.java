@@ -25,7 +25,8 @@ record MetadataState(long appliedIndex, long reservedTimestamp, ClusterMap map) 
                 new MetadataState(index, Math.max(reservedTimestamp, limit), map);
             case MetadataCommand.ReplaceMapFormat1(ClusterMapFormat1 next) -> replaceMap(index, next.toClusterMap());
             case MetadataCommand.ReplaceMap(ClusterMap next) -> replaceMap(index, next);
-            case MetadataCommand.RaiseMapVersion(long version) ->
+            case MetadataCommand.DeleteGroup _ -> new MetadataState(index, reservedTimestamp, map);
+case MetadataCommand.RaiseMapVersion(long version) ->
                 new MetadataState(index, reservedTimestamp, map.withVersion(Math.max(map.version(), version)));
         };
     }

@@ -59,7 +59,7 @@ final class RecoveryRules {
 
     /**
      * Returns {@code map} with every voter among its partition's replicas, as retiring if the map omits it. A group that
-     * has lost a move can have its only copy on such a node.
+     * has lost a move can have its only copy on such a node. Every group exists, so from now on no empty disks may create one.
      */
     static ClusterMap placeVoters(ClusterMap map, List<Report> reports) {
         List<PartitionPlacement> partitions = new ArrayList<>();
@@ -69,7 +69,7 @@ final class RecoveryRules {
                     .toList();
             partitions.add(new PartitionPlacement(
                     partition.id(),
-                    partition.initialVoters(),
+                    List.of(),
                     Stream.concat(partition.replicas().stream(), omitted.stream())
                             .toList(),
                     Stream.concat(partition.retiring().stream(), omitted.stream())
