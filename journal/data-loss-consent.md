@@ -39,6 +39,8 @@ matters only if it repeats the epoch of a partition that has lost all its replic
 Old disks start no epoch, and the simulator found what that breaks in 2% of its seeds with lost majorities: a replica that was
 added in the forgotten interval kept its state when it was added again, because the old disks repeated a term. Such an election
 now skips 1,024 to 17,407 terms, and a learner or recovering replica whose applied entries the leader contradicts discards them.
+At first every discard took a new incarnation. That voided the very election that had caused it, so only a replica that has
+acknowledged something to its leader takes one.
 
 ## Waivers
 

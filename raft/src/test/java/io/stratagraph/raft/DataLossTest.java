@@ -42,7 +42,9 @@ class DataLossTest {
             List<Member> survivors = new ArrayList<>(List.of(survivor));
             if (random.nextBoolean()) {
                 members.getFirst().node.crash();
-                members.getFirst().node.wipeDisk();
+                if (random.nextBoolean()) {
+                    members.getFirst().node.wipeDisk();
+                }
                 members.getFirst().start();
                 survivors.add(members.removeFirst());
             }

@@ -31,6 +31,10 @@ final class Follower {
         return leaderName;
     }
 
+    boolean hasAcceptedEntries() {
+        return verifiedIndex > 0;
+    }
+
     /** Handles {@code append}; {@code isAddressed} says whether the leader knows this incarnation. */
     void onAppend(Append append, boolean isAddressed) {
         if (isAddressed) {

@@ -47,7 +47,7 @@ public final class Replica {
     private long configurationIndex;
     private IncarnationTable incarnations = IncarnationTable.EMPTY;
 
-    /** Changes when the replica discards its history, which voids everything that it has acknowledged. */
+    /** Changes when the replica discards a history that it has acknowledged to its leader. */
     private long incarnation;
 
     /** The entry that activated this incarnation, or 0 while it is recovering. */
@@ -421,8 +421,11 @@ public final class Replica {
     }
 
     private void discardHistory() {
-        incarnation++;
-        follower = null;
+        // Otherwise the leader relies on nothing here, and may be waiting for this very incarnation to store its log.
+        if (isActive() || (follower != null && follower.hasAcceptedEntries())) {
+            incarnation++;
+            follower = null;
+        }
         activationIndex = 0;
         log.saveHardState(log.getHardState().withIntact(false));
         commitIndex = 0;

@@ -12,7 +12,8 @@ sealed interface MetadataCommand
         permits MetadataCommand.ReserveTimestamps,
                 MetadataCommand.ReplaceMapFormat1,
                 MetadataCommand.ReplaceMap,
-                MetadataCommand.RaiseMapVersion, MetadataCommand.DeleteGroup {
+                MetadataCommand.RaiseMapVersion,
+                MetadataCommand.DeleteGroup {
     Codec<MetadataCommand> CODEC = Codecs.forType(MetadataCommand.class);
 
     /** Allows the leader to issue timestamps up to {@code limit}; every later leader starts above it. */
@@ -27,6 +28,6 @@ sealed interface MetadataCommand
     /** Makes the map newer than one that a node has kept from lost entries. */
     record RaiseMapVersion(long version) implements MetadataCommand {}
 
-/** Makes every replica empty again, because empty disks have created the group in a cluster that already exists. */
-record DeleteGroup() implements MetadataCommand {}
+    /** Makes every replica empty again, because empty disks have created the group in a cluster that already exists. */
+    record DeleteGroup() implements MetadataCommand {}
 }

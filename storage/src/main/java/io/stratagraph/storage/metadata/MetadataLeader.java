@@ -86,7 +86,8 @@ final class MetadataLeader {
         livenessChecks.values().forEach(check -> check.completeExceptionally(createNotLeaderError(config)));
     }
 
-    CompletableFuture<Grant> grantTimestamp(TimestampRequest request) { if (closed || isRecreated()) {
+    CompletableFuture<Grant> grantTimestamp(TimestampRequest request) {
+        if (closed || isRecreated()) {
             return CompletableFuture.failedFuture(createNotLeaderError(config));
         }
         MetadataState state = stateSupplier.get();
@@ -133,7 +134,10 @@ final class MetadataLeader {
         recovery.requestRecovery(partition);
     }
 
-    CompletableFuture<Long> handleHeartbeat(Heartbeat heartbeat) { if (isRecreated()) { throw createNotLeaderError(config); }
+    CompletableFuture<Long> handleHeartbeat(Heartbeat heartbeat) {
+        if (isRecreated()) {
+            throw createNotLeaderError(config);
+        }
         NodeInfo node = heartbeat.node();
         ClusterMap map = stateSupplier.get().map();
         NodeInfo registered = map.findNode(node.name());
@@ -167,7 +171,10 @@ final class MetadataLeader {
                 .thenApply(map -> map.schema().equals(schema));
     }
 
-    ClusterStatus getStatus() { if (isRecreated()) { throw createNotLeaderError(config); }
+    ClusterStatus getStatus() {
+        if (isRecreated()) {
+            throw createNotLeaderError(config);
+        }
         ClusterMap map = stateSupplier.get().map();
         return new ClusterStatus(
                 map,
@@ -222,7 +229,11 @@ final class MetadataLeader {
         return state == Decommission.State.LOST || state == Decommission.State.REMOVED;
     }
 
-    private void updatePlacement() { if (isRecreated()) { replicateCommand(new MetadataCommand.DeleteGroup()); return; }
+    private void updatePlacement() {
+        if (isRecreated()) {
+            replicateCommand(new MetadataCommand.DeleteGroup());
+            return;
+        }
         recovery.resumeRecovery();
         ClusterMap map = stateSupplier.get().map();
         ClusterMap next = placement.tick(map);
@@ -281,12 +292,18 @@ final class MetadataLeader {
     }
 
     /** The node has an id and the map has none only if the metadata partition has lost data. */
- private ClusterId chooseClusterId() { ClusterId known = membership.getClusterId(); return known.isAssigned() ? known : ClusterId.generate(loop.getRandom()); }
+    private ClusterId chooseClusterId() {
+        ClusterId known = membership.getClusterId();
+        return known.isAssigned() ? known : ClusterId.generate(loop.getRandom());
+    }
 
- /** Returns whether the cluster existed before this group: it has an id only once its partitions are placed. */
- private boolean isRecreated() { return !stateSupplier.get().map().isPlaced() && membership.getClusterId().isAssigned(); }
+    /** Returns whether the cluster existed before this group: it has an id only once its partitions are placed. */
+    private boolean isRecreated() {
+        return !stateSupplier.get().map().isPlaced()
+                && membership.getClusterId().isAssigned();
+    }
 
- private static boolean needsInitialization(ClusterMap map) {
+    private static boolean needsInitialization(ClusterMap map) {
         return map.isPlaced() && !map.clusterId().isAssigned();
     }
 

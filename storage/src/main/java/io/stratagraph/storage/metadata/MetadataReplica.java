@@ -1,6 +1,5 @@
 package io.stratagraph.storage.metadata;
 
-import java.util.concurrent.CompletableFuture;
 import io.stratagraph.protocol.cluster.ClusterMap;
 import io.stratagraph.protocol.cluster.ClusterView;
 import io.stratagraph.raft.KeyValueSnapshots;
@@ -14,6 +13,7 @@ import io.stratagraph.runtime.WriteBatch;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /** One replica of the metadata partition: its Raft state machine. */
@@ -25,7 +25,7 @@ final class MetadataReplica implements StateMachine {
     private final byte[] stateKey;
     private final KeyValueSnapshots snapshots;
     private final RaftGroup group;
-private final CompletableFuture<Void> deletionRequest = new CompletableFuture<>();
+    private final CompletableFuture<Void> deletionRequest = new CompletableFuture<>();
 
     private MetadataState state = MetadataState.EMPTY;
 
@@ -68,9 +68,11 @@ private final CompletableFuture<Void> deletionRequest = new CompletableFuture<>(
     }
 
     /** Completes when a {@link MetadataCommand.DeleteGroup} is applied. */
-CompletableFuture<Void> getDeletionRequest() { return deletionRequest; }
+    CompletableFuture<Void> getDeletionRequest() {
+        return deletionRequest;
+    }
 
-void deleteState() {
+    void deleteState() {
         snapshots.deleteState();
     }
 
@@ -107,7 +109,12 @@ void deleteState() {
 
     @Override
     public void apply(long index, long term, byte[] command) {
-        state = state.apply(index, command); if (!state.map().isPlaced() && command.length > 0 && MetadataCommand.CODEC.fromBytes(command) instanceof MetadataCommand.DeleteGroup) { deletionRequest.complete(null); }
+        state = state.apply(index, command);
+        if (!state.map().isPlaced()
+                && command.length > 0
+                && MetadataCommand.CODEC.fromBytes(command) instanceof MetadataCommand.DeleteGroup) {
+            deletionRequest.complete(null);
+        }
     }
 
     @Override

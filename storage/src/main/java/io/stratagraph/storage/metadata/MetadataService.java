@@ -1,6 +1,5 @@
 package io.stratagraph.storage.metadata;
 
-import java.util.concurrent.TimeUnit;
 import io.stratagraph.model.codec.Codec;
 import io.stratagraph.model.codec.Codecs;
 import io.stratagraph.protocol.cluster.ClusterMap;
@@ -21,6 +20,7 @@ import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -33,11 +33,11 @@ public final class MetadataService {
     private static final byte REPLICA_KEY_SUFFIX = 0;
     private static final byte DIRECTORY_KEY_SUFFIX = 1;
     private static final byte STORED_MAP_KEY_SUFFIX = 2;
-    
-/** The leader keeps its replica this long after it has applied a deletion, so that its followers apply it too. */
-private static final long DELETION_DELAY_NANOS = TimeUnit.SECONDS.toNanos(1);
 
-private static final Codec<Directory> DIRECTORY_CODEC = Codecs.forType(Directory.class);
+    /** The leader keeps its replica this long after it has applied a deletion, so that its followers apply it too. */
+    private static final long DELETION_DELAY_NANOS = TimeUnit.SECONDS.toNanos(1);
+
+    private static final Codec<Directory> DIRECTORY_CODEC = Codecs.forType(Directory.class);
 
     /** The metadata replicas since {@code mapVersion}, which is 0 on a node that has never seen a placed map. */
     record Directory(long mapVersion, List<NodeInfo> replicas) {
@@ -178,12 +178,23 @@ private static final Codec<Directory> DIRECTORY_CODEC = Codecs.forType(Directory
     }
 
     private void openReplica(List<String> initialVoters) {
-        MetadataReplica opened = new MetadataReplica(runtime, view, host, store, replicaPrefix, initialVoters, rebuildDelay);
- replica = opened;
- opened.getDeletionRequest().thenRun(() -> runtime.getLoop().schedule(DELETION_DELAY_NANOS, () -> { if (opened.equals(replica)) { removeReplica(opened); openReplica(List.of()); } }));
- }
+        MetadataReplica opened =
+                new MetadataReplica(runtime, view, host, store, replicaPrefix, initialVoters, rebuildDelay);
+        replica = opened;
+        opened.getDeletionRequest()
+                .thenRun(() -> runtime.getLoop().schedule(DELETION_DELAY_NANOS, () -> {
+                    if (opened.equals(replica)) {
+                        removeReplica(opened);
+                        openReplica(List.of());
+                    }
+                }));
+    }
 
- private void removeReplica(MetadataReplica current) { host.removeGroup(ClusterMap.METADATA_PARTITION); current.deleteState(); replica = null; }
+    private void removeReplica(MetadataReplica current) {
+        host.removeGroup(ClusterMap.METADATA_PARTITION);
+        current.deleteState();
+        replica = null;
+    }
 
     private static byte[] appendByte(byte[] prefix, byte suffix) {
         byte[] key = Arrays.copyOf(prefix, prefix.length + 1);

@@ -26,7 +26,7 @@ record MetadataState(long appliedIndex, long reservedTimestamp, ClusterMap map) 
             case MetadataCommand.ReplaceMapFormat1(ClusterMapFormat1 next) -> replaceMap(index, next.toClusterMap());
             case MetadataCommand.ReplaceMap(ClusterMap next) -> replaceMap(index, next);
             case MetadataCommand.DeleteGroup _ -> new MetadataState(index, reservedTimestamp, map);
-case MetadataCommand.RaiseMapVersion(long version) ->
+            case MetadataCommand.RaiseMapVersion(long version) ->
                 new MetadataState(index, reservedTimestamp, map.withVersion(Math.max(map.version(), version)));
         };
     }

@@ -1,7 +1,7 @@
 package io.stratagraph.storage.placement;
 
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.stratagraph.protocol.cluster.ClusterMap;
 import io.stratagraph.protocol.cluster.Outage;
@@ -55,22 +55,27 @@ class DataLossConsentTest {
     }
 
     @Test
- void metadataPartitionWithOnlyEmptyReplicasIsNotCreatedAgain() {
-   startCluster(6);
-   SimulatedNode machine = cluster.machines.get("storage2");
-   SimulatedNode.DiskImage disk = machine.captureDisk();
-   restartEmpty("storage1", "storage2", "storage3");
-   assertThat(cluster.pollRecovery(List.of(), List.of(-1)).outages().getFirst()).returns(List.of(-1), Outage::partitions).returns(Cause.UNRECOVERABLE, Outage::cause);
-   assertThatThrownBy(() -> cluster.simulation.await(cluster.view.getTimestamp())).hasMessageStartingWith("RETRYABLE");
+    void metadataPartitionWithOnlyEmptyReplicasIsNotCreatedAgain() {
+        startCluster(6);
+        SimulatedNode machine = cluster.machines.get("storage2");
+        SimulatedNode.DiskImage disk = machine.captureDisk();
+        restartEmpty("storage1", "storage2", "storage3");
+        assertThat(cluster.pollRecovery(List.of(), List.of(-1)).outages().getFirst())
+                .returns(List.of(-1), Outage::partitions)
+                .returns(Cause.UNRECOVERABLE, Outage::cause);
+        assertThatThrownBy(() -> cluster.simulation.await(cluster.view.getTimestamp()))
+                .hasMessageStartingWith("RETRYABLE");
 
-   machine.crash(); machine.restoreDisk(disk); cluster.startNode("storage2");
-   cluster.simulation.runFor(Duration.ofSeconds(5));
-   cluster.acceptDataLoss();
-   cluster.waitUntilSettled();
-   cluster.waitUntilReady("storage1");
- }
+        machine.crash();
+        machine.restoreDisk(disk);
+        cluster.startNode("storage2");
+        cluster.simulation.runFor(Duration.ofSeconds(5));
+        cluster.acceptDataLoss();
+        cluster.waitUntilSettled();
+        cluster.waitUntilReady("storage1");
+    }
 
- @Test
+    @Test
     void deadMajorityIsAbandonedOnlyByNameAndWithConsent() {
         startCluster(5);
         crashNodes("storage1", "storage2");

@@ -1,12 +1,12 @@
 package io.stratagraph.verification.faults;
 
-import java.util.stream.Stream;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.stratagraph.verification.cluster.TestCluster;
 import java.io.PrintWriter;
 import java.io.StringWriter;
 import java.nio.file.Path;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledOnOs;
 import org.junit.jupiter.api.condition.OS;
@@ -17,22 +17,33 @@ import org.junit.jupiter.api.io.TempDir;
 class FaultRunTest {
     @Test
     void promisesHoldThroughDiskLossPartitionsAndCrashes(@TempDir(cleanup = CleanupMode.ON_SUCCESS) Path directory) {
-        runFaults(directory, "--duration=25", "--faults=empty_and_pause_storage,partition_within_storage,roll_back_and_restart_storage");
- }
+        runFaults(
+                directory,
+                "--duration=25",
+                "--faults=empty_and_pause_storage,partition_within_storage,roll_back_and_restart_storage");
+    }
 
- @Test
- void promisesHoldAgainAfterAcceptedLossOfMajority(@TempDir(cleanup = CleanupMode.ON_SUCCESS) Path directory) {
-   runFaults(directory, "--no-proxies", "--scenario=empty_majority");
- }
+    @Test
+    void promisesHoldAgainAfterAcceptedLossOfMajority(@TempDir(cleanup = CleanupMode.ON_SUCCESS) Path directory) {
+        runFaults(directory, "--no-proxies", "--scenario=empty_majority");
+    }
 
- private static void runFaults(Path directory, String... faultOptions) {
- Stream<String> options = Stream.of("--directory=" + directory.resolve("cluster"), "--base-port=" + TestCluster.findFreeBasePort(), "--front=2", "--storage=3", "--index=2", "--memory-mib=3000", "--clients=12", "--rate=200");
- StringWriter output = new StringWriter();
- int exitStatus = FaultRunCommand.createCommandLine()
+    private static void runFaults(Path directory, String... faultOptions) {
+        Stream<String> options = Stream.of(
+                "--directory=" + directory.resolve("cluster"),
+                "--base-port=" + TestCluster.findFreeBasePort(),
+                "--front=2",
+                "--storage=3",
+                "--index=2",
+                "--memory-mib=3000",
+                "--clients=12",
+                "--rate=200");
+        StringWriter output = new StringWriter();
+        int exitStatus = FaultRunCommand.createCommandLine()
                 .setOut(new PrintWriter(output))
                 .setErr(new PrintWriter(output))
                 .execute(Stream.concat(options, Stream.of(faultOptions)).toArray(String[]::new));
-assertThat(exitStatus).as(output.toString()).isZero();
+        assertThat(exitStatus).as(output.toString()).isZero();
         assertThat(output.toString()).contains("writes OK", "reads OK", "PASSED");
     }
 }

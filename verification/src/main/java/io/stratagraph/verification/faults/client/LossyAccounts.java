@@ -91,8 +91,9 @@ public final class LossyAccounts {
         List<Violation> violations = new ArrayList<>();
         List<List<String>> accounts = readAccounts(G.V(ids.toArray()));
         // Of two accounts that hold one email after the loss, the recovery removes it from one.
-List<List<String>> owners = accounts.stream().filter(account -> account.size() > 1).toList();
-List<List<String>> claimed = readAccounts(G.V().has(LABEL, "email", P.within(emails)));
+        List<List<String>> owners =
+                accounts.stream().filter(account -> account.size() > 1).toList();
+        List<List<String>> claimed = readAccounts(G.V().has(LABEL, "email", P.within(emails)));
         List<List<String>> indexed = readAccounts(G.V().has(LABEL, "email", TextP.startingWith(prefix + "/")));
         List<List<String>> outgoing = readEdges(G.V(ids.toArray()).outE(LINK));
         List<String> existingIds = accounts.stream().map(List::getFirst).toList();

@@ -164,8 +164,10 @@ final class MajorityLoss implements Scenario {
             expectedRows = accounts.readState();
         }
         Commands.Result audit = cluster.runCommand("graph", "verify");
- if (audit.exitStatus() != 0) { log.reportViolation(Promise.ATOMICITY, audit.output()); }
- cluster.runCommand("backup", "create", backupDirectory).requireSuccess();
+        if (audit.exitStatus() != 0) {
+            log.reportViolation(Promise.ATOMICITY, audit.output());
+        }
+        cluster.runCommand("backup", "create", backupDirectory).requireSuccess();
         try (ClusterUnderTest target = cluster.startEmptyCluster(directory.resolve("cluster"));
                 FrontConnections connections = new FrontConnections(target)) {
             log.printEvent(target.runCommand("backup", "restore", backupDirectory)
