@@ -1,29 +1,23 @@
 package io.stratagraph.runtime;
 
 import io.stratagraph.model.ClusterId;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The cluster to which an RPC endpoint belongs. A connection opens only between endpoints with equal ids, so an endpoint
- * without an id reaches only others without one. Performs no I/O.
+ * without an id reaches only others without one. Thread-safe, and performs no I/O.
  */
 public final class ClusterMembership {
     /** A peer that was refused because of its {@code clusterId}. {@code address} is null for an inbound connection. */
     public record RefusedPeer(@Nullable NodeAddress address, ClusterId clusterId) {}
 
-    private final EventLoop loop;
     private final CompletableFuture<ClusterId> clusterId = new CompletableFuture<>();
-    private final List<Consumer<RefusedPeer>> refusalListeners = new ArrayList<>();
+    private final List<Consumer<RefusedPeer>> refusalListeners = new CopyOnWriteArrayList<>();
 
-    public ClusterMembership(EventLoop loop) {
-        this.loop = loop;
-    }
-
-    /** Thread-safe. */
     public ClusterId getClusterId() {
         return clusterId.getNow(ClusterId.UNASSIGNED);
     }
@@ -36,24 +30,24 @@ public final class ClusterMembership {
         return id.equals(getClusterId());
     }
 
-    /** Calls {@code listener} once, as soon as the endpoint has an id. */
-    public void addJoinListener(Consumer<ClusterId> listener) {
-        clusterId.thenAccept(listener);
+    /** Calls {@code listener} on {@code loop} once, as soon as the endpoint has an id. */
+    public void addJoinListener(EventLoop loop, Consumer<ClusterId> listener) {
+        clusterId.thenAcceptAsync(listener, loop);
     }
 
-    /** Calls {@code listener} on the loop for each refused peer that has an id. */
-    public void addRefusalListener(Consumer<RefusedPeer> listener) {
-        refusalListeners.add(listener);
+    /** Calls {@code listener} on {@code loop} for each refused peer that has an id. */
+    public void addRefusalListener(EventLoop loop, Consumer<RefusedPeer> listener) {
+        refusalListeners.add(peer -> loop.execute(() -> listener.accept(peer)));
     }
 
-    /** Returns whether a connection with an authenticated peer may open. Thread-safe. */
+    /** Returns whether a connection with an authenticated peer may open. */
     public boolean admitPeer(@Nullable NodeAddress address, ClusterId peerClusterId) {
         if (peerClusterId.equals(getClusterId())) {
             return true;
         }
         if (peerClusterId.isAssigned()) {
             RefusedPeer peer = new RefusedPeer(address, peerClusterId);
-            loop.execute(() -> refusalListeners.forEach(listener -> listener.accept(peer)));
+            refusalListeners.forEach(listener -> listener.accept(peer));
         }
         return false;
     }

@@ -1,5 +1,8 @@
 package io.stratagraph.runtime;
 
+import io.stratagraph.runtime.work.RequestContext;
+import io.stratagraph.runtime.work.ResumableTask;
+import io.stratagraph.runtime.work.WorkClass;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -8,9 +11,9 @@ import java.util.random.RandomGenerator;
 /**
  * The single thread on which a node's protocol code runs, and its only source of time and randomness.
  *
- * <p>One iteration handles received messages, due timers and queued tasks, then runs the {@link #runBeforeFlush}
- * tasks, then writes all messages sent during the iteration. Only {@link #execute} and {@link #getNanos} may be called
- * from another thread.
+ * <p>One iteration reads the sockets, runs due timers and plain tasks, runs a quantum of each foreground {@link WorkClass},
+ * runs the {@link #runBeforeFlush} tasks and sends the frames that are due. A quantum of background work follows. Only {@link
+ * #execute(Runnable)} and {@link #getNanos} may be called from another thread.
  */
 public interface EventLoop extends Executor {
     /** Returns monotonic nanoseconds from an arbitrary origin. The value may jump forward and its rate may be wrong. */
@@ -19,6 +22,30 @@ public interface EventLoop extends Executor {
     /** Queues {@code task}. Tasks run in submission order. Thread-safe. */
     @Override
     void execute(Runnable task);
+
+    /** Queues {@code task} behind those of its class. It should take no longer than a slice of a {@link ResumableTask}. */
+    void execute(WorkClass workClass, Runnable task);
+
+    /** Returns the work units that one task may do before it yields. The simulator draws small values too. */
+    int getSliceWorkUnits();
+
+    /** Returns how long the oldest queued task of {@code workClass} has waited, or 0 if there is none. */
+    long getQueueDelayNanos(WorkClass workClass);
+
+    /** Queues one slice of {@code task} after another. The future fails with the exception that a slice throws. */
+    default CompletableFuture<Void> runInSlices(WorkClass workClass, ResumableTask task) {
+        return SliceRunner.start(this, () -> workClass, task);
+    }
+
+    /** Like the other overload, in the request's class. Records the work of unfinished slices, and fails once it is cancelled. */
+    default CompletableFuture<Void> runInSlices(RequestContext context, ResumableTask task) {
+        return SliceRunner.start(this, context::getWorkClass, workUnits -> {
+            context.throwIfCancelled();
+            boolean isFinished = task.runSlice(workUnits);
+            context.recordWork(isFinished ? 0 : workUnits);
+            return isFinished;
+        });
+    }
 
     /** Runs {@code task} once, no earlier than {@code delayNanos} from now. */
     Cancellable schedule(long delayNanos, Runnable task);

@@ -53,6 +53,12 @@ public final class Futures {
         }
     }
 
+    /** Starts {@code operation} on {@code target}, and returns a future that completes on {@code caller}. */
+    public static <T> CompletableFuture<T> callAcrossLoops(
+            EventLoop caller, EventLoop target, Supplier<CompletableFuture<T>> operation) {
+        return callOnLoop(target, operation).whenCompleteAsync((_, _) -> {}, caller);
+    }
+
     /** Starts {@code operation} on {@code loop}. Thread-safe; the caller may block on the result off the loop. */
     public static <T> CompletableFuture<T> callOnLoop(EventLoop loop, Supplier<CompletableFuture<T>> operation) {
         CompletableFuture<T> result = new CompletableFuture<>();

@@ -1,11 +1,24 @@
 package io.stratagraph.runtime;
 
 import io.micrometer.core.instrument.MeterRegistry;
+import io.stratagraph.runtime.work.MemoryPool;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** Everything outside itself that a node, or one lane of a front server, may use. Real or simulated. */
+/**
+ * Everything outside itself that one event loop of a node may use. Real or simulated.
+ *
+ * <p>The loops of a node share its connections, files and stores, and each future completes on the loop that asked. They
+ * share no other mutable object, and exchange immutable messages through {@link EventLoop#execute(Runnable)}.
+ */
 public interface NodeRuntime {
     EventLoop getLoop();
+
+    /** Returns the runtimes of all loops of this node, in the same order on each. */
+    List<? extends NodeRuntime> getLoopRuntimes();
+
+    /** Returns this loop's share of the node's memory for requests. */
+    MemoryPool getMemoryPool();
 
     Rpc getRpc();
 

@@ -18,7 +18,6 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
-import java.util.stream.IntStream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -40,9 +39,8 @@ final class NodeProcess {
     }
 
     void startFront(int laneCount, ServerOptions options) throws IOException {
-        List<NettyRuntime> lanes = IntStream.range(0, laneCount)
-                .mapToObj(lane -> process.createRuntime("lane-" + lane, null))
-                .toList();
+        List<NettyRuntime> lanes =
+                process.createRuntime("lane", null, laneCount).getLoopRuntimes();
         FrontServer server = new FrontServer(lanes, config, options);
         server.start();
         finishStart(lanes.getFirst(), server::isReady, server::close);
@@ -81,7 +79,7 @@ final class NodeProcess {
     }
 
     private void listen(NettyRuntime runtime, Runnable start) {
-        runtime.getRpc().listen(new NodeAddress(listenHost, config.address().port()), ioThreadCount);
+        runtime.listen(new NodeAddress(listenHost, config.address().port()), ioThreadCount);
         runOnLoop(runtime, start);
     }
 

@@ -90,7 +90,7 @@ public final class NodeRunCommand implements Callable<Integer> {
             names = "--max-flush-delay-us",
             paramLabel = "MICROS",
             description = "The longest that a busy node delays a message to batch it (default: ${DEFAULT-VALUE}).")
-    private long maxFlushDelayMicros = TimeUnit.MICROSECONDS.convert(RuntimeOptions.DEFAULT_MAX_TICK);
+    private long maxFlushDelayMicros = TimeUnit.MICROSECONDS.convert(RuntimeOptions.DEFAULT_MAX_SEND_INTERVAL);
 
     @Option(
             names = "--rebuild-delay",

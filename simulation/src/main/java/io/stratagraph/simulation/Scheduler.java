@@ -44,6 +44,7 @@ final class Scheduler {
     private final PriorityQueue<Event> queue = new PriorityQueue<>((left, right) -> left.timeNanos != right.timeNanos
             ? Long.compare(left.timeNanos, right.timeNanos)
             : Long.compare(left.sequence, right.sequence));
+    private @Nullable SimulatedLoop runningLoop;
     private long nowNanos;
     private long nextSequence;
     private long eventCount;
@@ -72,6 +73,13 @@ final class Scheduler {
         return event;
     }
 
+    /** Throws if a task of another loop is running, which would be a data race on real threads. A test may use any loop. */
+    void checkOnLoop(SimulatedLoop loop) {
+        if (runningLoop != null && !runningLoop.equals(loop) && runningLoop.isSiblingOf(loop)) {
+            throw new IllegalStateException("Called from another loop of the same node");
+        }
+    }
+
     /** Runs the next event due by {@code limitNanos}; if there is none, advances the clock and returns false. */
     boolean runNext(long limitNanos) {
         Event event = queue.peek();
@@ -89,7 +97,12 @@ final class Scheduler {
         if (event.owner == null) {
             event.run();
         } else {
-            event.owner.dispatch(event);
+            runningLoop = event.owner;
+            try {
+                event.owner.dispatch(event);
+            } finally {
+                runningLoop = null;
+            }
         }
         return true;
     }

@@ -1,18 +1,20 @@
 package io.stratagraph.simulation;
 
 import io.stratagraph.model.StratagraphException;
+import io.stratagraph.model.codec.ByteReader;
+import io.stratagraph.runtime.CallHeader;
+import io.stratagraph.runtime.CallResponder;
 import io.stratagraph.runtime.Cancellable;
 import io.stratagraph.runtime.ClusterMembership;
-import io.stratagraph.runtime.Futures;
 import io.stratagraph.runtime.RpcException;
 import io.stratagraph.runtime.RpcMethod;
-import io.stratagraph.runtime.RpcPeer;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -21,7 +23,7 @@ import org.jspecify.annotations.Nullable;
  * <p>Invariant: a call fails as {@code NOT_SENT} only if the connection was refused before it was bound, and a refused
  * connection delivers nothing.
  */
-final class SimulatedConnection implements RpcPeer {
+final class SimulatedConnection {
     /** One direction of the connection. */
     final class Pipe {
         private final SimulatedRpc sender;
@@ -49,9 +51,12 @@ final class SimulatedConnection implements RpcPeer {
     private final SimulatedRpc client;
     private final SimulatedNode target;
     private final Pipe requests;
-    private final Map<Long, CompletableFuture<?>> pendingCalls = new LinkedHashMap<>();
-    private @Nullable SimulatedRpc server;
-    private @Nullable Pipe responses;
+    private final Map<Long, SimulatedCall<?>> pendingCalls = new LinkedHashMap<>();
+    private @Nullable SimulatedProcess server;
+
+    /** By the server's endpoint; never iterated. */
+    private final Map<SimulatedRpc, Pipe> responsePipes = new HashMap<>();
+
     private long connectionId;
     private long nextCallId;
     private boolean isRefused;
@@ -65,36 +70,29 @@ final class SimulatedConnection implements RpcPeer {
         this.requests = new Pipe(client);
     }
 
-    @Override
-    public long getConnectionId() {
-        return connectionId;
-    }
-
-    @Override
-    public boolean isOpen() {
-        return !isClosedAtServer;
-    }
-
-    <Q, R> CompletableFuture<R> call(RpcMethod<Q, R> method, Q request, long timeoutNanos) {
-        CompletableFuture<R> future = new CompletableFuture<>();
-        send(method, request, future);
-        long callId = nextCallId++;
-        pendingCalls.put(callId, future);
-        Cancellable timer = client.getLoop()
-                .schedule(
-                        timeoutNanos,
-                        () -> future.completeExceptionally(
-                                RpcException.createTimeout(method, target.getAddress(), timeoutNanos)));
-        future.whenComplete((response, error) -> {
-            timer.cancel();
-            pendingCalls.remove(callId);
+    <Q, R> CompletableFuture<R> call(
+            RpcMethod<Q, R> method, Q request, long timeoutNanos, Consumer<R> partialListener) {
+        CallHeader header = CallHeader.createForCall(method, request, ++nextCallId, timeoutNanos);
+        sendRequest(method, request, header);
+        SimulatedCall<R> call = new SimulatedCall<>(method, partialListener);
+        pendingCalls.put(header.callId(), call);
+        Cancellable timer = client.getLoop().schedule(timeoutNanos, () -> {
+            sendCancellation(header);
+            call.completeExceptionally(RpcException.createTimeout(method, target.getAddress(), timeoutNanos));
         });
-        return future;
+        call.whenComplete((response, error) -> {
+            timer.cancel();
+            pendingCalls.remove(header.callId());
+            if (call.isCancelled()) {
+                sendCancellation(header);
+            }
+        });
+        return call;
     }
 
-    <Q, R> void send(RpcMethod<Q, R> method, Q request, @Nullable CompletableFuture<R> future) {
+    <Q> void sendRequest(RpcMethod<Q, ?> method, Q request, CallHeader header) {
         byte[] payload = method.requestCodec().toBytes(request);
-        Runnable delivery = () -> receiveRequest(method, payload, future);
+        Runnable delivery = () -> receiveRequest(method, header, payload);
         requests.addMessage(new SimulatedMessage(client.getNode(), target, method, true, payload, payload, delivery));
     }
 
@@ -105,34 +103,37 @@ final class SimulatedConnection implements RpcPeer {
         resetServer();
     }
 
-    private <R> void receiveRequest(RpcMethod<?, R> method, byte[] payload, @Nullable CompletableFuture<R> future) {
-        if (server == null && !isRefused) {
-            bindEndpoint();
-        }
-        SimulatedRpc bound = server;
-        if (bound == null || bound.getLoop().isStopped() || isClosedAtServer) {
-            if (target.isPoweredOn()) {
-                isRefused |= bound == null;
-                resetClient();
-            }
-            return;
-        }
-        bound.getLoop().execute(() -> {
-            CompletableFuture<R> result = bound.invokeHandler(this, method, payload);
-            if (future != null && result != null) {
-                result.whenComplete((response, error) -> sendResponse(bound, method, payload, future, response, error));
-            } else if (future != null) {
-                sendResponse(bound, method, payload, future, null, RpcException.createNoHandler(method.id()));
+    private void sendCancellation(CallHeader header) {
+        network.transmitReset(client.getNode(), target, () -> {
+            if (server != null) {
+                SimulatedRpc endpoint = server.getEndpoint(header.partition());
+                endpoint.getLoop().execute(() -> endpoint.dispatcher.enqueueCancellation(connectionId, header));
             }
         });
     }
 
-    private void bindEndpoint() {
-        SimulatedRuntime process = target.getProcess();
-        if (process != null && completeHandshake(process.getRpc().getMembership())) {
-            server = process.getRpc();
-            responses = new Pipe(server);
-            connectionId = server.accept(this);
+    private void receiveRequest(RpcMethod<?, ?> method, CallHeader header, byte[] payload) {
+        if (server == null && !isRefused) {
+            bindProcess();
+        }
+        if (server == null || server.isStopped() || isClosedAtServer) {
+            if (target.isPoweredOn()) {
+                isRefused |= server == null;
+                resetClient();
+            }
+            return;
+        }
+        SimulatedRpc endpoint = server.getEndpoint(header.partition());
+        SimulatedLoop loop = endpoint.getLoop();
+        loop.execute(() -> endpoint.dispatcher.enqueueRequest(
+                new Responder(endpoint, method, payload), header, new ByteReader(payload), loop.getNanos(), () -> {}));
+    }
+
+    private void bindProcess() {
+        SimulatedProcess process = target.getProcess();
+        if (process != null && completeHandshake(process.membership)) {
+            server = process;
+            connectionId = process.acceptConnection(this);
         }
     }
 
@@ -142,41 +143,64 @@ final class SimulatedConnection implements RpcPeer {
         return serverMembership.admitPeer(null, clientMembership.getClusterId()) && isServerAdmitted;
     }
 
-    private <R> void sendResponse(
-            SimulatedRpc sender,
-            RpcMethod<?, R> method,
-            byte[] requestPayload,
-            CompletableFuture<R> future,
-            @Nullable R response,
-            @Nullable Throwable error) {
-        if (isClosedAtServer) {
-            return;
-        }
-        byte[] payload = error == null ? sender.encodeResponse(method, response) : null;
-        Runnable completion = payload != null
-                ? () -> future.complete(method.responseCodec().fromBytes(payload))
-                : () -> future.completeExceptionally(copyError(error));
-        Runnable delivery = () -> {
-            if (!client.getLoop().isStopped()) {
-                client.getLoop().execute(completion);
-            } else if (client.getNode().isPoweredOn()) {
-                resetServer();
-            }
-        };
-        Objects.requireNonNull(responses)
-                .addMessage(new SimulatedMessage(
-                        target, client.getNode(), method, false, requestPayload, payload, delivery));
-    }
+    /** Sends the responses of one run of a handler. */
+    private final class Responder implements CallResponder {
+        private final SimulatedRpc endpoint;
+        private final RpcMethod<?, ?> calledMethod;
+        private final byte[] requestPayload;
+        private int responseCount;
 
-    /** Keeps only what the wire format carries: the code and the message, but not the subclass. */
-    private static RuntimeException copyError(@Nullable Throwable error) {
-        if (error != null && Futures.unwrap(error) instanceof StratagraphException expected) {
-            return new StratagraphException(expected.getCode(), expected.getDetail());
+        Responder(SimulatedRpc endpoint, RpcMethod<?, ?> calledMethod, byte[] requestPayload) {
+            this.endpoint = endpoint;
+            this.calledMethod = calledMethod;
+            this.requestPayload = requestPayload;
         }
-        // A handler's own RpcException is always wrapped, so a bare one comes from this class.
-        return error instanceof RpcException noHandler
-                ? noHandler
-                : new RpcException(RpcException.Kind.REMOTE_FAILURE, String.valueOf(error));
+
+        @Override
+        public long getConnectionId() {
+            return connectionId;
+        }
+
+        @Override
+        public boolean isOpen() {
+            return !isClosedAtServer;
+        }
+
+        @Override
+        public <R> void sendResponse(long callId, RpcMethod<?, R> method, R response, boolean isPartial) {
+            byte[] payload = method.responseCodec().toBytes(response);
+            transmitResponse(callId, payload, call -> call.deliverResponse(payload, isPartial));
+        }
+
+        @Override
+        public void sendError(long callId, RuntimeException error) {
+            // The wire format carries the code and the message, but not the subclass.
+            RuntimeException copy = error instanceof StratagraphException refusal
+                    ? new StratagraphException(refusal.getCode(), refusal.getDetail())
+                    : error;
+            transmitResponse(callId, null, call -> call.completeExceptionally(copy));
+        }
+
+        private void transmitResponse(long callId, byte @Nullable [] payload, Consumer<SimulatedCall<?>> action) {
+            int responseIndex = responseCount++;
+            Runnable completion = () -> {
+                SimulatedCall<?> call = pendingCalls.get(callId);
+                if (call != null && call.admitResponse(this, responseIndex)) {
+                    action.accept(call);
+                }
+            };
+            Runnable delivery = () -> {
+                if (!client.getLoop().isStopped()) {
+                    client.getLoop().execute(completion);
+                } else if (client.getNode().isPoweredOn()) {
+                    resetServer();
+                }
+            };
+            responsePipes
+                    .computeIfAbsent(endpoint, Pipe::new)
+                    .addMessage(new SimulatedMessage(
+                            target, client.getNode(), calledMethod, false, requestPayload, payload, delivery));
+        }
     }
 
     private void resetClient() {
@@ -184,17 +208,14 @@ final class SimulatedConnection implements RpcPeer {
     }
 
     private void resetServer() {
-        SimulatedRpc bound = server;
+        SimulatedProcess bound = server;
         if (bound != null) {
-            network.transmitReset(
-                    client.getNode(),
-                    target,
-                    () -> bound.getLoop().execute(() -> {
-                        if (!isClosedAtServer) {
-                            isClosedAtServer = true;
-                            bound.onInboundClosed(this);
-                        }
-                    }));
+            network.transmitReset(client.getNode(), target, () -> {
+                if (!isClosedAtServer) {
+                    isClosedAtServer = true;
+                    bound.onInboundClosed(connectionId);
+                }
+            });
         }
     }
 

@@ -3,23 +3,30 @@ package io.stratagraph.simulation;
 import io.stratagraph.runtime.Cancellable;
 import io.stratagraph.runtime.EventLoop;
 import io.stratagraph.runtime.RepeatingTask;
+import io.stratagraph.runtime.work.WorkClass;
+import io.stratagraph.runtime.work.WorkScheduler;
 import java.util.ArrayDeque;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.random.RandomGenerator;
 
-/** The event loop of one process: a drifting clock over the shared scheduler, which can be paused and stopped. */
+/** One event loop of a process: a drifting clock over the shared scheduler, which can be paused and stopped. */
 final class SimulatedLoop implements EventLoop {
     /** An iteration lasts up to this long, so that the batches of {@link #runBeforeFlush} vary in size. */
     private static final long MAX_ITERATION_NANOS = 200_000;
 
     private static final long MAX_BACKGROUND_NANOS = 2_000_000;
-    private static final long MAX_CLOCK_ORIGIN_NANOS = 1L << 50;
 
     private final Scheduler scheduler;
     private final RandomGenerator random;
     private final ArrayDeque<Runnable> beforeFlushTasks = new ArrayDeque<>();
     private final ArrayDeque<Scheduler.Event> deferredEvents = new ArrayDeque<>();
+    private final SimulatedNode node;
+    private final WorkScheduler work = new WorkScheduler(() -> getNanos() + getBusyNanos(), this::runQueuedTask);
+
+    /** The true time until which the tasks that have run keep the loop busy. Only the next iteration waits for it. */
+    private long busyUntilNanos;
+
     private Runnable flushAction = () -> {};
     private boolean isFlushScheduled;
     private boolean isPaused;
@@ -31,10 +38,11 @@ final class SimulatedLoop implements EventLoop {
     private long trueBaseNanos;
     private double clockRate = 1;
 
-    SimulatedLoop(Scheduler scheduler, RandomGenerator random) {
+    SimulatedLoop(Scheduler scheduler, SimulatedNode node, long clockOriginNanos, RandomGenerator random) {
+        this.node = node;
         this.scheduler = scheduler;
         this.random = random;
-        this.localBaseNanos = random.nextLong(MAX_CLOCK_ORIGIN_NANOS);
+        this.localBaseNanos = clockOriginNanos;
         this.trueBaseNanos = scheduler.getNanos();
     }
 
@@ -46,6 +54,23 @@ final class SimulatedLoop implements EventLoop {
     @Override
     public void execute(Runnable task) {
         post(0, task);
+    }
+
+    @Override
+    public void execute(WorkClass workClass, Runnable task) {
+        scheduler.checkOnLoop(this);
+        work.addTask(workClass, task);
+        requestFlush();
+    }
+
+    @Override
+    public int getSliceWorkUnits() {
+        return node.getLoopConditions().sliceWorkUnits();
+    }
+
+    @Override
+    public long getQueueDelayNanos(WorkClass workClass) {
+        return work.getQueueDelayNanos(workClass);
     }
 
     @Override
@@ -62,6 +87,7 @@ final class SimulatedLoop implements EventLoop {
 
     @Override
     public void runBeforeFlush(Runnable task) {
+        scheduler.checkOnLoop(this);
         beforeFlushTasks.add(task);
         requestFlush();
     }
@@ -99,7 +125,9 @@ final class SimulatedLoop implements EventLoop {
     void requestFlush() {
         if (!isFlushScheduled) {
             isFlushScheduled = true;
-            post(random.nextBoolean() ? 0 : random.nextLong(MAX_ITERATION_NANOS), this::endIteration);
+            post(
+                    getBusyNanos() + (random.nextBoolean() ? 0 : random.nextLong(MAX_ITERATION_NANOS)),
+                    this::endIteration);
         }
     }
 
@@ -139,6 +167,10 @@ final class SimulatedLoop implements EventLoop {
         deferredEvents.clear();
     }
 
+    boolean isSiblingOf(SimulatedLoop other) {
+        return node.equals(other.node) && !isStopped && !other.isStopped;
+    }
+
     boolean isStopped() {
         return isStopped;
     }
@@ -155,13 +187,32 @@ final class SimulatedLoop implements EventLoop {
         scheduler.adjustTimers(this, delayNanos -> (long) ((delayNanos * oldRate - jumpNanos + 2) / newRate + 1));
     }
 
+    private long getBusyNanos() {
+        return Math.max(0, busyUntilNanos - scheduler.getNanos());
+    }
+
+    private void runQueuedTask(Runnable task) {
+        busyUntilNanos = scheduler.getNanos()
+                + getBusyNanos()
+                + 1
+                + random.nextLong(node.getLoopConditions().maxTaskTime().toNanos());
+        if (!isStopped) {
+            task.run();
+        }
+    }
+
     private void endIteration() {
+        work.runForegroundTasks();
+        work.runBackgroundTasks();
         while (!isStopped && !beforeFlushTasks.isEmpty()) {
             beforeFlushTasks.remove().run();
         }
         isFlushScheduled = false;
         if (!isStopped) {
             flushAction.run();
+        }
+        if (!work.isEmpty()) {
+            requestFlush();
         }
     }
 }

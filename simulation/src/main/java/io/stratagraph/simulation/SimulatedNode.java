@@ -25,9 +25,10 @@ public final class SimulatedNode {
     private final NodeAddress address;
     private final SplittableRandom random;
     private SimulatedVolume volume = new SimulatedVolume();
-    private @Nullable SimulatedRuntime process;
+    private @Nullable SimulatedProcess process;
     private @Nullable String failureMessage;
     private @Nullable String expectedFailure;
+    private LoopConditions loopConditions = LoopConditions.DEFAULT;
     private boolean isPoweredOn = true;
     private boolean isDiskFull;
     private boolean isSyncFailing;
@@ -50,11 +51,16 @@ public final class SimulatedNode {
 
     /** Starts a new process and returns its runtime. Objects of an earlier process never run again. */
     public NodeRuntime start() {
+        return start(1);
+    }
+
+    /** Starts a process with {@code loopCount} loops, and returns the runtime of the first. */
+    public NodeRuntime start(int loopCount) {
         checkStopped();
         isPoweredOn = true;
         failureMessage = null;
-        process = new SimulatedRuntime(simulation, this, random.split());
-        return process;
+        process = new SimulatedProcess(simulation, this, loopCount, random.split());
+        return process.getRuntimes().getFirst();
     }
 
     public boolean isRunning() {
@@ -84,31 +90,52 @@ public final class SimulatedNode {
     /** Freezes the process. Its messages queue up and its clock keeps running. */
     public void pause() {
         if (process != null) {
-            process.getLoop().pause();
+            process.forEachLoop(SimulatedLoop::pause);
         }
+    }
+
+    /** Freezes one random loop of the process until {@link #resume}, while the others run. */
+    public void pauseRandomLoop() {
+        if (process != null) {
+            process.getRuntimes()
+                    .get(random.nextInt(process.getRuntimes().size()))
+                    .getLoop()
+                    .pause();
+        }
+    }
+
+    /** The memory limit applies from the next start. */
+    public void setLoopConditions(LoopConditions conditions) {
+        loopConditions = conditions;
+    }
+
+    public LoopConditions getLoopConditions() {
+        return loopConditions;
     }
 
     public void resume() {
         if (process != null) {
-            process.getLoop().resume();
+            process.forEachLoop(SimulatedLoop::resume);
         }
     }
 
     public boolean isPaused() {
-        return process != null && process.getLoop().isPaused();
+        return process != null
+                && process.getRuntimes().stream()
+                        .anyMatch(runtime -> runtime.getLoop().isPaused());
     }
 
     /** Moves the process's clock forward by {@code jump} and lets it run at {@code rate} times the true rate. */
     public void adjustClock(Duration jump, double rate) {
         if (process != null) {
-            process.getLoop().adjustClock(jump.toNanos(), rate);
+            process.forEachLoop(loop -> loop.adjustClock(jump.toNanos(), rate));
         }
     }
 
     /** Closes every connection of the process, as a middlebox would. */
     public void resetConnections() {
         if (process != null) {
-            process.getRpc().closeConnections();
+            process.closeConnections();
         }
     }
 
@@ -208,7 +235,7 @@ public final class SimulatedNode {
     }
 
     @Nullable
-    SimulatedRuntime getProcess() {
+    SimulatedProcess getProcess() {
         return process;
     }
 

@@ -1,45 +1,46 @@
 package io.stratagraph.simulation;
 
-import io.stratagraph.model.codec.ByteReader;
+import io.stratagraph.runtime.CallDispatcher;
+import io.stratagraph.runtime.CallHeader;
 import io.stratagraph.runtime.ClusterMembership;
-import io.stratagraph.runtime.HandlerTable;
 import io.stratagraph.runtime.NodeAddress;
 import io.stratagraph.runtime.Rpc;
 import io.stratagraph.runtime.RpcException;
 import io.stratagraph.runtime.RpcHandler;
 import io.stratagraph.runtime.RpcMethod;
-import io.stratagraph.runtime.RpcPeer;
+import io.stratagraph.runtime.work.MemoryPool;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
-/** The RPC endpoint of one process. Every message is encoded and decoded, so nodes share no objects. */
+/** The RPC endpoint of one loop. Every message is encoded and decoded, so nodes share no objects. */
 final class SimulatedRpc implements Rpc {
+    final CallDispatcher dispatcher;
     private final Simulation simulation;
+    private final SimulatedProcess process;
     private final SimulatedNode node;
     private final SimulatedLoop loop;
-    private final ClusterMembership membership;
-    private final HandlerTable handlers = new HandlerTable();
     private final Map<NodeAddress, SimulatedConnection> outbound = new LinkedHashMap<>();
-    private final Set<SimulatedConnection> inbound = new LinkedHashSet<>();
     private final ArrayDeque<SimulatedConnection.Pipe> unflushedPipes = new ArrayDeque<>();
-    private final List<Consumer<RpcPeer>> inboundCloseListeners = new ArrayList<>();
     private final List<Consumer<NodeAddress>> outboundCloseListeners = new ArrayList<>();
-    private long nextConnectionId;
 
-    SimulatedRpc(Simulation simulation, SimulatedNode node, SimulatedLoop loop) {
+    SimulatedRpc(Simulation simulation, SimulatedProcess process, SimulatedLoop loop, MemoryPool memoryPool) {
         this.simulation = simulation;
-        this.node = node;
+        this.process = process;
+        this.node = process.node;
         this.loop = loop;
-        this.membership = new ClusterMembership(loop);
+        this.dispatcher = new CallDispatcher(loop, memoryPool, (method, error) -> {
+            if (!loop.isStopped()) {
+                simulation.reportFailure("Handler %s on %s threw %s".formatted(method, node, error), error);
+            }
+        });
         loop.setFlushAction(() -> {
             while (!unflushedPipes.isEmpty() && !loop.isStopped()) {
                 unflushedPipes.remove().flush();
@@ -48,10 +49,11 @@ final class SimulatedRpc implements Rpc {
     }
 
     @Override
-    public <Q, R> CompletableFuture<R> call(NodeAddress address, RpcMethod<Q, R> method, Q request, long timeoutNanos) {
+    public <Q, R> CompletableFuture<R> callStreaming(
+            NodeAddress address, RpcMethod<Q, R> method, Q request, long timeoutNanos, Consumer<R> partialListener) {
         SimulatedConnection connection = openConnection(address);
         if (connection != null) {
-            return connection.call(method, request, timeoutNanos);
+            return connection.call(method, request, timeoutNanos, partialListener);
         }
         CompletableFuture<R> future = new CompletableFuture<>();
         RpcException error = new RpcException(RpcException.Kind.NOT_SENT, "No node has address=" + address);
@@ -63,18 +65,40 @@ final class SimulatedRpc implements Rpc {
     public <Q> void send(NodeAddress address, RpcMethod<Q, ?> method, Q request) {
         SimulatedConnection connection = openConnection(address);
         if (connection != null) {
-            connection.send(method, request, null);
+            connection.sendRequest(method, request, CallHeader.createOneWay(method, request));
         }
     }
 
     @Override
-    public <Q, R> void register(RpcMethod<Q, R> method, RpcHandler<Q, R> handler) {
-        handlers.register(method, handler);
+    public void runBeforeSend(NodeAddress address, Runnable task) {
+        long intervalNanos = getSendIntervalNanos();
+        if (intervalNanos == 0) {
+            loop.runBeforeFlush(task);
+        } else {
+            loop.schedule(
+                    Math.floorMod(address.hashCode() - loop.getNanos(), intervalNanos),
+                    () -> loop.runBeforeFlush(task));
+        }
     }
 
     @Override
-    public void addInboundCloseListener(Consumer<RpcPeer> listener) {
-        inboundCloseListeners.add(listener);
+    public long getSendIntervalNanos() {
+        return node.getLoopConditions().sendInterval().toNanos();
+    }
+
+    @Override
+    public void bindPartition(int partition) {
+        process.bindPartition(partition, this);
+    }
+
+    @Override
+    public <Q, R> void register(RpcMethod<Q, R> method, RpcHandler<Q, R> handler) {
+        dispatcher.register(method, handler);
+    }
+
+    @Override
+    public void addInboundCloseListener(LongConsumer listener) {
+        dispatcher.addCloseListener(listener);
     }
 
     @Override
@@ -84,12 +108,7 @@ final class SimulatedRpc implements Rpc {
 
     @Override
     public ClusterMembership getMembership() {
-        return membership;
-    }
-
-    @Override
-    public boolean isWritable(NodeAddress address) {
-        return true;
+        return process.membership;
     }
 
     SimulatedNode getNode() {
@@ -100,48 +119,13 @@ final class SimulatedRpc implements Rpc {
         return loop;
     }
 
-    /** Returns null if the method has no handler. Reports every failure that the real transport would log as a bug. */
-    @SuppressWarnings("unchecked")
-    <R> @Nullable CompletableFuture<R> invokeHandler(RpcPeer peer, RpcMethod<?, R> method, byte[] payload) {
-        HandlerTable.Entry<?, ?> entry = handlers.find(method.id());
-        if (entry == null) {
-            return null;
-        }
-        return ((CompletableFuture<R>) entry.invoke(peer, new ByteReader(payload))).whenComplete((response, error) -> {
-            if (error != null && !HandlerTable.isRoutineFailure(error) && !loop.isStopped()) {
-                simulation.reportFailure("Handler %s on %s threw %s".formatted(method, node, error), error);
-            }
-        });
-    }
-
-    @SuppressWarnings("NullAway") // Only a Void response is null.
-    <R> byte @Nullable [] encodeResponse(RpcMethod<?, R> method, @Nullable R response) {
-        try {
-            return method.responseCodec().toBytes(response);
-        } catch (RuntimeException e) {
-            simulation.reportFailure("Cannot encode the response of %s on %s".formatted(method, node), e);
-            return null;
-        }
-    }
-
     void flushLater(SimulatedConnection.Pipe pipe) {
         unflushedPipes.add(pipe);
         loop.requestFlush();
     }
 
-    long accept(SimulatedConnection connection) {
-        inbound.add(connection);
-        return nextConnectionId++;
-    }
-
-    void closeConnections() {
+    void closeOutboundConnections() {
         outbound.values().forEach(SimulatedConnection::reset);
-        inbound.forEach(SimulatedConnection::reset);
-    }
-
-    void onInboundClosed(SimulatedConnection connection) {
-        inbound.remove(connection);
-        inboundCloseListeners.forEach(listener -> listener.accept(connection));
     }
 
     void removeOutbound(NodeAddress address) {
@@ -153,6 +137,7 @@ final class SimulatedRpc implements Rpc {
     }
 
     private @Nullable SimulatedConnection openConnection(NodeAddress address) {
+        simulation.getScheduler().checkOnLoop(loop);
         SimulatedConnection connection = outbound.get(address);
         if (connection == null) {
             SimulatedNode target = simulation.getNetwork().findNode(node, address);

@@ -1,31 +1,42 @@
 package io.stratagraph.simulation;
 
 import io.micrometer.core.instrument.MeterRegistry;
-import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import io.stratagraph.runtime.Disk;
 import io.stratagraph.runtime.KeyValueStore;
 import io.stratagraph.runtime.NodeRuntime;
-import java.util.random.RandomGenerator;
+import io.stratagraph.runtime.work.MemoryPool;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** One process of a {@link SimulatedNode}. Once stopped, it neither runs tasks nor changes the disk. */
+/** One loop of a {@link SimulatedProcess}. */
 final class SimulatedRuntime implements NodeRuntime {
-    private final SimulatedNode node;
+    private final SimulatedProcess process;
     private final SimulatedLoop loop;
+    private final MemoryPool memoryPool;
     private final SimulatedRpc rpc;
     private final SimulatedDisk disk;
-    private final MeterRegistry meterRegistry = new SimpleMeterRegistry();
 
-    SimulatedRuntime(Simulation simulation, SimulatedNode node, RandomGenerator random) {
-        this.node = node;
-        this.loop = new SimulatedLoop(simulation.getScheduler(), random);
-        this.rpc = new SimulatedRpc(simulation, node, loop);
-        this.disk = new SimulatedDisk(node, loop);
+    SimulatedRuntime(Simulation simulation, SimulatedProcess process, SimulatedLoop loop) {
+        this.process = process;
+        this.loop = loop;
+        this.memoryPool = new MemoryPool(process.node.getLoopConditions().requestMemoryBytes());
+        this.rpc = new SimulatedRpc(simulation, process, loop, memoryPool);
+        this.disk = new SimulatedDisk(process.node, loop);
     }
 
     @Override
     public SimulatedLoop getLoop() {
         return loop;
+    }
+
+    @Override
+    public List<SimulatedRuntime> getLoopRuntimes() {
+        return process.getRuntimes();
+    }
+
+    @Override
+    public MemoryPool getMemoryPool() {
+        return memoryPool;
     }
 
     @Override
@@ -40,25 +51,18 @@ final class SimulatedRuntime implements NodeRuntime {
 
     @Override
     public KeyValueStore openStore(String name, int prefixLength) {
-        return new SimulatedStore(node, loop, node.getVolume().openStore(name));
+        return new SimulatedStore(process.node, loop, process.node.getVolume().openStore(name));
     }
 
     @Override
     public MeterRegistry getMeterRegistry() {
-        return meterRegistry;
+        return process.meterRegistry;
     }
 
     @Override
     public void failNode(String message, @Nullable Throwable cause) {
         if (!loop.isStopped()) {
-            node.fail(message, cause);
-        }
-    }
-
-    void stop(boolean notifyPeers) {
-        loop.stop();
-        if (notifyPeers) {
-            rpc.closeConnections();
+            process.node.fail(message, cause);
         }
     }
 }

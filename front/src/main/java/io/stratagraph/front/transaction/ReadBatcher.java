@@ -20,7 +20,7 @@ import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Sends the reads of one lane: those of one loop iteration go to each partition's leader as one {@link ReadBatch}.
+ * Sends the reads of one lane: those between two frames go to each partition's leader as one {@link ReadBatch}.
  *
  * <p>A batch is sent once. A read that the leader defers, or whose batch fails, is sent again by itself, and the router
  * then follows leader changes until its deadline.
@@ -38,6 +38,7 @@ final class ReadBatcher {
         final int partition;
         ByteWriter writer = new ByteWriter();
         List<FrontierRead<?, ?>.Part> parts = new ArrayList<>();
+        boolean isSendScheduled;
         int keyCount;
         long epoch;
         long earliestDeadlineNanos;
@@ -52,8 +53,7 @@ final class ReadBatcher {
     private final ClusterView view;
     private final PartitionRouter router;
     private final List<Batch> batches = new ArrayList<>();
-    private final Runnable flushTask = this::sendAll;
-    private boolean isFlushScheduled;
+
     private long slowBatchCount;
 
     ReadBatcher(NodeRuntime runtime, ClusterView view) {
@@ -63,7 +63,7 @@ final class ReadBatcher {
         this.router = view.getRouter();
     }
 
-    /** Sends {@code part} at the end of this loop iteration. */
+    /** Sends {@code part} with the next frame for its leader. */
     void add(FrontierRead<?, ?>.Part part) {
         while (batches.size() <= part.getPartition()) {
             batches.add(new Batch(batches.size()));
@@ -80,9 +80,12 @@ final class ReadBatcher {
         part.writeTo(batch.writer);
         batch.parts.add(part);
         batch.keyCount += part.getKeyCount();
-        if (!isFlushScheduled) {
-            isFlushScheduled = true;
-            loop.runBeforeFlush(flushTask);
+        if (!batch.isSendScheduled) {
+            batch.isSendScheduled = true;
+            rpc.runBeforeSend(router.getAddress(router.getLeader(batch.partition)), () -> {
+                batch.isSendScheduled = false;
+                send(batch);
+            });
         }
     }
 
@@ -94,13 +97,6 @@ final class ReadBatcher {
 
     long getSlowBatchCount() {
         return slowBatchCount;
-    }
-
-    private void sendAll() {
-        isFlushScheduled = false;
-        for (int partition = 0; partition < batches.size(); partition++) {
-            send(batches.get(partition));
-        }
     }
 
     private void send(Batch batch) {

@@ -132,6 +132,11 @@ public final class ByteReader {
         return start;
     }
 
+    /** Returns a reader of the next {@code length} bytes, which shares this reader's array. */
+    public ByteReader readSlice(int length) {
+        return new ByteReader(buffer, skip(length), length);
+    }
+
     public byte[] getBuffer() {
         return buffer;
     }

@@ -10,6 +10,7 @@ import io.stratagraph.model.graph.VertexRecord;
 import io.stratagraph.model.query.VertexQuery;
 import io.stratagraph.protocol.backup.BackupMethods;
 import io.stratagraph.runtime.RpcMethod;
+import io.stratagraph.runtime.work.WorkClass;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
@@ -17,7 +18,8 @@ import org.jspecify.annotations.Nullable;
 
 /** The reads of an audit, which a storage node serves from a snapshot that {@link BackupMethods#PIN} keeps. */
 public final class GraphAuditMethods {
-    public static final RpcMethod<Request, Records> READ = RpcMethod.of(62, "audit.read", Request.class, Records.class);
+    public static final RpcMethod<Request, Records> READ =
+            RpcMethod.of(62, "audit.read", Request.class, Records.class).withWorkClass(WorkClass.BACKGROUND);
 
     private GraphAuditMethods() {}
 

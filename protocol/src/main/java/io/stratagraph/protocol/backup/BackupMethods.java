@@ -7,6 +7,7 @@ import io.stratagraph.model.graph.VertexRecord;
 import io.stratagraph.model.schema.SchemaSpec;
 import io.stratagraph.protocol.cluster.PartitionRouter.Redirect;
 import io.stratagraph.runtime.RpcMethod;
+import io.stratagraph.runtime.work.WorkClass;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -16,14 +17,19 @@ import org.jspecify.annotations.Nullable;
  */
 public final class BackupMethods {
     /** A read of the whole partition: the leader waits for its pending writes, then keeps the snapshot. */
-    public static final RpcMethod<PinRequest, PinResponse> PIN =
-            RpcMethod.of(50, "backup.pin", PinRequest.class, PinResponse.class);
+    public static final RpcMethod<PinRequest, PinResponse> PIN = RpcMethod.of(
+                    50, "backup.pin", PinRequest.class, PinResponse.class)
+            .withWorkClass(WorkClass.BACKGROUND)
+            .withPartition(PinRequest::partition);
 
-    public static final RpcMethod<PageRequest, Page> READ_PAGE =
-            RpcMethod.of(51, "backup.readPage", PageRequest.class, Page.class);
+    public static final RpcMethod<PageRequest, Page> READ_PAGE = RpcMethod.of(
+                    51, "backup.readPage", PageRequest.class, Page.class)
+            .withWorkClass(WorkClass.BACKGROUND)
+            .withPartition(PageRequest::partition);
 
     /** One-way. Takes a backup id. A pin is also released after five minutes without a read. */
-    public static final RpcMethod<Long, Void> UNPIN = RpcMethod.of(52, "backup.unpin", Long.class, Void.class);
+    public static final RpcMethod<Long, Void> UNPIN =
+            RpcMethod.of(52, "backup.unpin", Long.class, Void.class).withWorkClass(WorkClass.BACKGROUND);
 
     /** The operator command that takes an empty body and returns a {@link Session}. */
     public static final String BEGIN_OPERATION = "backup/begin";

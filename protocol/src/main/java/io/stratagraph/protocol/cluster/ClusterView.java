@@ -63,7 +63,7 @@ public final class ClusterView implements AutoCloseable {
         this.timestamps = new TimestampClient(runtime, this);
         this.router = new PartitionRouter(runtime, this);
         this.selector = new ClusterSelector(runtime, config);
-        runtime.getRpc().getMembership().addRefusalListener(peer -> {
+        runtime.getRpc().getMembership().addRefusalListener(runtime.getLoop(), peer -> {
             if (!isReady()) {
                 selector.onPeerRefused(peer);
             }

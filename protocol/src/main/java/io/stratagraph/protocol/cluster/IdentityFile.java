@@ -52,7 +52,7 @@ public final class IdentityFile {
     /** Creates a missing file as soon as the node has joined a cluster. Call it once. */
     public void createAfterJoin() {
         if (!existed) {
-            runtime.getRpc().getMembership().addJoinListener(this::writeIdentity);
+            runtime.getRpc().getMembership().addJoinListener(runtime.getLoop(), this::writeIdentity);
         }
     }
 

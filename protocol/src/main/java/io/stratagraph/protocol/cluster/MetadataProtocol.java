@@ -2,29 +2,33 @@ package io.stratagraph.protocol.cluster;
 
 import io.stratagraph.model.schema.Schema;
 import io.stratagraph.runtime.RpcMethod;
+import io.stratagraph.runtime.work.WorkClass;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** The calls that replicas of the metadata partition serve. */
 public final class MetadataProtocol {
     /** Answered by every storage node; see {@link TimestampClient}. */
-    public static final RpcMethod<TimestampRequest, TimestampResponse> GET_TIMESTAMP =
-            RpcMethod.of(20, "getTimestamp", TimestampRequest.class, TimestampResponse.class);
+    public static final RpcMethod<TimestampRequest, TimestampResponse> GET_TIMESTAMP = RpcMethod.of(
+                    20, "getTimestamp", TimestampRequest.class, TimestampResponse.class)
+            .withWorkClass(WorkClass.CONSENSUS);
 
     /** Registers the node if necessary, and returns the version of the leader's map. */
     public static final RpcMethod<Heartbeat, Long> HEARTBEAT =
-            RpcMethod.of(21, "heartbeat", Heartbeat.class, Long.class);
+            RpcMethod.of(21, "heartbeat", Heartbeat.class, Long.class).withWorkClass(WorkClass.CONSENSUS);
 
-    public static final RpcMethod<Void, ClusterStatus> GET_STATUS =
-            RpcMethod.of(22, "getClusterStatus", Void.class, ClusterStatus.class);
+    public static final RpcMethod<Void, ClusterStatus> GET_STATUS = RpcMethod.of(
+                    22, "getClusterStatus", Void.class, ClusterStatus.class)
+            .withWorkClass(WorkClass.COMMIT);
 
     /** Stores the schema if its version follows the stored one. Returns whether the stored schema now equals it. */
     public static final RpcMethod<Schema, Boolean> SET_SCHEMA =
-            RpcMethod.of(23, "setSchema", Schema.class, Boolean.class);
+            RpcMethod.of(23, "setSchema", Schema.class, Boolean.class).withWorkClass(WorkClass.COMMIT);
 
     /** Starts or continues to decommission the named node. Repeat it until the node is removed. */
-    public static final RpcMethod<String, DecommissionProgress> DECOMMISSION =
-            RpcMethod.of(30, "decommission", String.class, DecommissionProgress.class);
+    public static final RpcMethod<String, DecommissionProgress> DECOMMISSION = RpcMethod.of(
+                    30, "decommission", String.class, DecommissionProgress.class)
+            .withWorkClass(WorkClass.COMMIT);
 
     private MetadataProtocol() {}
 

@@ -3,6 +3,7 @@ package io.stratagraph.protocol.cluster;
 import io.stratagraph.model.schema.Schema;
 import io.stratagraph.protocol.cluster.PartitionRouter.Redirect;
 import io.stratagraph.runtime.RpcMethod;
+import io.stratagraph.runtime.work.WorkClass;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -10,15 +11,17 @@ import org.jspecify.annotations.Nullable;
 public final class RecoveryMethods {
     /** Tells the metadata leader that the partition with the given id has stopped serving. */
     public static final RpcMethod<Integer, Void> REQUEST_RECOVERY =
-            RpcMethod.of(36, "recovery.request", Integer.class, Void.class);
+            RpcMethod.of(36, "recovery.request", Integer.class, Void.class).withWorkClass(WorkClass.COMMIT);
 
     /** Returns the last confirmed map that a storage node has stored, or {@link ClusterMap#EMPTY}. */
-    public static final RpcMethod<StoredMapRequest, ClusterMap> GET_STORED_MAP =
-            RpcMethod.of(37, "recovery.getStoredMap", StoredMapRequest.class, ClusterMap.class);
+    public static final RpcMethod<StoredMapRequest, ClusterMap> GET_STORED_MAP = RpcMethod.of(
+                    37, "recovery.getStoredMap", StoredMapRequest.class, ClusterMap.class)
+            .withWorkClass(WorkClass.COMMIT);
 
     /** Proposes a step unless it would have no effect, and reports the applied state without waiting for it. */
-    public static final RpcMethod<StepRequest, StepResponse> ADVANCE =
-            RpcMethod.of(63, "recovery.advance", StepRequest.class, StepResponse.class);
+    public static final RpcMethod<StepRequest, StepResponse> ADVANCE = RpcMethod.of(
+                    63, "recovery.advance", StepRequest.class, StepResponse.class)
+            .withWorkClass(WorkClass.COMMIT);
 
     private RecoveryMethods() {}
 

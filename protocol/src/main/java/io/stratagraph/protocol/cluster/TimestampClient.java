@@ -26,7 +26,7 @@ import org.jspecify.annotations.Nullable;
  * raised the term of one of them, so the timestamp is above every timestamp issued before the round. No clock is used.
  */
 final class TimestampClient {
-    private static final int MAX_ROUNDS_IN_FLIGHT = 2;
+    private static final int MAX_ROUNDS_IN_FLIGHT = 4;
     private static final long MIN_ROUND_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(150);
     private static final long MAX_ROUND_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(1);
     private static final long MIN_RETRY_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
@@ -100,13 +100,20 @@ final class TimestampClient {
             return;
         }
         startScheduled = true;
-        loop.runBeforeFlush(() -> {
-            Batch batch = Objects.requireNonNull(waiting);
-            waiting = null;
-            startScheduled = false;
-            batchesInFlight++;
-            new Round(batch).start();
-        });
+        NodeAddress leaderAddress = leaderName == null ? null : view.findAddress(leaderName);
+        if (leaderAddress == null) {
+            loop.runBeforeFlush(this::startBatch);
+        } else {
+            rpc.runBeforeSend(leaderAddress, this::startBatch);
+        }
+    }
+
+    private void startBatch() {
+        Batch batch = Objects.requireNonNull(waiting);
+        waiting = null;
+        startScheduled = false;
+        batchesInFlight++;
+        new Round(batch).start();
     }
 
     private void finishBatch() {

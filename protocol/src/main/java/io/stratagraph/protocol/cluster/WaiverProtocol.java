@@ -1,6 +1,7 @@
 package io.stratagraph.protocol.cluster;
 
 import io.stratagraph.runtime.RpcMethod;
+import io.stratagraph.runtime.work.WorkClass;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -8,11 +9,11 @@ import java.util.Map;
 /** The calls with which {@link MajorityRecovery} reaches storage nodes. They need no leader of any partition. */
 public final class WaiverProtocol {
     public static final RpcMethod<Void, Inventory> GET_INVENTORY =
-            RpcMethod.of(31, "getReplicaInventory", Void.class, Inventory.class);
+            RpcMethod.of(31, "getReplicaInventory", Void.class, Inventory.class).withWorkClass(WorkClass.COMMIT);
 
     /** One-way; the next inventory shows the effect. */
     public static final RpcMethod<Waiver, Void> WAIVE_VOTERS =
-            RpcMethod.of(32, "waiveVoters", Waiver.class, Void.class);
+            RpcMethod.of(32, "waiveVoters", Waiver.class, Void.class).withWorkClass(WorkClass.COMMIT);
 
     private WaiverProtocol() {}
 

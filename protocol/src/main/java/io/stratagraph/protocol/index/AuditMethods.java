@@ -1,6 +1,7 @@
 package io.stratagraph.protocol.index;
 
 import io.stratagraph.runtime.RpcMethod;
+import io.stratagraph.runtime.work.WorkClass;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -15,18 +16,19 @@ import org.jspecify.annotations.Nullable;
  */
 public final class AuditMethods {
     public static final RpcMethod<AuditKey, Opened> OPEN =
-            RpcMethod.of(77, "index.openAudit", AuditKey.class, Opened.class);
+            RpcMethod.of(77, "index.openAudit", AuditKey.class, Opened.class).withWorkClass(WorkClass.BACKGROUND);
 
     /** Returns how many records the replica was still missing after a short wait for its own periodic pull. */
     public static final RpcMethod<Alignment, Long> ALIGN =
-            RpcMethod.of(78, "index.alignAudit", Alignment.class, Long.class);
+            RpcMethod.of(78, "index.alignAudit", Alignment.class, Long.class).withWorkClass(WorkClass.BACKGROUND);
 
-    public static final RpcMethod<DigestRequest, DigestPage> DIGEST =
-            RpcMethod.of(79, "index.digest", DigestRequest.class, DigestPage.class);
+    public static final RpcMethod<DigestRequest, DigestPage> DIGEST = RpcMethod.of(
+                    79, "index.digest", DigestRequest.class, DigestPage.class)
+            .withWorkClass(WorkClass.BACKGROUND);
 
     /** One-way. */
     public static final RpcMethod<AuditKey, Void> CLOSE =
-            RpcMethod.of(80, "index.closeAudit", AuditKey.class, Void.class);
+            RpcMethod.of(80, "index.closeAudit", AuditKey.class, Void.class).withWorkClass(WorkClass.BACKGROUND);
 
     private AuditMethods() {}
 

@@ -1,6 +1,7 @@
 package io.stratagraph.protocol.index;
 
 import io.stratagraph.runtime.RpcMethod;
+import io.stratagraph.runtime.work.WorkClass;
 
 /** The RPC methods of the index tier. All are idempotent. */
 public final class IndexMethods {
@@ -9,11 +10,13 @@ public final class IndexMethods {
     public static final RpcMethod<PullRequest, PullResponse> PULL =
             RpcMethod.of(70, "index.pull", PullRequest.class, PullResponse.class);
 
-    public static final RpcMethod<PostingScanRequest, PostingScanResponse> SCAN_POSTINGS =
-            RpcMethod.of(71, "index.scanPostings", PostingScanRequest.class, PostingScanResponse.class);
+    public static final RpcMethod<PostingScanRequest, PostingScanResponse> SCAN_POSTINGS = RpcMethod.of(
+                    71, "index.scanPostings", PostingScanRequest.class, PostingScanResponse.class)
+            .withWorkClass(WorkClass.BACKGROUND);
 
     /** One-way. Releases the snapshot with this {@link PostingScanRequest#scanId}. */
-    public static final RpcMethod<Long, Void> CLOSE_SCAN = RpcMethod.of(72, "index.closeScan", Long.class, Void.class);
+    public static final RpcMethod<Long, Void> CLOSE_SCAN =
+            RpcMethod.of(72, "index.closeScan", Long.class, Void.class).withWorkClass(WorkClass.BACKGROUND);
 
     // Served by index nodes.
 

@@ -9,12 +9,14 @@ import org.jspecify.annotations.Nullable;
 /** The graph reads that storage nodes serve. */
 public final class StorageMethods {
     /** Served by the partition's leader, once no write to the same keys is pending at or below the read timestamp. */
-    public static final RpcMethod<ReadRequest, ReadResult> READ =
-            RpcMethod.of(40, "storage.read", ReadRequest.class, ReadResult.class);
+    public static final RpcMethod<ReadRequest, ReadResult> READ = RpcMethod.of(
+                    40, "storage.read", ReadRequest.class, ReadResult.class)
+            .withPartition(ReadRequest::partition);
 
     /** Served by the partition's leader. The other replicas do the same work at the same time. */
-    public static final RpcMethod<EdgeOrderRequest, EdgeOrderProgress> GET_EDGE_ORDER_PROGRESS =
-            RpcMethod.of(55, "storage.getEdgeOrderProgress", EdgeOrderRequest.class, EdgeOrderProgress.class);
+    public static final RpcMethod<EdgeOrderRequest, EdgeOrderProgress> GET_EDGE_ORDER_PROGRESS = RpcMethod.of(
+                    55, "storage.getEdgeOrderProgress", EdgeOrderRequest.class, EdgeOrderProgress.class)
+            .withPartition(EdgeOrderRequest::partition);
 
     /** Asks how far {@code partition} has moved its existing edges to {@code orders}. */
     public record EdgeOrderRequest(int partition, List<EdgeOrder> orders) {}
@@ -23,8 +25,9 @@ public final class StorageMethods {
     public record EdgeOrderProgress(int percent, @Nullable Redirect redirect) {}
 
     /** Like {@link #READ} for each read that need not wait. */
-    public static final RpcMethod<ReadBatch, ReadBatchResponse> READ_BATCH =
-            RpcMethod.of(48, "storage.readBatch", ReadBatch.class, ReadBatchResponse.class);
+    public static final RpcMethod<ReadBatch, ReadBatchResponse> READ_BATCH = RpcMethod.of(
+                    48, "storage.readBatch", ReadBatch.class, ReadBatchResponse.class)
+            .withPartition(ReadBatch::partition);
 
     private StorageMethods() {}
 }

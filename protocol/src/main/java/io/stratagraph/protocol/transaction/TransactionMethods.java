@@ -3,40 +3,52 @@ package io.stratagraph.protocol.transaction;
 import io.stratagraph.model.ElementId;
 import io.stratagraph.model.codec.Codec;
 import io.stratagraph.runtime.RpcMethod;
+import io.stratagraph.runtime.work.WorkClass;
 import java.util.concurrent.TimeUnit;
 
 /** The calls of the commit protocol that storage nodes serve. All are idempotent. */
 public final class TransactionMethods {
     /** Validates, locks and replicates a prepare record, or replicates an abort record. */
-    public static final RpcMethod<PrepareRequest, TransactionStatus> PREPARE =
-            RpcMethod.of(41, "transaction.prepare", PrepareRequest.class, TransactionStatus.class);
+    public static final RpcMethod<PrepareRequest, TransactionStatus> PREPARE = RpcMethod.of(
+                    41, "transaction.prepare", PrepareRequest.class, TransactionStatus.class)
+            .withWorkClass(WorkClass.COMMIT)
+            .withPartition(PrepareRequest::partition);
 
     /** One-way. Delivers a decision; a participant that misses it runs recovery. */
-    public static final RpcMethod<ResolveRequest, Void> RESOLVE =
-            RpcMethod.of(42, "transaction.resolve", ResolveRequest.class, Void.class);
+    public static final RpcMethod<ResolveRequest, Void> RESOLVE = RpcMethod.of(
+                    42, "transaction.resolve", ResolveRequest.class, Void.class)
+            .withWorkClass(WorkClass.COMMIT)
+            .withPartition(ResolveRequest::partition);
 
     /** Like {@link #RESOLVE}, and answers with the intent records once the commit is applied. */
-    public static final RpcMethod<ResolveRequest, TransactionStatus> RESOLVE_WITH_INTENTS =
-            RpcMethod.of(43, "transaction.resolveWithIntents", ResolveRequest.class, TransactionStatus.class);
+    public static final RpcMethod<ResolveRequest, TransactionStatus> RESOLVE_WITH_INTENTS = RpcMethod.of(
+                    43, "transaction.resolveWithIntents", ResolveRequest.class, TransactionStatus.class)
+            .withWorkClass(WorkClass.COMMIT)
+            .withPartition(ResolveRequest::partition);
 
     /** Returns the status. A participant with no record first replicates an abort record. */
-    public static final RpcMethod<FenceRequest, TransactionStatus> FENCE =
-            RpcMethod.of(44, "transaction.fence", FenceRequest.class, TransactionStatus.class);
+    public static final RpcMethod<FenceRequest, TransactionStatus> FENCE = RpcMethod.of(
+                    44, "transaction.fence", FenceRequest.class, TransactionStatus.class)
+            .withWorkClass(WorkClass.COMMIT)
+            .withPartition(FenceRequest::partition);
 
     /**
      * Takes a partition id. Any replica answers with a timestamp below which the partition has durably resolved every
      * attempt and prepares no more; a node without a replica answers 0.
      */
-    public static final RpcMethod<Integer, Long> GET_RESOLVED_TIMESTAMP =
-            RpcMethod.of(45, "transaction.getResolvedTimestamp", Integer.class, Long.class);
+    public static final RpcMethod<Integer, Long> GET_RESOLVED_TIMESTAMP = RpcMethod.of(
+                    45, "transaction.getResolvedTimestamp", Integer.class, Long.class)
+            .withWorkClass(WorkClass.COMMIT);
 
     /** Answers when the lock is granted, in arrival order. The caller goes on without it after any failure. */
-    public static final RpcMethod<AdvisoryLock, Void> ACQUIRE_ADVISORY_LOCK =
-            RpcMethod.of(46, "transaction.acquireAdvisoryLock", AdvisoryLock.class, Void.class);
+    public static final RpcMethod<AdvisoryLock, Void> ACQUIRE_ADVISORY_LOCK = RpcMethod.of(
+                    46, "transaction.acquireAdvisoryLock", AdvisoryLock.class, Void.class)
+            .withWorkClass(WorkClass.COMMIT);
 
     /** One-way. Releases the lock, or withdraws the request for it. */
-    public static final RpcMethod<AdvisoryLock, Void> RELEASE_ADVISORY_LOCK =
-            RpcMethod.of(47, "transaction.releaseAdvisoryLock", AdvisoryLock.class, Void.class);
+    public static final RpcMethod<AdvisoryLock, Void> RELEASE_ADVISORY_LOCK = RpcMethod.of(
+                    47, "transaction.releaseAdvisoryLock", AdvisoryLock.class, Void.class)
+            .withWorkClass(WorkClass.COMMIT);
 
     private TransactionMethods() {}
 

@@ -266,8 +266,8 @@ public final class DefaultRaftHost implements RaftHost {
                 : failNodeOnError(Futures.callSafely(() -> request.apply(group)));
     }
 
-    private void onInboundClosed(RpcPeer connection) {
-        for (String peerName : transport.findSenders(connection)) {
+    private void onInboundClosed(long connectionId) {
+        for (String peerName : transport.findSenders(connectionId)) {
             groups.values().forEach(group -> group.getReplica().onConnectionClosed(peerName));
         }
     }

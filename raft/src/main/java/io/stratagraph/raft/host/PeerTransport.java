@@ -102,10 +102,10 @@ final class PeerTransport {
         return getPeer(name).stallTicks;
     }
 
-    /** Returns the nodes whose last batch arrived on {@code connection}. */
-    List<String> findSenders(RpcPeer connection) {
+    /** Returns the nodes whose last batch arrived on {@code connectionId}. */
+    List<String> findSenders(long connectionId) {
         return peers.values().stream()
-                .filter(peer -> peer.inboundConnectionId == connection.getConnectionId())
+                .filter(peer -> peer.inboundConnectionId == connectionId)
                 .map(peer -> peer.name)
                 .toList();
     }

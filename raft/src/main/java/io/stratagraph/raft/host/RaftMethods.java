@@ -4,20 +4,23 @@ import io.stratagraph.raft.core.LogBase;
 import io.stratagraph.raft.core.Message;
 import io.stratagraph.runtime.NodeAddress;
 import io.stratagraph.runtime.RpcMethod;
+import io.stratagraph.runtime.work.WorkClass;
 import java.util.List;
 
 /** The wire protocol between Raft hosts. */
 final class RaftMethods {
     static final RpcMethod<MessageBatch, Void> DELIVER =
-            RpcMethod.of(1, "raft.deliver", MessageBatch.class, Void.class);
+            RpcMethod.of(1, "raft.deliver", MessageBatch.class, Void.class).withWorkClass(WorkClass.CONSENSUS);
 
     /** Returns whether the receiver wants the snapshot. */
-    static final RpcMethod<SnapshotOffer, Boolean> OFFER_SNAPSHOT =
-            RpcMethod.of(2, "raft.offerSnapshot", SnapshotOffer.class, Boolean.class);
+    static final RpcMethod<SnapshotOffer, Boolean> OFFER_SNAPSHOT = RpcMethod.of(
+                    2, "raft.offerSnapshot", SnapshotOffer.class, Boolean.class)
+            .withWorkClass(WorkClass.BACKGROUND);
 
     /** Returns whether the chunk was stored; false ends the transfer. */
-    static final RpcMethod<SnapshotChunk, Boolean> WRITE_SNAPSHOT =
-            RpcMethod.of(3, "raft.writeSnapshot", SnapshotChunk.class, Boolean.class);
+    static final RpcMethod<SnapshotChunk, Boolean> WRITE_SNAPSHOT = RpcMethod.of(
+                    3, "raft.writeSnapshot", SnapshotChunk.class, Boolean.class)
+            .withWorkClass(WorkClass.BACKGROUND);
 
     /**
      * All messages of one loop iteration for one node.

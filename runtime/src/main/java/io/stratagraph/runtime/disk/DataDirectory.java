@@ -26,16 +26,16 @@ public final class DataDirectory implements AutoCloseable {
     private static final Set<PosixFilePermission> OWNER_ONLY = PosixFilePermissions.fromString("rwx------");
 
     private final Path root;
-    private final DiskContext context;
+
     private final MeterRegistry registry;
     private final FileChannel lockFile;
-    private final FileDisk disk;
+
     private final Map<String, RocksStore> stores = new HashMap<>();
 
     /** Creates and locks {@code root}. Throws {@link UncheckedIOException} if it is unusable or in use. */
-    public DataDirectory(Path root, DiskContext context, MeterRegistry registry) {
+    public DataDirectory(Path root, MeterRegistry registry) {
         this.root = root.toAbsolutePath();
-        this.context = context;
+
         this.registry = registry;
         try {
             Path files = Files.setPosixFilePermissions(Files.createDirectories(root.resolve("files")), OWNER_ONLY);
@@ -50,25 +50,29 @@ public final class DataDirectory implements AutoCloseable {
         } catch (IOException e) {
             throw new UncheckedIOException("Cannot use the data directory %s: %s".formatted(root, e), e);
         }
-        this.disk = new FileDisk(this.root.resolve("files"), context);
+
         File volume = this.root.toFile();
         Gauge.builder("stratagraph.disk.free.bytes", volume::getUsableSpace).register(registry);
         Gauge.builder("stratagraph.disk.total.bytes", volume::getTotalSpace).register(registry);
     }
 
-    public Disk getDisk() {
-        return disk;
+    /** Returns the files as the loop of {@code context} uses them. */
+    public Disk openDisk(DiskContext context) {
+        return new FileDisk(root.resolve("files"), context);
     }
 
-    public synchronized KeyValueStore openStore(String name, int prefixLength, RocksEnvironment environment) {
+    public synchronized KeyValueStore openStore(
+            String name, int prefixLength, RocksEnvironment environment, DiskContext context) {
         return stores.computeIfAbsent(FileDisk.checkName(name), ignored -> {
-            RocksStore store = new RocksStore(root.resolve("stores").resolve(name), prefixLength, environment, context);
-            registerGauge(name, store, "file.bytes", "total-sst-files-size");
-            registerGauge(name, store, "pending.compaction.bytes", "estimate-pending-compaction-bytes");
-            registerGauge(name, store, "level0.files", "num-files-at-level0");
-            registerGauge(name, store, "cache.bytes", "block-cache-usage");
-            return store;
-        });
+                    RocksStore store =
+                            new RocksStore(root.resolve("stores").resolve(name), prefixLength, environment, context);
+                    registerGauge(name, store, "file.bytes", "total-sst-files-size");
+                    registerGauge(name, store, "pending.compaction.bytes", "estimate-pending-compaction-bytes");
+                    registerGauge(name, store, "level0.files", "num-files-at-level0");
+                    registerGauge(name, store, "cache.bytes", "block-cache-usage");
+                    return store;
+                })
+                .withContext(context);
     }
 
     /** Releases the stores and the lock. No other thread may still use them. */

@@ -45,6 +45,20 @@ public final class RocksStore implements KeyValueStore {
         this.reader = new RocksReader(database, prefixLength, null, e -> context.reportError("read", directory, e));
     }
 
+    private RocksStore(RocksStore original, DiskContext context) {
+        this.directory = original.directory;
+        this.context = context;
+        this.options = original.options;
+        this.writeOptions = original.writeOptions;
+        this.database = original.database;
+        this.reader = original.reader;
+    }
+
+    /** Returns a handle of the same database whose futures complete on the loop of {@code newContext}. */
+    KeyValueStore withContext(DiskContext newContext) {
+        return new RocksStore(this, newContext);
+    }
+
     @Override
     public void write(WriteBatch batch) {
         if (batch.isEmpty()) {

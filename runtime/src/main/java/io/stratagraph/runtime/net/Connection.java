@@ -1,6 +1,8 @@
 package io.stratagraph.runtime.net;
 
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufAllocator;
+import io.netty.buffer.ByteBufUtil;
 import io.netty.channel.AdaptiveRecvByteBufAllocator;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
@@ -8,60 +10,75 @@ import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.WriteBufferWaterMark;
 import io.netty.handler.codec.LengthFieldBasedFrameDecoder;
-import io.netty.handler.flush.FlushConsolidationHandler;
 import io.netty.handler.ssl.NotSslRecordException;
-import io.stratagraph.model.StratagraphException;
 import io.stratagraph.model.codec.ByteReader;
 import io.stratagraph.model.codec.ByteWriter;
-import io.stratagraph.model.codec.Codec;
 import io.stratagraph.runtime.NodeAddress;
 import java.io.IOException;
 import java.net.ProtocolException;
+import java.util.ArrayDeque;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
 import javax.net.ssl.SSLException;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One end of a TCP connection, which carries requests in one direction and their responses in the other.
+ * One end of a TCP connection, which carries requests in one direction and their responses in the other. Every loop of the
+ * node may append messages to it. One loop, the socket loop, reads and writes the socket.
  *
- * <p>After the {@link Handshake}, the stream consists of frames: a 4-byte length and the messages of one loop iteration.
- * A message is a tag byte (a request's method id or a response's status), a variable-width call id (0 for a one-way
- * request), a 4-byte length and the payload.
+ * <p>After the {@link Handshake}, the stream consists of frames: a 4-byte length, the client's send interval as 4 bytes of
+ * microseconds, and {@link Envelopes messages}.
  */
 abstract class Connection extends ChannelInboundHandlerAdapter {
-    static final int STATUS_OK = 0;
-    static final int STATUS_ERROR = 1;
-    static final int STATUS_RPC_ERROR = 2;
-    static final long ONE_WAY_CALL_ID = 0;
-
-    /** Above this many queued bytes, bulk senders wait and a server stops reading requests. */
+    /** Above this many queued bytes, a server stops reading requests. */
     static final int HIGH_WATER_BYTES = 4 << 20;
 
     /** Above this many queued bytes, requests are refused. */
     static final int MAX_QUEUED_BYTES = 64 << 20;
 
-    static final int MAX_MESSAGE_BYTES = 128 << 20;
+    /** A frame is sent at once when it reaches this size. */
+    static final int FULL_FRAME_BYTES = 256 << 10;
 
-    /** A frame is written at once when it reaches this size. */
-    private static final int FULL_FRAME_BYTES = 256 << 10;
+    private static final int MAX_FRAME_BYTES = Envelopes.MAX_MESSAGE_BYTES + 2 * FULL_FRAME_BYTES;
 
-    private static final int MAX_FRAME_BYTES = MAX_QUEUED_BYTES + MAX_MESSAGE_BYTES + FULL_FRAME_BYTES;
+    /** Due times are rounded to this, or to a shorter interval, so that one timer serves several connections. */
+    private static final long TIMER_RESOLUTION_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
 
-    final NettyRpc rpc;
-    private final Runnable flushTask = this::flushAtEndOfIteration;
-    private ByteWriter frame = new ByteWriter();
-    private @Nullable Channel channel;
-    private boolean isEstablished;
-    private boolean isFlushScheduled;
-    private boolean isClosed;
+    final RpcTransport transport;
+    final NettyLoop socketLoop;
+    private final AtomicBoolean isClosed = new AtomicBoolean();
+    private final Runnable writeTask = this::writeSealedFrames;
+    private volatile @Nullable Channel channel;
+    private volatile boolean isEstablished;
 
-    Connection(NettyRpc rpc) {
-        this.rpc = rpc;
+    // The following fields change only under this object's lock, which is never held during a system call.
+    private volatile @Nullable OpenFrame openFrame;
+    private @Nullable ByteBuf openFrameBytes;
+    private final ArrayDeque<ByteBuf> sealedFrames = new ArrayDeque<>();
+    private volatile long unwrittenBytes;
+    private long lastSendNanos;
+
+    Connection(RpcTransport transport, NettyLoop socketLoop) {
+        this.transport = transport;
+        this.socketLoop = socketLoop;
+        this.lastSendNanos = socketLoop.getNanos();
     }
 
-    /** Handles one message. {@code payload} is valid only during the call. */
-    abstract void onMessage(int tag, long callId, ByteReader payload);
+    /** Handles the messages of one frame, on the socket loop. The reader's array is not reused. */
+    abstract void onFrame(ByteReader messages, long peerIntervalNanos);
 
     abstract void onClosed(String reason);
+
+    /** Returns the send interval of the client's end. */
+    abstract long getIntervalNanos();
+
+    /** Returns when a frame that is opened now is due. */
+    abstract long computeDueNanos(long previousSendNanos);
+
+    static long addInterval(long startNanos, long intervalNanos) {
+        long resolutionNanos = Math.clamp(intervalNanos, 1, TIMER_RESOLUTION_NANOS);
+        return Math.floorDiv(startNanos + intervalNanos + resolutionNanos / 2, resolutionNanos) * resolutionNanos;
+    }
 
     /** Sets up {@code newChannel}, which leads to {@code server}, or was accepted if that is null. */
     final void attach(Channel newChannel, @Nullable NodeAddress server) {
@@ -70,96 +87,116 @@ abstract class Connection extends ChannelInboundHandlerAdapter {
         newChannel.config().setWriteBufferWaterMark(new WriteBufferWaterMark(HIGH_WATER_BYTES / 2, HIGH_WATER_BYTES));
         newChannel.config().setRecvByteBufAllocator(new AdaptiveRecvByteBufAllocator(16 << 10, 16 << 10, 1 << 20));
         NettyTransport.enableDeadPeerDetection(newChannel);
-        rpc.getSecurity().addTls(newChannel, server);
-        NettyLoop loop = rpc.getLoop();
-        boolean isOnIoThread = !newChannel.eventLoop().equals(loop.getNettyLoop());
-        if (isOnIoThread) {
-            // An I/O thread that lags then sends the frames of several iterations with one system call.
-            newChannel.pipeline().addLast(new FlushConsolidationHandler(Integer.MAX_VALUE, true));
-        }
-        Handshake handshake = new Handshake(
-                rpc.getSecurity(),
-                rpc.getMembership(),
-                server,
-                () -> loop.runNowOrExecute(() -> {
-                    isEstablished = true;
-                    scheduleFlush();
-                }));
+        transport.security.addTls(newChannel, server);
+        Handshake handshake = new Handshake(transport.security, transport.membership, server, () -> {
+            isEstablished = true;
+            socketLoop.execute(writeTask);
+        });
         newChannel
                 .pipeline()
                 .addLast(
                         handshake,
                         new LengthFieldBasedFrameDecoder(MAX_FRAME_BYTES, 0, Integer.BYTES, 0, Integer.BYTES),
-                        isOnIoThread ? new LoopHandoff(loop, this) : this);
+                        this);
     }
 
-    /** Appends a message to the current frame. If encoding throws, the frame is unchanged. */
-    final <T> void write(int tag, long callId, Codec<T> codec, T value) {
-        int start = frame.getSize();
-        try {
-            frame.writeByte(tag);
-            frame.writeVarLong(callId);
-            int lengthOffset = frame.getSize();
-            frame.writeInt(0);
-            codec.encode(frame, value);
-            int length = frame.getSize() - lengthOffset - Integer.BYTES;
-            if (length > MAX_MESSAGE_BYTES) {
-                throw StratagraphException.invalidRequest(
-                        "A message of %d bytes exceeds maxMessageBytes=%d".formatted(length, MAX_MESSAGE_BYTES));
+    final synchronized OpenFrame getOpenFrame() {
+        OpenFrame frame = openFrame;
+        if (frame == null) {
+            frame = new OpenFrame(this, computeDueNanos(lastSendNanos));
+            openFrame = frame;
+        }
+        return frame;
+    }
+
+    final boolean isFrameOpen(OpenFrame frame) {
+        return frame.equals(openFrame);
+    }
+
+    /** Appends {@code message} to the open frame, which {@code timer} then sends. A closed connection drops it. */
+    final void appendMessage(ByteWriter message, FrameTimer timer) {
+        OpenFrame frame;
+        boolean isFull;
+        synchronized (this) {
+            if (!isOpen()) {
+                return;
             }
-            frame.setInt(lengthOffset, length);
-        } catch (RuntimeException | Error e) {
-            frame.truncate(start);
-            throw e;
+            frame = getOpenFrame();
+            if (openFrameBytes == null) {
+                openFrameBytes = ByteBufAllocator.DEFAULT
+                        .directBuffer(8 << 10)
+                        .writeInt(0)
+                        .writeInt(0);
+            }
+            openFrameBytes.writeBytes(message.getBuffer(), 0, message.getSize());
+            unwrittenBytes += message.getSize();
+            isFull = openFrameBytes.readableBytes() >= FULL_FRAME_BYTES && sealFrame(frame);
         }
-        if (frame.getSize() >= FULL_FRAME_BYTES) {
-            writeFrame();
+        if (isFull) {
+            socketLoop.runNowOrExecute(writeTask);
+        } else {
+            timer.sendWhenDue(frame);
         }
-        scheduleFlush();
+    }
+
+    /** Sends {@code frame} unless it has been sent. */
+    final void sendFrame(OpenFrame frame) {
+        if (isFrameOpen(frame) && sealFrame(frame)) {
+            socketLoop.runNowOrExecute(writeTask);
+        }
+    }
+
+    /** Sends the open frame, if there is one, before it is due. */
+    final void sendOpenFrame() {
+        OpenFrame frame = openFrame;
+        if (frame != null) {
+            sendFrame(frame);
+        }
     }
 
     /** Returns the bytes not yet handed to the kernel; Netty's share counts only above the low watermark. */
     final long getQueuedBytes() {
-        boolean isBacklogged = isEstablished && channel != null && channel.isActive() && !channel.isWritable();
-        return frame.getSize()
-                + (isBacklogged && channel != null ? channel.bytesBeforeWritable() + HIGH_WATER_BYTES : 0);
+        Channel current = channel;
+        return isEstablished && current != null && current.isActive() && !current.isWritable()
+                ? unwrittenBytes + current.bytesBeforeWritable() + HIGH_WATER_BYTES
+                : unwrittenBytes;
     }
 
     final boolean isEstablished() {
         return isEstablished;
     }
 
-    public final boolean isOpen() {
-        return !isClosed;
+    final boolean isOpen() {
+        return !isClosed.get();
     }
 
+    /** Must be called on the socket loop. */
     final void close(String reason) {
-        if (!isClosed) {
-            isClosed = true;
-            if (channel != null) {
-                channel.close();
-            }
-            rpc.getLoop().runGuarded(() -> onClosed(reason));
+        if (!isClosed.compareAndSet(false, true)) {
+            return;
         }
+        Channel current = channel;
+        if (current != null) {
+            current.close();
+        }
+        // On a closed connection, these two calls release the buffers.
+        sendOpenFrame();
+        writeSealedFrames();
+        socketLoop.runGuarded(() -> onClosed(reason));
     }
 
     @Override
     public final void channelRead(ChannelHandlerContext context, Object message) {
         ByteBuf received = (ByteBuf) message;
-        int length = received.readableBytes();
-        byte[] bytes = rpc.getReceiveBuffer(length);
-        received.readBytes(bytes, 0, length).release();
-        ByteReader reader = new ByteReader(bytes, 0, length);
-        int messageCount = 0;
-        while (reader.hasRemaining() && isEstablished && !isClosed && !rpc.isStopped()) {
-            int tag = reader.readByte();
-            long callId = reader.readVarLong();
-            int payloadLength = reader.readInt();
-            onMessage(tag, callId, new ByteReader(bytes, reader.skip(payloadLength), payloadLength));
-            messageCount++;
+        ByteReader reader;
+        try {
+            reader = new ByteReader(ByteBufUtil.getBytes(received));
+        } finally {
+            received.release();
         }
-        rpc.getMetrics().receivedMessages.add(messageCount);
-        rpc.getLoop().recordReceivedMessages(messageCount);
+        if (isEstablished && isOpen() && !transport.isStopped()) {
+            onFrame(reader, TimeUnit.MICROSECONDS.toNanos(reader.readInt()));
+        }
     }
 
     @Override
@@ -175,47 +212,55 @@ abstract class Connection extends ChannelInboundHandlerAdapter {
             cause = new ProtocolException("The peer does not use TLS");
         }
         if (cause instanceof Error fatal) {
-            rpc.getLoop().runGuarded(() -> {
+            socketLoop.runGuarded(() -> {
                 throw fatal;
             });
-        } else if (!isClosed
+        } else if (isOpen()
                 && (cause instanceof ProtocolException
                         || cause instanceof SSLException
                         || !(cause instanceof IOException))) {
-            rpc.reportRejectedConnection(context.channel(), cause);
+            transport.reportRejectedConnection(context.channel(), cause);
         }
         close(String.valueOf(cause.getMessage()));
     }
 
-    private void scheduleFlush() {
-        if (!isFlushScheduled) {
-            isFlushScheduled = true;
-            rpc.getLoop().scheduleFlush(flushTask);
+    /** Ends {@code frame} if it is still open, and returns whether it has messages to write. */
+    private synchronized boolean sealFrame(OpenFrame frame) {
+        ByteBuf bytes = openFrameBytes;
+        if (!isFrameOpen(frame)) {
+            return false;
         }
+        openFrame = null;
+        openFrameBytes = null;
+        if (bytes == null) {
+            return false;
+        }
+        lastSendNanos = socketLoop.getNanos();
+        bytes.setInt(0, bytes.readableBytes() - Integer.BYTES);
+        bytes.setInt(Integer.BYTES, (int) TimeUnit.NANOSECONDS.toMicros(getIntervalNanos()));
+        return sealedFrames.add(bytes);
     }
 
-    private void flushAtEndOfIteration() {
-        isFlushScheduled = false;
-        writeFrame();
-        if (channel != null && isEstablished && !rpc.isStopped()) {
-            channel.flush();
+    private synchronized @Nullable ByteBuf pollSealedFrame() {
+        ByteBuf bytes = sealedFrames.poll();
+        if (bytes != null) {
+            unwrittenBytes -= bytes.readableBytes() - 2L * Integer.BYTES;
         }
+        return bytes;
     }
 
-    private void writeFrame() {
-        int length = frame.getSize();
-        if (channel == null || !isEstablished || length == 0 || rpc.isStopped()) {
+    private void writeSealedFrames() {
+        if (isOpen() && !isEstablished) {
             return;
         }
-        ByteBuf buffer = channel.alloc().directBuffer(Integer.BYTES + length);
-        buffer.writeInt(length).writeBytes(frame.getBuffer(), 0, length);
-        if (frame.getBuffer().length > 2 * FULL_FRAME_BYTES) {
-            frame = new ByteWriter();
-        } else {
-            frame.truncate(0);
+        Channel current = channel;
+        for (ByteBuf bytes; (bytes = pollSealedFrame()) != null; ) {
+            if (current == null || !isOpen() || transport.isStopped()) {
+                bytes.release();
+            } else {
+                transport.recordSentFrame(this, bytes.readableBytes());
+                current.writeAndFlush(bytes, current.voidPromise());
+            }
         }
-        rpc.getMetrics().sentFrames.increment();
-        rpc.getMetrics().sentBytes.add(length);
-        channel.write(buffer, channel.voidPromise());
     }
 }

@@ -1,95 +1,142 @@
 package io.stratagraph.runtime.net;
 
+import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.stratagraph.model.StratagraphException;
 import io.stratagraph.model.codec.ByteReader;
+import io.stratagraph.model.codec.ByteWriter;
 import io.stratagraph.model.codec.Codec;
-import io.stratagraph.runtime.Futures;
-import io.stratagraph.runtime.HandlerTable;
+import io.stratagraph.runtime.CallResponder;
 import io.stratagraph.runtime.RpcException;
 import io.stratagraph.runtime.RpcMethod;
-import io.stratagraph.runtime.RpcPeer;
-import java.util.concurrent.CompletableFuture;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
 
-/** The server end of a connection: runs handlers and writes their responses. */
-final class InboundConnection extends Connection implements RpcPeer {
-    private static final Logger LOG = LoggerFactory.getLogger(InboundConnection.class);
+/**
+ * The server end of a connection: passes each request to the loop of its partition.
+ *
+ * <p>The responses to a frame leave together, as soon as all of its handlers have returned. A later response joins those of the
+ * next frame, which a busy client sends within its interval.
+ */
+final class InboundConnection extends Connection {
+    /** Above this many bytes of requests that wait for their handlers, the socket is not read. */
+    private static final long MAX_UNDISPATCHED_BYTES = 8 << 20;
 
     private final long connectionId;
+    private final Channel channel;
+    private final AtomicLong undispatchedBytes = new AtomicLong();
+    private final Runnable sendTask = this::sendOpenFrame;
+    private volatile long peerIntervalNanos;
+    private volatile long lastReceiveNanos;
 
-    InboundConnection(NettyRpc rpc, long connectionId) {
-        super(rpc);
+    InboundConnection(RpcTransport transport, NettyLoop socketLoop, Channel channel, long connectionId) {
+        super(transport, socketLoop);
+        this.channel = channel;
         this.connectionId = connectionId;
     }
 
     @Override
-    public long getConnectionId() {
-        return connectionId;
-    }
-
-    /** A client that does not read its responses gets no more requests served. */
-    @Override
     public void channelWritabilityChanged(ChannelHandlerContext context) {
-        context.channel().config().setAutoRead(context.channel().isWritable());
+        updateAutoRead();
     }
 
     @Override
-    void onMessage(int methodId, long callId, ByteReader payload) {
-        HandlerTable.Entry<?, ?> entry = rpc.findHandler(methodId);
-        if (entry == null) {
-            respond(callId, STATUS_RPC_ERROR, ErrorCodecs.RPC_ERROR, RpcException.createNoHandler(methodId));
-        } else {
-            serve(entry, callId, payload);
+    long getIntervalNanos() {
+        return peerIntervalNanos;
+    }
+
+    @Override
+    long computeDueNanos(long previousSendNanos) {
+        long intervalNanos = peerIntervalNanos;
+        return addInterval(lastReceiveNanos, intervalNanos + intervalNanos / 4);
+    }
+
+    @Override
+    void onFrame(ByteReader messages, long newPeerIntervalNanos) {
+        long nowNanos = socketLoop.getNanos();
+        lastReceiveNanos = nowNanos;
+        peerIntervalNanos = newPeerIntervalNanos;
+        List<Envelopes.Request> requests = new ArrayList<>();
+        while (messages.hasRemaining()) {
+            requests.add(Envelopes.readRequest(messages));
         }
+        int byteCount = messages.getPosition();
+        if (undispatchedBytes.addAndGet(byteCount) > MAX_UNDISPATCHED_BYTES) {
+            updateAutoRead();
+        }
+        AtomicInteger undispatchedCount = new AtomicInteger(requests.size());
+        transport.distributeMessages(
+                requests, request -> transport.getLoopIndex(request.header().partition()), (rpc, share) -> {
+                    CallResponder responder = new Responder(this, rpc);
+                    Runnable onDispatched = () -> {
+                        if (undispatchedCount.decrementAndGet() == 0) {
+                            finishFrame(rpc.loop, byteCount);
+                        }
+                    };
+                    for (Envelopes.Request request : share) {
+                        if (request.payload() == null) {
+                            rpc.dispatcher.enqueueCancellation(connectionId, request.header());
+                            onDispatched.run();
+                        } else {
+                            rpc.dispatcher.enqueueRequest(
+                                    responder, request.header(), request.payload(), nowNanos, onDispatched);
+                        }
+                    }
+                });
     }
 
     @Override
     void onClosed(String reason) {
-        rpc.onInboundClosed(this);
+        transport.onInboundClosed(connectionId);
     }
 
-    private <Q, R> void serve(HandlerTable.Entry<Q, R> entry, long callId, ByteReader payload) {
-        CompletableFuture<R> result = entry.invoke(this, payload);
-        if (result.isDone() && !result.isCompletedExceptionally()) {
-            succeed(entry.method(), callId, result.join());
-            return;
+    private void finishFrame(NettyLoop currentLoop, int byteCount) {
+        currentLoop.scheduleFlush(sendTask);
+        if (undispatchedBytes.getAndAdd(-byteCount) > MAX_UNDISPATCHED_BYTES) {
+            socketLoop.execute(this::updateAutoRead);
         }
-        result.whenComplete((response, error) -> rpc.getLoop().runGuarded(() -> {
-            rpc.getLoop().checkOnLoop();
-            if (error == null) {
-                succeed(entry.method(), callId, response);
+    }
+
+    /** A client that does not read its responses, or sends faster than it is served, is not read. */
+    private void updateAutoRead() {
+        channel.config().setAutoRead(channel.isWritable() && undispatchedBytes.get() <= MAX_UNDISPATCHED_BYTES);
+    }
+
+    private record Responder(InboundConnection connection, NettyRpc rpc) implements CallResponder {
+        @Override
+        public long getConnectionId() {
+            return connection.connectionId;
+        }
+
+        @Override
+        public boolean isOpen() {
+            return connection.isOpen();
+        }
+
+        @Override
+        public <R> void sendResponse(long callId, RpcMethod<?, R> method, R response, boolean isPartial) {
+            writeResponse(
+                    isPartial ? Envelopes.Status.PARTIAL : Envelopes.Status.COMPLETE,
+                    callId,
+                    method.responseCodec(),
+                    response);
+        }
+
+        @Override
+        public void sendError(long callId, RuntimeException error) {
+            if (error instanceof StratagraphException refusal) {
+                writeResponse(Envelopes.Status.REFUSED, callId, ErrorCodecs.ERROR, refusal);
             } else {
-                fail(entry.method(), callId, Futures.unwrap(error));
+                writeResponse(Envelopes.Status.FAILED, callId, ErrorCodecs.RPC_ERROR, (RpcException) error);
             }
-        }));
-    }
-
-    private <R> void succeed(RpcMethod<?, R> method, long callId, R response) {
-        try {
-            respond(callId, STATUS_OK, method.responseCodec(), response);
-        } catch (RuntimeException e) {
-            // The handler had its effect, so the caller must not see a code that says "nothing was applied".
-            fail(method, callId, new IllegalStateException("Cannot encode the response", e));
         }
-    }
 
-    private void fail(RpcMethod<?, ?> method, long callId, Throwable error) {
-        if (error instanceof StratagraphException expected) {
-            respond(callId, STATUS_ERROR, ErrorCodecs.ERROR, expected);
-            return;
-        }
-        if (!HandlerTable.isRoutineFailure(error)) {
-            LOG.error("The handler of {} failed", method, error);
-        }
-        RpcException failure = new RpcException(RpcException.Kind.REMOTE_FAILURE, method + " failed: " + error);
-        respond(callId, STATUS_RPC_ERROR, ErrorCodecs.RPC_ERROR, failure);
-    }
-
-    private <T> void respond(long callId, int status, Codec<T> codec, T value) {
-        if (callId != ONE_WAY_CALL_ID && isOpen()) {
-            write(status, callId, codec, value);
+        private <T> void writeResponse(Envelopes.Status status, long callId, Codec<T> codec, T value) {
+            ByteWriter message = rpc.startMessage();
+            Envelopes.writeResponse(message, status, callId, codec, value);
+            rpc.finishMessage(connection);
         }
     }
 }

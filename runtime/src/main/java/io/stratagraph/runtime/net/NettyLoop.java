@@ -5,6 +5,9 @@ import io.netty.channel.SingleThreadEventLoop;
 import io.stratagraph.runtime.Cancellable;
 import io.stratagraph.runtime.EventLoop;
 import io.stratagraph.runtime.RepeatingTask;
+import io.stratagraph.runtime.work.WorkClass;
+import io.stratagraph.runtime.work.WorkScheduler;
+import java.lang.management.ManagementFactory;
 import java.security.SecureRandom;
 import java.util.ArrayDeque;
 import java.util.Queue;
@@ -17,27 +20,29 @@ import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.ScheduledFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 
 /**
  * An {@link EventLoop} that is a Netty event loop, so a message reaches its handler without a thread switch.
  *
- * <p>After Netty has read the ready sockets and run the due timers, {@link #endIteration} runs the queued tasks, the
- * before-flush tasks and the socket writes, and then sleeps for the time that {@link LoopPacer} chooses.
+ * <p>After Netty has read the ready sockets and run the due timers, {@link #endIteration} does the rest of the iteration.
  */
 public final class NettyLoop implements EventLoop, AutoCloseable {
     /** Queued tasks yield to the sockets after this long. */
     private static final long TASK_BUDGET_NANOS = 1_000_000;
 
+    /** About 0.3 ms of cached reads. */
+    private static final int SLICE_WORK_UNITS = 1024;
+
     private static final long SHUTDOWN_TIMEOUT_SECONDS = 5;
 
     private final EventLoopGroup group;
     private final SingleThreadEventLoop nettyLoop;
+    private final long threadId;
     private final Executor backgroundExecutor;
     private final Consumer<Throwable> uncaughtHandler;
-    private final LoopPacer pacer;
+    private final WorkScheduler scheduler = new WorkScheduler(System::nanoTime, this::runGuarded);
     private final RandomGenerator random = new SplittableRandom(new SecureRandom().nextLong());
     private final Queue<Runnable> tasks = new ConcurrentLinkedQueue<>();
     private final ArrayDeque<Runnable> beforeFlushTasks = new ArrayDeque<>();
@@ -47,16 +52,13 @@ public final class NettyLoop implements EventLoop, AutoCloseable {
     private final Runnable wakeUpTask = this::requestEndOfIteration;
     private boolean isEndRequested;
 
-    /**
-     * @param maxTickNanos the longest that pacing may delay a message; 0 disables pacing
-     * @param uncaughtHandler receives whatever a task throws; the loop then continues
-     */
-    public NettyLoop(String name, long maxTickNanos, Executor backgroundExecutor, Consumer<Throwable> uncaughtHandler) {
+    /** {@code uncaughtHandler} receives whatever a task throws; the loop then continues. */
+    public NettyLoop(String name, Executor backgroundExecutor, Consumer<Throwable> uncaughtHandler) {
         this.group = NettyTransport.createSingleThreadGroup(name);
         this.nettyLoop = (SingleThreadEventLoop) group.next();
         this.backgroundExecutor = backgroundExecutor;
         this.uncaughtHandler = uncaughtHandler;
-        this.pacer = new LoopPacer(maxTickNanos, System.nanoTime());
+        this.threadId = nettyLoop.threadProperties().id();
     }
 
     /** Returns the underlying loop, for channels whose handlers call into protocol code. */
@@ -84,6 +86,23 @@ public final class NettyLoop implements EventLoop, AutoCloseable {
                 tasks.clear(); // The loop closed meanwhile, and a closed loop drops its tasks.
             }
         }
+    }
+
+    @Override
+    public void execute(WorkClass workClass, Runnable task) {
+        checkOnLoop();
+        scheduler.addTask(workClass, task);
+        requestEndOfIteration();
+    }
+
+    @Override
+    public int getSliceWorkUnits() {
+        return SLICE_WORK_UNITS;
+    }
+
+    @Override
+    public long getQueueDelayNanos(WorkClass workClass) {
+        return scheduler.getQueueDelayNanos(workClass);
     }
 
     @Override
@@ -143,15 +162,15 @@ public final class NettyLoop implements EventLoop, AutoCloseable {
     /** Runs {@code task} at once when called on the loop, and otherwise queues it. */
     void runNowOrExecute(Runnable task) {
         if (nettyLoop.inEventLoop()) {
-            task.run();
+            runGuarded(task);
         } else {
             execute(task);
         }
     }
 
-    void recordReceivedMessages(int count) {
-        pacer.recordMessages(count);
-        requestEndOfIteration();
+    /** Returns the CPU time that the loop has used. Thread-safe. */
+    public long getCpuNanos() {
+        return ManagementFactory.getThreadMXBean().getThreadCpuTime(threadId);
     }
 
     void checkOnLoop() {
@@ -178,28 +197,38 @@ public final class NettyLoop implements EventLoop, AutoCloseable {
 
     private void endIteration() {
         isWakeUpRequested.set(false);
-        long deadlineNanos = System.nanoTime() + TASK_BUDGET_NANOS;
-        boolean isWithinBudget = true;
-        do {
-            for (Runnable task; isWithinBudget && (task = tasks.poll()) != null; ) {
-                runGuarded(task);
-                isWithinBudget = System.nanoTime() - deadlineNanos < 0;
-            }
-            while (!beforeFlushTasks.isEmpty()) {
-                runGuarded(beforeFlushTasks.remove());
-            }
-        } while (isWithinBudget && !tasks.isEmpty());
-        while (!flushes.isEmpty()) {
-            runGuarded(flushes.remove());
-        }
+        runPlainTasks();
+        scheduler.runForegroundTasks();
+        flushOutput();
+        scheduler.runBackgroundTasks();
+        flushOutput();
         isEndRequested = false;
-        long sleepNanos = pacer.endIteration(System.nanoTime());
-        if (!tasks.isEmpty() || !beforeFlushTasks.isEmpty()) {
+        if (!tasks.isEmpty() || !beforeFlushTasks.isEmpty() || !scheduler.isEmpty()) {
             // An ordinary Netty task runs only after the sockets have been polled again.
             nettyLoop.execute(wakeUpTask);
         }
-        if (sleepNanos > 0) {
-            LockSupport.parkNanos(sleepNanos);
+    }
+
+    private void runPlainTasks() {
+        if (tasks.isEmpty()) {
+            return;
+        }
+        long startNanos = System.nanoTime();
+        for (Runnable task; (task = tasks.poll()) != null; ) {
+            runGuarded(task);
+            if (System.nanoTime() - startNanos > TASK_BUDGET_NANOS) {
+                return;
+            }
+        }
+    }
+
+    private void flushOutput() {
+        runPlainTasks();
+        while (!beforeFlushTasks.isEmpty()) {
+            runGuarded(beforeFlushTasks.remove());
+        }
+        while (!flushes.isEmpty()) {
+            runGuarded(flushes.remove());
         }
     }
 }

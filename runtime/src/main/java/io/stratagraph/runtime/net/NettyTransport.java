@@ -3,6 +3,8 @@ package io.stratagraph.runtime.net;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoopGroup;
@@ -34,14 +36,9 @@ public final class NettyTransport {
     private NettyTransport() {}
 
     public static EventLoopGroup createSingleThreadGroup(String threadName) {
-        return createGroup(threadName, 1);
-    }
 
-    static EventLoopGroup createGroup(String threadName, int threadCount) {
         ThreadFactory threads = new DefaultThreadFactory(threadName);
-        return Epoll.isAvailable()
-                ? new EpollEventLoopGroup(threadCount, threads)
-                : new NioEventLoopGroup(threadCount, threads);
+        return Epoll.isAvailable() ? new EpollEventLoopGroup(1, threads) : new NioEventLoopGroup(1, threads);
     }
 
     public static Class<? extends ServerChannel> getServerChannelClass() {
@@ -54,11 +51,26 @@ public final class NettyTransport {
 
     /** Listens on {@code address} and blocks until bound. Throws {@link UncheckedIOException} if that fails. */
     public static Channel listen(EventLoopGroup group, NodeAddress address, Consumer<Channel> initializer) {
-        ChannelFuture bound = new ServerBootstrap()
-                .group(group)
+        return bindListener(new ServerBootstrap().group(group).childHandler(createInitializer(initializer)), address);
+    }
+
+    /** Like {@link #listen}, but {@code acceptor} registers each accepted channel with a loop of its choice. */
+    static Channel listenWithoutRegistering(EventLoopGroup group, NodeAddress address, Consumer<Channel> acceptor) {
+        ChannelInboundHandlerAdapter handler = new ChannelInboundHandlerAdapter() {
+            @Override
+            public void channelRead(ChannelHandlerContext context, Object accepted) {
+                acceptor.accept((Channel) accepted);
+            }
+        };
+        // The handler keeps accepted channels from Netty's own acceptor, so the mandatory child handler is never used.
+        return bindListener(
+                new ServerBootstrap().group(group).handler(handler).childHandler(createInitializer(_ -> {})), address);
+    }
+
+    private static Channel bindListener(ServerBootstrap bootstrap, NodeAddress address) {
+        ChannelFuture bound = bootstrap
                 .channel(getServerChannelClass())
                 .option(ChannelOption.SO_REUSEADDR, true)
-                .childHandler(createInitializer(initializer))
                 .bind(address.host(), address.port())
                 .awaitUninterruptibly();
         if (!bound.isSuccess()) {

@@ -8,8 +8,9 @@ import io.stratagraph.runtime.NodeAddress;
 import io.stratagraph.runtime.RpcException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.Callable;
-import java.util.concurrent.CompletableFuture;
 
 /**
  * The client end of a connection. Requests queue until the handshake succeeds, so every call of a connection that
@@ -19,14 +20,20 @@ final class OutboundConnection extends Connection {
     private static final int CONNECT_TIMEOUT_MILLIS = 1000;
 
     private final NodeAddress address;
+    private final ConnectionKind kind;
 
-    OutboundConnection(NettyRpc rpc, NodeAddress address) {
-        super(rpc);
+    OutboundConnection(RpcTransport transport, NettyLoop socketLoop, NodeAddress address, ConnectionKind kind) {
+        super(transport, socketLoop);
+        this.kind = kind;
         this.address = address;
     }
 
     NodeAddress getAddress() {
         return address;
+    }
+
+    ConnectionKind getKind() {
+        return kind;
     }
 
     void connect() {
@@ -35,22 +42,39 @@ final class OutboundConnection extends Connection {
         if (literal != null) {
             connectTo(new InetSocketAddress(literal, address.port()));
         } else {
-            rpc.getLoop().runInBackground(resolve).thenAccept(this::connectTo);
+            socketLoop.runInBackground(resolve).thenAccept(this::connectTo);
         }
     }
 
     @Override
-    void onMessage(int status, long callId, ByteReader payload) {
-        PendingCalls.Call<?> call = rpc.getPendingCalls().remove(callId, this);
-        if (call != null) {
-            complete(call, status, payload);
+    long getIntervalNanos() {
+        return kind == ConnectionKind.BULK ? 0 : transport.pacer.getIntervalNanos();
+    }
+
+    @Override
+    long computeDueNanos(long previousSendNanos) {
+        return addInterval(previousSendNanos, getIntervalNanos());
+    }
+
+    @Override
+    void onFrame(ByteReader messages, long peerIntervalNanos) {
+        List<Envelopes.Response> responses = new ArrayList<>();
+        while (messages.hasRemaining()) {
+            responses.add(Envelopes.readResponse(messages));
         }
+        transport.distributeMessages(
+                responses, response -> PendingCalls.getLoopIndex(response.callId()), (rpc, share) -> {
+                    for (Envelopes.Response response : share) {
+                        rpc.pendingCalls.deliverResponse(this, response);
+                    }
+                });
     }
 
     @Override
     void onClosed(String reason) {
-        RpcException.Kind kind = isEstablished() ? RpcException.Kind.CONNECTION_LOST : RpcException.Kind.NOT_SENT;
-        rpc.onOutboundClosed(this, new RpcException(kind, "Connection to " + address + " failed: " + reason));
+        RpcException.Kind errorKind = isEstablished() ? RpcException.Kind.CONNECTION_LOST : RpcException.Kind.NOT_SENT;
+        transport.onOutboundClosed(
+                this, new RpcException(errorKind, "Connection to " + address + " failed: " + reason));
     }
 
     private void connectTo(InetSocketAddress socketAddress) {
@@ -59,7 +83,7 @@ final class OutboundConnection extends Connection {
             return;
         }
         new Bootstrap()
-                .group(rpc.getLoop().getNettyLoop())
+                .group(socketLoop.getNettyLoop())
                 .channel(NettyTransport.getSocketChannelClass())
                 .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_TIMEOUT_MILLIS)
                 .handler(NettyTransport.createInitializer(channel -> attach(channel, address)))
@@ -69,19 +93,5 @@ final class OutboundConnection extends Connection {
                         close(String.valueOf(result.cause().getMessage()));
                     }
                 });
-    }
-
-    private static <R> void complete(PendingCalls.Call<R> call, int status, ByteReader payload) {
-        CompletableFuture<R> future = call.future();
-        try {
-            switch (status) {
-                case STATUS_OK -> future.complete(call.method().responseCodec().decode(payload));
-                case STATUS_ERROR -> future.completeExceptionally(ErrorCodecs.ERROR.decode(payload));
-                default -> future.completeExceptionally(ErrorCodecs.RPC_ERROR.decode(payload));
-            }
-        } catch (RuntimeException e) {
-            future.completeExceptionally(new RpcException(
-                    RpcException.Kind.REMOTE_FAILURE, "Cannot decode the response to " + call.method() + ": " + e));
-        }
     }
 }

@@ -2,88 +2,109 @@ package io.stratagraph.runtime.net;
 
 import io.stratagraph.runtime.Cancellable;
 import io.stratagraph.runtime.EventLoop;
-import io.stratagraph.runtime.NodeAddress;
 import io.stratagraph.runtime.RpcException;
-import io.stratagraph.runtime.RpcMethod;
+import io.stratagraph.runtime.work.WorkClass;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The calls that await a response, in a slot array with one timer for all of them.
+ * The calls of one loop that await a response, in a slot array with one timer for all of them.
  *
- * <p>A call id holds the slot in its low bits and a sequence number above them, so a late response never matches the
- * slot's next call. Invariant: while a call is pending, a sweep is due at most {@link #RESOLUTION_NANOS} after its
+ * <p>A call id holds, from its low bits up, the loop's index, the slot and a sequence number, so a late response never matches
+ * the slot's next call. Invariant: while a call is pending, a sweep is due at most {@link #RESOLUTION_NANOS} after its
  * deadline.
  */
 final class PendingCalls {
-    record Call<R>(
-            long id,
-            OutboundConnection connection,
-            RpcMethod<?, R> method,
-            CompletableFuture<R> future,
-            long timeoutNanos,
-            long deadlineNanos) {}
+    static final int MAX_LOOP_COUNT = 1 << 10;
 
-    private static final int SLOT_BITS = 20;
-    private static final int MAX_CALL_COUNT = 1 << SLOT_BITS;
+    private static final int MAX_CALL_COUNT = 1 << 20;
     private static final long RESOLUTION_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
-    private static final long MAX_TIMEOUT_NANOS = TimeUnit.DAYS.toNanos(365);
 
     private final EventLoop loop;
+    private final int loopIndex;
     private final RpcMetrics metrics;
-    private final List<@Nullable Call<?>> slots = new ArrayList<>();
+    private final List<@Nullable OutboundCall<?>> slots = new ArrayList<>();
     private int[] freeSlots = new int[64];
     private int freeSlotCount;
-    private long sequence;
+
+    /** From 1 to {@code Integer.MAX_VALUE}, so that no id is that of a one-way request. */
+    private long sequence = 1;
+
     private @Nullable Cancellable sweepTimer;
     private long sweepNanos;
 
-    PendingCalls(EventLoop loop, RpcMetrics metrics) {
+    PendingCalls(EventLoop loop, int loopIndex, RpcMetrics metrics) {
         this.loop = loop;
+        this.loopIndex = loopIndex;
         this.metrics = metrics;
+    }
+
+    static int getLoopIndex(long callId) {
+        return Math.floorMod(callId, MAX_LOOP_COUNT);
     }
 
     boolean isFull() {
         return freeSlotCount == 0 && slots.size() == MAX_CALL_COUNT;
     }
 
-    <R> Call<R> add(OutboundConnection connection, RpcMethod<?, R> method, long timeoutNanos) {
-        if (freeSlotCount == 0) {
-            freeSlot(slots.size());
-            slots.add(null);
-        }
-        int slot = freeSlots[--freeSlotCount];
-        long deadlineNanos = loop.getNanos() + Math.min(timeoutNanos, MAX_TIMEOUT_NANOS);
-        long id = (++sequence << SLOT_BITS) | slot;
-        Call<R> call = new Call<>(id, connection, method, new CompletableFuture<>(), timeoutNanos, deadlineNanos);
-        slots.set(slot, call);
-        ensureSweep(deadlineNanos);
-        return call;
+    /** Returns the id that the next call to be added must have. */
+    long getNextCallId() {
+        int slot = freeSlotCount == 0 ? slots.size() : freeSlots[freeSlotCount - 1];
+        return (sequence * MAX_CALL_COUNT + slot) * MAX_LOOP_COUNT + loopIndex;
     }
 
-    /** Removes and returns the call, or returns null if it has already ended. */
-    @Nullable
-    Call<?> remove(long callId, OutboundConnection connection) {
-        int slot = (int) (callId & (MAX_CALL_COUNT - 1));
-        Call<?> call = slot < slots.size() ? slots.get(slot) : null;
-        if (call == null || call.id() != callId || !connection.equals(call.connection())) {
-            return null;
+    void addCall(OutboundCall<?> call) {
+        if (freeSlotCount == 0) {
+            slots.add(call);
+        } else {
+            slots.set(freeSlots[--freeSlotCount], call);
+        }
+        sequence = sequence % Integer.MAX_VALUE + 1;
+        ensureSweep(call.deadlineNanos);
+    }
+
+    /** Returns false if {@code call} was no longer pending. */
+    boolean removeCall(OutboundCall<?> call) {
+        int slot = getSlot(call.header.callId());
+        if (!call.equals(slots.get(slot))) {
+            return false;
         }
         slots.set(slot, null);
-        freeSlot(slot);
-        return call;
+        if (freeSlotCount == freeSlots.length) {
+            freeSlots = Arrays.copyOf(freeSlots, 2 * freeSlotCount);
+        }
+        freeSlots[freeSlotCount++] = slot;
+        return true;
     }
 
-    void failAll(OutboundConnection connection, RpcException error) {
-        for (Call<?> call : removeIf(pending -> connection.equals(pending.connection()))) {
-            call.future().completeExceptionally(error);
+    /** Passes {@code response} to its call, unless that has ended. A background call yields to other work first. */
+    void deliverResponse(OutboundConnection connection, Envelopes.Response response) {
+        int slot = getSlot(response.callId());
+        OutboundCall<?> call = slot < slots.size() ? slots.get(slot) : null;
+        if (call == null || call.header.callId() != response.callId() || !connection.equals(call.connection)) {
+            return;
         }
+        if (response.status() != Envelopes.Status.PARTIAL) {
+            removeCall(call);
+        }
+        if (call.header.workClass() == WorkClass.BACKGROUND) {
+            loop.execute(WorkClass.BACKGROUND, () -> call.acceptResponse(response));
+        } else {
+            call.acceptResponse(response);
+        }
+    }
+
+    void failCalls(OutboundConnection connection, RpcException error) {
+        removeCalls(call -> connection.equals(call.connection)).forEach(call -> call.completeExceptionally(error));
+    }
+
+    private static int getSlot(long callId) {
+        return Math.floorMod(callId / MAX_LOOP_COUNT, MAX_CALL_COUNT);
     }
 
     private void ensureSweep(long deadlineNanos) {
@@ -100,36 +121,23 @@ final class PendingCalls {
     private void sweep() {
         sweepTimer = null;
         long nowNanos = loop.getNanos();
-        List<Call<?>> expired = removeIf(call -> call.deadlineNanos() - nowNanos <= 0);
+        List<OutboundCall<?>> expired = removeCalls(call -> call.deadlineNanos - nowNanos <= 0);
         slots.stream()
                 .filter(Objects::nonNull)
-                .mapToLong(call -> call.deadlineNanos() - nowNanos)
+                .mapToLong(call -> call.deadlineNanos - nowNanos)
                 .min()
                 .ifPresent(delayNanos -> ensureSweep(nowNanos + delayNanos));
         metrics.timeouts.add(expired.size());
-        for (Call<?> call : expired) {
-            NodeAddress address = call.connection().getAddress();
-            call.future()
-                    .completeExceptionally(RpcException.createTimeout(call.method(), address, call.timeoutNanos()));
-        }
+        expired.forEach(OutboundCall::failWithTimeout);
     }
 
-    private List<Call<?>> removeIf(Predicate<Call<?>> filter) {
-        List<Call<?>> removed = new ArrayList<>();
-        for (int slot = 0; slot < slots.size(); slot++) {
-            Call<?> call = slots.get(slot);
-            if (call != null && filter.test(call)) {
-                remove(call.id(), call.connection());
+    private List<OutboundCall<?>> removeCalls(Predicate<OutboundCall<?>> filter) {
+        List<OutboundCall<?>> removed = new ArrayList<>();
+        for (OutboundCall<?> call : slots) {
+            if (call != null && filter.test(call) && removeCall(call)) {
                 removed.add(call);
             }
         }
         return removed;
-    }
-
-    private void freeSlot(int slot) {
-        if (freeSlotCount == freeSlots.length) {
-            freeSlots = Arrays.copyOf(freeSlots, 2 * freeSlotCount);
-        }
-        freeSlots[freeSlotCount++] = slot;
     }
 }

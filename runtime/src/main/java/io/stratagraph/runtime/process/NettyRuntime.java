@@ -6,15 +6,16 @@ import io.stratagraph.runtime.Futures;
 import io.stratagraph.runtime.KeyValueStore;
 import io.stratagraph.runtime.NodeAddress;
 import io.stratagraph.runtime.NodeRuntime;
-import io.stratagraph.runtime.disk.DataDirectory;
 import io.stratagraph.runtime.disk.DiskContext;
 import io.stratagraph.runtime.net.NettyLoop;
 import io.stratagraph.runtime.net.NettyRpc;
-import java.io.IOException;
-import java.nio.file.Path;
+import io.stratagraph.runtime.net.RpcTransport;
+import io.stratagraph.runtime.work.MemoryPool;
+import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -27,14 +28,18 @@ public final class NettyRuntime implements NodeRuntime, DiskContext {
     private final String name;
     private final NettyLoop loop;
     private final NettyRpc rpc;
-    private final @Nullable DataDirectory dataDirectory;
+    private final MemoryPool memoryPool;
+    private final NodeResources node;
+    private final @Nullable Disk disk;
 
-    NettyRuntime(ProcessRuntime process, String name, @Nullable Path dataPath) {
+    NettyRuntime(ProcessRuntime process, String name, NodeResources node, long requestMemoryBytes) {
         this.process = process;
         this.name = name;
-        this.dataDirectory = dataPath == null ? null : new DataDirectory(dataPath, this, process.getMeterRegistry());
+        this.node = node;
+        this.disk = node.dataDirectory() == null ? null : node.dataDirectory().openDisk(this);
+        this.memoryPool = new MemoryPool(requestMemoryBytes);
         this.loop = process.createLoop(name, this::handleUncaught);
-        this.rpc = process.createRpc(loop);
+        this.rpc = node.transport().addEndpoint(loop, memoryPool);
     }
 
     /**
@@ -42,7 +47,17 @@ public final class NettyRuntime implements NodeRuntime, DiskContext {
      * so it must not be called on the loop.
      */
     public NodeAddress listen(NodeAddress address) {
-        return rpc.listen(address, 0);
+        return listen(address, 0);
+    }
+
+    /** Like the other overload, with threads for the accepted sockets; see {@link RpcTransport#listen}. */
+    public NodeAddress listen(NodeAddress address, int ioThreadCount) {
+        return node.transport()
+                .listen(
+                        address,
+                        IntStream.range(0, ioThreadCount)
+                                .mapToObj(index -> process.createLoop("io-" + index, this::handleUncaught))
+                                .toList());
     }
 
     /** Runs {@code task} on the loop and waits for its result. For start-up and shutdown, from another thread. */
@@ -60,18 +75,29 @@ public final class NettyRuntime implements NodeRuntime, DiskContext {
     }
 
     @Override
+    public List<NettyRuntime> getLoopRuntimes() {
+        return node.runtimes();
+    }
+
+    @Override
+    public MemoryPool getMemoryPool() {
+        return memoryPool;
+    }
+
+    @Override
     public NettyRpc getRpc() {
         return rpc;
     }
 
     @Override
     public Disk getDisk() {
-        return getDataDirectory().getDisk();
+        return requireStateful(disk);
     }
 
     @Override
     public KeyValueStore openStore(String storeName, int prefixLength) {
-        return getDataDirectory().openStore(storeName, prefixLength, process.getRocksEnvironment());
+        return requireStateful(node.dataDirectory())
+                .openStore(storeName, prefixLength, process.getRocksEnvironment(), this);
     }
 
     @Override
@@ -89,25 +115,19 @@ public final class NettyRuntime implements NodeRuntime, DiskContext {
         process.fail(message, cause);
     }
 
-    void closeDataDirectory() throws IOException {
-        if (dataDirectory != null) {
-            dataDirectory.close();
-        }
-    }
-
     /** An aborted task may have left replicated state half-changed, so a stateful node must not go on. */
     private void handleUncaught(Throwable error) {
-        if (dataDirectory != null || error instanceof OutOfMemoryError) {
+        if (disk != null || error instanceof OutOfMemoryError) {
             failNode("Unexpected %s on the event loop of %s; restart the node".formatted(error, name), error);
         } else {
             LOG.error("Unexpected exception on the event loop of {}", name, error);
         }
     }
 
-    private DataDirectory getDataDirectory() {
-        if (dataDirectory == null) {
+    private <T> T requireStateful(@Nullable T resource) {
+        if (resource == null) {
             throw new IllegalStateException("Runtime %s has no data directory".formatted(name));
         }
-        return dataDirectory;
+        return resource;
     }
 }

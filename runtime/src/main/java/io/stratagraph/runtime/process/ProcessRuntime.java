@@ -7,10 +7,11 @@ import io.netty.util.ResourceLeakDetector;
 import io.stratagraph.runtime.EventLoop;
 import io.stratagraph.runtime.NodeAddress;
 import io.stratagraph.runtime.NodeRuntime;
+import io.stratagraph.runtime.disk.DataDirectory;
 import io.stratagraph.runtime.disk.RocksEnvironment;
 import io.stratagraph.runtime.net.NettyLoop;
-import io.stratagraph.runtime.net.NettyRpc;
 import io.stratagraph.runtime.net.RpcMetrics;
+import io.stratagraph.runtime.net.RpcTransport;
 import io.stratagraph.runtime.net.TransportSecurity;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -51,13 +52,18 @@ public final class ProcessRuntime implements AutoCloseable {
     private static final long IDLE_THREAD_SECONDS = 10;
     private static final long CLOSE_TIMEOUT_SECONDS = 10;
 
+    /** The shares of the heap for requests in progress. A stateful node needs most of its heap for caches. */
+    private static final double STATELESS_REQUEST_SHARE = 0.4;
+
+    private static final double STATEFUL_REQUEST_SHARE = 0.15;
+
     private final RuntimeOptions options;
     private final TransportSecurity security;
     private final PrometheusMeterRegistry registry = new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
     private final RpcMetrics rpcMetrics = new RpcMetrics(registry);
     private final ThreadPoolExecutor backgroundExecutor;
     private final ThreadPoolExecutor diskExecutor;
-    private final List<NettyRuntime> runtimes = new CopyOnWriteArrayList<>();
+    private final List<NodeResources> nodes = new CopyOnWriteArrayList<>();
     private final AtomicBoolean isOutOfService = new AtomicBoolean();
     private final CompletableFuture<String> failure = new CompletableFuture<>();
     private @Nullable RocksEnvironment rocksEnvironment;
@@ -79,11 +85,24 @@ public final class ProcessRuntime implements AutoCloseable {
         this.diskExecutor = createPool("disk-", 0, Integer.MAX_VALUE, new SynchronousQueue<>());
     }
 
-    /** Starts a loop named {@code name}. A front server's lanes have no {@code dataDirectory}. */
+    /** Starts a node with one loop. */
     public NettyRuntime createRuntime(String name, @Nullable Path dataDirectory) {
-        NettyRuntime runtime = new NettyRuntime(this, name, dataDirectory);
-        runtimes.add(runtime);
-        return runtime;
+        return createRuntime(name, dataDirectory, 1);
+    }
+
+    /** Starts the loops of a node, and returns the runtime of the first. A front server has no {@code dataDirectory}. */
+    public NettyRuntime createRuntime(String name, @Nullable Path dataDirectory, int loopCount) {
+        NodeResources node = new NodeResources(
+                new RpcTransport(security, rpcMetrics, options.maxSendInterval().toNanos()),
+                dataDirectory == null ? null : new DataDirectory(dataDirectory, registry),
+                new CopyOnWriteArrayList<>());
+        nodes.add(node);
+        double heapShare = dataDirectory == null ? STATELESS_REQUEST_SHARE : STATEFUL_REQUEST_SHARE;
+        long requestMemoryBytes = (long) (Runtime.getRuntime().maxMemory() * heapShare / loopCount);
+        for (int index = 0; index < loopCount; index++) {
+            node.runtimes().add(new NettyRuntime(this, name + "-" + index, node, requestMemoryBytes));
+        }
+        return node.runtimes().getFirst();
     }
 
     /** Serves {@code /metrics} and {@code /health}, and returns the bound address. {@code isReady} runs on {@code loop}. */
@@ -110,8 +129,7 @@ public final class ProcessRuntime implements AutoCloseable {
     public void close() {
         isOutOfService.set(true);
         closeAdminServer();
-        runtimes.forEach(runtime -> runtime.getRpc().stop());
-        runtimes.forEach(runtime -> runtime.getLoop().close());
+        nodes.forEach(node -> node.transport().close());
         backgroundExecutor.shutdown();
         diskExecutor.shutdown();
         try {
@@ -128,11 +146,7 @@ public final class ProcessRuntime implements AutoCloseable {
     }
 
     NettyLoop createLoop(String name, Consumer<Throwable> uncaughtHandler) {
-        return new NettyLoop(name, options.maxTick().toNanos(), backgroundExecutor, uncaughtHandler);
-    }
-
-    NettyRpc createRpc(NettyLoop loop) {
-        return new NettyRpc(loop, security, rpcMetrics);
+        return new NettyLoop(name, backgroundExecutor, uncaughtHandler);
     }
 
     Executor getDiskExecutor() {
@@ -148,7 +162,7 @@ public final class ProcessRuntime implements AutoCloseable {
     }
 
     void fail(String message, @Nullable Throwable cause) {
-        runtimes.forEach(runtime -> runtime.getRpc().stop());
+        nodes.forEach(node -> node.transport().stop());
         if (isOutOfService.compareAndSet(false, true)) {
             LOG.error("The node is out of service: {}", message, cause);
             failure.complete(message);
@@ -162,8 +176,10 @@ public final class ProcessRuntime implements AutoCloseable {
     }
 
     private synchronized void releaseStorage() throws IOException {
-        for (NettyRuntime runtime : runtimes) {
-            runtime.closeDataDirectory();
+        for (NodeResources node : nodes) {
+            if (node.dataDirectory() != null) {
+                node.dataDirectory().close();
+            }
         }
         if (rocksEnvironment != null) {
             rocksEnvironment.close();

@@ -10,13 +10,14 @@ import org.jspecify.annotations.Nullable;
  * @param clusterSecret what every node proves to its peers
  * @param tls the files for mutual TLS between nodes, or null for plain TCP
  * @param storeMemoryBytes the budget for RocksDB's block cache and write buffers together
- * @param maxTick the longest that a busy loop delays a message to batch it with others; zero disables pacing
+ * @param maxSendInterval the longest that a busy node delays a message to batch it with others; zero disables pacing
  */
-public record RuntimeOptions(byte[] clusterSecret, @Nullable TlsFiles tls, long storeMemoryBytes, Duration maxTick) {
-    /** Chosen in journal/flush-delay.md. */
-    public static final Duration DEFAULT_MAX_TICK = Duration.ofNanos(500_000);
+public record RuntimeOptions(
+        byte[] clusterSecret, @Nullable TlsFiles tls, long storeMemoryBytes, Duration maxSendInterval) {
+    /** Chosen in journal/shared-connections.md. */
+    public static final Duration DEFAULT_MAX_SEND_INTERVAL = Duration.ofMillis(24);
 
     public RuntimeOptions(byte[] clusterSecret, @Nullable TlsFiles tls, long storeMemoryBytes) {
-        this(clusterSecret, tls, storeMemoryBytes, DEFAULT_MAX_TICK);
+        this(clusterSecret, tls, storeMemoryBytes, DEFAULT_MAX_SEND_INTERVAL);
     }
 }

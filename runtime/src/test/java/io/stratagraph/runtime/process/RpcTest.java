@@ -19,15 +19,19 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.Parameter;
 import org.junit.jupiter.params.ParameterizedClass;
+import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 @ParameterizedClass(name = "ioThreadCount={0}")
@@ -99,11 +103,8 @@ class RpcTest {
         server.getRpc().register(ECHO, (peer, request) -> {
             throw StratagraphException.constraintViolation("duplicate");
         });
-        assertThatThrownBy(
-                        callServer(
-                                startRuntime("secret", null),
-                                server.getRpc().listen(ANY_PORT, ioThreadCount),
-                                TIMEOUT_NANOS)::join)
+        assertThatThrownBy(callServer(
+                        startRuntime("secret", null), server.listen(ANY_PORT, ioThreadCount), TIMEOUT_NANOS)::join)
                 .cause()
                 .isInstanceOf(StratagraphException.class)
                 .hasMessage("CONSTRAINT_VIOLATION: duplicate");
@@ -113,7 +114,7 @@ class RpcTest {
     void reportsWhatTheCallerMayConclude() {
         NettyRuntime server = startRuntime("secret", null);
         NettyRuntime client = startRuntime("secret", null);
-        NodeAddress address = server.getRpc().listen(ANY_PORT, ioThreadCount);
+        NodeAddress address = server.listen(ANY_PORT, ioThreadCount);
         CompletableFuture<NodeAddress> closed = new CompletableFuture<>();
         client.getRpc().addOutboundCloseListener(closed::complete);
         assertFailsAs(RpcException.Kind.NOT_SENT, callServer(client, address, TIMEOUT_NANOS));
@@ -124,6 +125,78 @@ class RpcTest {
         assertFailsAs(RpcException.Kind.CONNECTION_LOST, unanswered);
         assertThat(closed.join()).isEqualTo(address);
         assertFailsAs(RpcException.Kind.NOT_SENT, callServer(client, address, TIMEOUT_NANOS));
+    }
+
+    @Test
+    void routesCallsAndOrderedPartialResponsesBetweenAllLoopsOverOneConnection() {
+        int loopCount = 3;
+        RpcMethod<Integer, Integer> count =
+                RpcMethod.of(201, "count", Integer.class, Integer.class).withPartition(limit -> limit % loopCount);
+        NettyRuntime server = startProcess("secret", null).createRuntime("server", null, loopCount);
+        Set<Long> connectionIds = ConcurrentHashMap.newKeySet();
+        for (NettyRuntime runtime : server.getLoopRuntimes()) {
+            int loopIndex = server.getLoopRuntimes().indexOf(runtime);
+            runtime.getRpc().bindPartition(loopIndex);
+            runtime.getRpc().register(count, (peer, limit) -> {
+                connectionIds.add(peer.getConnectionId());
+                AtomicInteger next = new AtomicInteger();
+                return runtime.getLoop()
+                        .runInSlices(peer.getContext(), _ -> {
+                            peer.sendPartialResponse(count, next.get());
+                            return next.getAndIncrement() == limit;
+                        })
+                        .thenApply(_ -> loopIndex);
+            });
+        }
+        NodeAddress address = server.listen(ANY_PORT, ioThreadCount);
+        NettyRuntime client = startProcess("secret", null).createRuntime("client", null, loopCount);
+        SplittableRandom random = new SplittableRandom(1);
+        List<CompletableFuture<Void>> calls = new ArrayList<>();
+        for (int call = 0; call < 30_000; call++) {
+            NettyRuntime caller = client.getLoopRuntimes().get(random.nextInt(loopCount));
+            int limit = random.nextInt(15);
+            List<Integer> parts = new ArrayList<>();
+            CompletableFuture<Integer> result = new CompletableFuture<>();
+            caller.getLoop()
+                    .execute(() -> caller.getRpc()
+                            .runBeforeSend(
+                                    address,
+                                    () -> Futures.forward(
+                                            caller.getRpc()
+                                                    .callStreaming(address, count, limit, TIMEOUT_NANOS, parts::add),
+                                            result)));
+            calls.add(result.thenAccept(loopIndex -> {
+                assertThat(loopIndex).isEqualTo(limit % loopCount);
+                assertThat(parts)
+                        .isEqualTo(IntStream.rangeClosed(0, limit).boxed().toList());
+            }));
+        }
+        Futures.collectAll(calls).join();
+        assertThat(connectionIds).hasSize(1);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"cancel", "disconnect"})
+    void cancelsTheHandlersContextWhenTheCallerStopsWaiting(String cause) {
+        NettyRuntime server = startRuntime("secret", null);
+        NettyRuntime client = startRuntime("secret", null);
+        CompletableFuture<Void> started = new CompletableFuture<>();
+        CompletableFuture<Void> cancelled = new CompletableFuture<>();
+        server.getRpc().register(ECHO, (peer, request) -> {
+            peer.getContext().addCancelListener(() -> cancelled.complete(null));
+            started.complete(null);
+            return new CompletableFuture<>();
+        });
+        NodeAddress address = server.listen(ANY_PORT, ioThreadCount);
+        CompletableFuture<byte[]> call =
+                client.callAndWait(() -> client.getRpc().call(address, ECHO, new byte[1], 2 * TIMEOUT_NANOS));
+        started.join();
+        if (cause.equals("cancel")) {
+            client.callAndWait(() -> call.cancel(false));
+        } else {
+            client.failNode("stopped", null);
+        }
+        assertThat(cancelled).succeedsWithin(Duration.ofNanos(TIMEOUT_NANOS));
     }
 
     @Test
@@ -187,10 +260,14 @@ class RpcTest {
     }
 
     private NettyRuntime startRuntime(String secret, TlsFiles tls) {
+        return startProcess(secret, tls).createRuntime("node", null);
+    }
+
+    private ProcessRuntime startProcess(String secret, TlsFiles tls) {
         ProcessRuntime process =
                 new ProcessRuntime(new RuntimeOptions(secret.getBytes(StandardCharsets.UTF_8), tls, 0));
         processes.add(process);
-        return process.createRuntime("node", null);
+        return process;
     }
 
     private NodeAddress startEcho(NettyRuntime server) {
@@ -198,7 +275,7 @@ class RpcTest {
             requestCount.incrementAndGet();
             return CompletableFuture.completedFuture(request);
         });
-        return server.getRpc().listen(ANY_PORT, ioThreadCount);
+        return server.listen(ANY_PORT, ioThreadCount);
     }
 
     private static CompletableFuture<byte[]> callServer(NettyRuntime client, NodeAddress server, long timeoutNanos) {

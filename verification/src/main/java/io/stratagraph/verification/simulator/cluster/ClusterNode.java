@@ -41,6 +41,7 @@ public final class ClusterNode {
         readiness = () -> false;
         front = null;
         storage = null;
+        machine.setLoopConditions(layout.loopConditions());
         NodeRuntime runtime = machine.start();
         runtime.getLoop()
                 .execute(() -> readiness = switch (config.node().role()) {

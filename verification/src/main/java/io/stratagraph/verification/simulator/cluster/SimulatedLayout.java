@@ -2,6 +2,7 @@ package io.stratagraph.verification.simulator.cluster;
 
 import io.stratagraph.protocol.cluster.ClusterShape;
 import io.stratagraph.raft.RaftOptions;
+import io.stratagraph.simulation.LoopConditions;
 import io.stratagraph.storage.StorageNode;
 import io.stratagraph.storage.partition.state.PartitionOptions;
 import java.time.Duration;
@@ -15,6 +16,7 @@ public record SimulatedLayout(
         PartitionOptions partitionOptions,
         Duration rebuildDelay,
         long cacheBytes,
+        LoopConditions loopConditions,
         boolean forwardsIntents) {
     /** Three storage nodes with two partitions, one index shard with two replicas, and the production limits. */
     public static final SimulatedLayout SMALL = new SimulatedLayout(
@@ -24,6 +26,7 @@ public record SimulatedLayout(
             PartitionOptions.DEFAULT,
             StorageNode.DEFAULT_REBUILD_DELAY,
             16 << 20,
+            LoopConditions.DEFAULT,
             false);
 
     /** Draws 3 or 5 replicas, and often limits so low that a short run truncates, collects, evicts and rebuilds. */
@@ -49,6 +52,16 @@ public record SimulatedLayout(
                         ? Duration.ofMillis(random.nextInt(1500, 4000))
                         : StorageNode.DEFAULT_REBUILD_DELAY,
                 random.nextBoolean() ? 16 << 20 : random.nextInt(1 << 10, 32 << 10),
+                random.nextBoolean() ? LoopConditions.DEFAULT : drawLoopConditions(random),
                 random.nextBoolean());
+    }
+
+    /** Draws loops on which queues form, long tasks yield often and reads wait for their frames. */
+    private static LoopConditions drawLoopConditions(RandomGenerator random) {
+        return new LoopConditions(
+                Duration.ofNanos(random.nextInt(1_000, 100_000)),
+                Duration.ofMillis(random.nextInt(4)),
+                random.nextInt(1, 16),
+                LoopConditions.DEFAULT.requestMemoryBytes());
     }
 }

@@ -1,0 +1,47 @@
+# Work classes and shared, paced connections
+
+## Problem
+
+In 0.1.0 each event loop had its own connections, ran handlers inside the socket read, and batched by sleeping for a tick. On 120
+machines a second lane doubled the packets, both ends of every round trip slept, and the tick had to be set by hand. Raft waited behind
+reads, in the socket and on the loop, so overload alone caused elections. Nothing could cancel a call or count its memory.
+
+## Scheduling
+
+| Option | Verdict |
+| --- | --- |
+| Strict priority | Starves rebuilds and scans for as long as there is overload |
+| Weighted fair queueing | Needs a cost for each task, and still lets a background slice delay the flush of finished work |
+| **A time quantum per class and iteration**, with the flush before the background quantum | Chosen. The quanta are 4, 2, 1 and 0.15 ms |
+
+Requests are queued before they are decoded. A read whose caller has timed out is dropped. Slices count work units, since simulated time
+stands still within a task.
+
+## Isolation on the wire
+
+The first plan had one connection with fragments and credit per class. Three connections per pair give the same isolation with TCP's own
+flow control: one for Raft, one for timestamps, commits and short reads, and one for background work and requests over 256 KiB. They open on
+demand, so a front server usually has one per peer. The condition is that the response to a short read is small.
+
+## Pacing
+
+A skeleton of the data plane did best on 120 machines with about 5,000 frames a second per machine of 4 cores, and with connections that
+are not aligned: aligned sends gave a p99 of 260 ms against 205 ms. So each connection keeps its own interval, and a controller sets
+the interval from a frame budget. Responses leave when their request frame has been handled, and late ones join the next frame.
+
+We expected the end of sleeping to lower latency at equal CPU on one host too. It did not: both designs lie on about the same curve there.
+The runs below are single ones of 8 s, with 4 + 6 + 4 nodes and 8 million edges, on a 32-core AMD EPYC virtual machine. Each cell is
+operations per core, then the traversals' p50 in ms. A star marks a run that lost more than one core to the host.
+
+| Design | 1,000/s | 18,000/s | 50,000/s | 90,000/s |
+| --- | --- | --- | --- | --- |
+| Sleeping loops (0.1.0) | 462; 1.0 | 3,128; 4.4 | 6,134; 7.0 | 8,296; 22 |
+| The same, again | | 2,893; 4.7 | 5,801; 8.6* | 8,250; refusals* |
+| Budget of 3,000 frames per core | | 2,326; 3.3* | 4,930; 5.8* | 6,114; refusals* |
+| 2,000 | | 2,613; 3.7 | 5,331; 4.9 | 8,077; 24 |
+| 1,250 | 444; 1.1 | 2,930; 5.5 | 5,719; 7.1 | 6,619; refusals* |
+| 1,250, again | | 3,200; 5.0 | 5,657; 7.2 | 8,071; 24 |
+| 600 | 390; 1.2 | 3,112; 9.7* | 6,092; 13.3 | 7,867; refusals* |
+
+The budget therefore falls from 4,000 to 1,100 as the loops go from 20% to 60% busy. A hybrid, with a sleep of at most 0.5 ms on top of
+paced connections, was planned for the second series. Its build had failed unnoticed, so that series varied only the budget.

@@ -1,0 +1,77 @@
+package io.stratagraph.runtime.net;
+
+import java.util.concurrent.TimeUnit;
+import java.util.function.LongSupplier;
+
+/**
+ * Chooses a node's send interval, the least time between two request frames of one connection. A frame costs system calls,
+ * wake-ups and packets at both ends whatever its size, so the interval is the shortest one that keeps the node's frame rate
+ * within a budget. It is 0 while the traffic fits the budget, and grows with the number of peers otherwise. The budget
+ * shrinks as the node's loops get busy; see journal/shared-connections.md. Thread-safe, and performs no I/O.
+ */
+final class SendPacer {
+    static final long WINDOW_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
+
+    /** Frames per second and core. */
+    static final double IDLE_FRAME_BUDGET = 4000;
+
+    static final double BUSY_FRAME_BUDGET = 1100;
+
+    private static final double IDLE_UTILIZATION = 0.2;
+    private static final double BUSY_UTILIZATION = 0.6;
+
+    /** Peers set the rate of responses, so requests keep this share of the budget however many responses there are. */
+    private static final double MIN_REQUEST_SHARE = 1.0 / 3;
+
+    /** A shorter interval is dominated by the cost of its timer. */
+    private static final long MIN_INTERVAL_NANOS = TimeUnit.MICROSECONDS.toNanos(100);
+
+    private final int coreCount;
+    private final long maxIntervalNanos;
+    private final LongSupplier loopCpuNanos;
+    private volatile long intervalNanos;
+    private long windowStartNanos;
+    private long windowStartCpuNanos;
+    private int requestFrameCount;
+    private int responseFrameCount;
+
+    /** {@code loopCpuNanos} returns the mean CPU time that the node's loops have used. */
+    SendPacer(int coreCount, long maxIntervalNanos, LongSupplier loopCpuNanos, long nowNanos) {
+        this.coreCount = coreCount;
+        this.maxIntervalNanos = maxIntervalNanos;
+        this.loopCpuNanos = loopCpuNanos;
+        this.windowStartNanos = nowNanos;
+    }
+
+    long getIntervalNanos() {
+        return intervalNanos;
+    }
+
+    synchronized void recordFrame(boolean hasRequests, long nowNanos) {
+        if (hasRequests) {
+            requestFrameCount++;
+        } else {
+            responseFrameCount++;
+        }
+        if (nowNanos - windowStartNanos >= WINDOW_NANOS) {
+            long cpuNanos = loopCpuNanos.getAsLong();
+            adjustInterval(nowNanos - windowStartNanos, cpuNanos - windowStartCpuNanos);
+            windowStartNanos = nowNanos;
+            windowStartCpuNanos = cpuNanos;
+            requestFrameCount = 0;
+            responseFrameCount = 0;
+        }
+    }
+
+    private void adjustInterval(long windowNanos, long cpuNanos) {
+        double utilization = (double) cpuNanos / windowNanos;
+        double load = Math.clamp((utilization - IDLE_UTILIZATION) / (BUSY_UTILIZATION - IDLE_UTILIZATION), 0, 1);
+        double frameBudget =
+                (IDLE_FRAME_BUDGET + load * (BUSY_FRAME_BUDGET - IDLE_FRAME_BUDGET)) * coreCount * windowNanos / 1e9;
+        double requestBudget = Math.max(frameBudget - responseFrameCount, frameBudget * MIN_REQUEST_SHARE);
+        // The square root halves each correction, which damps the noise of one window.
+        long adjustedNanos =
+                (long) (Math.max(intervalNanos, MIN_INTERVAL_NANOS) * Math.sqrt(requestFrameCount / requestBudget));
+        intervalNanos = adjustedNanos < MIN_INTERVAL_NANOS ? 0 : Math.min(adjustedNanos, maxIntervalNanos);
+    }
+}

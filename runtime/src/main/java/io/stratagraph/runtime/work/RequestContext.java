@@ -1,0 +1,125 @@
+package io.stratagraph.runtime.work;
+
+import io.stratagraph.model.StratagraphException;
+import java.util.LinkedHashSet;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The deadline, priority, memory and cancellation of one request on one event loop, to which it is confined. Whoever creates
+ * it closes it when the request has ended.
+ */
+public final class RequestContext implements AutoCloseable {
+    /** A short read becomes background work after this many units, which take a few milliseconds. */
+    public static final long SHORT_READ_WORK_UNITS = 10_000;
+
+    private final long deadlineNanos;
+    private final MemoryPool pool;
+    private final MemoryAccount memory;
+    private WorkClass workClass;
+    private long workUnits;
+    private @Nullable StratagraphException cancellation;
+    private @Nullable Set<Runnable> cancelListeners;
+
+    public RequestContext(MemoryPool pool, WorkClass workClass, long deadlineNanos) {
+        this.deadlineNanos = deadlineNanos;
+        this.workClass = workClass;
+        this.pool = pool;
+        this.memory = pool.openAccount(() -> cancel(createMemoryPressureError()));
+    }
+
+    public long getDeadlineNanos() {
+        return deadlineNanos;
+    }
+
+    /** Returns the class of the request's next task or call. */
+    public WorkClass getWorkClass() {
+        return workClass;
+    }
+
+    /** Counts work that was done for the request, on any node, in the units of {@link ResumableTask}. */
+    public void recordWork(long units) {
+        workUnits += units;
+        if (workUnits > SHORT_READ_WORK_UNITS && workClass == WorkClass.SHORT_READ) {
+            workClass = WorkClass.BACKGROUND;
+        }
+    }
+
+    public long getWorkUnits() {
+        return workUnits;
+    }
+
+    public MemoryAccount getMemory() {
+        return memory;
+    }
+
+    /** Reserves {@code byteCount}, or cancels the request and throws: as invalid if it could never fit, else as retryable. */
+    public void reserveMemory(long byteCount) {
+        if (memory.tryReserve(byteCount)) {
+            return;
+        }
+        long requiredBytes = memory.getReservedBytes() + byteCount;
+        cancel(
+                requiredBytes > pool.getLimitBytes()
+                        ? StratagraphException.invalidRequest(
+                                "The request needs at least memoryBytes=%d, above limitBytes=%d. Make it read or write less."
+                                        .formatted(requiredBytes, pool.getLimitBytes()))
+                        : createMemoryPressureError());
+        throwIfCancelled();
+    }
+
+    /** Runs the listeners, unless the request is already cancelled. Nothing cancels it at the deadline but its owner. */
+    public void cancel(StratagraphException reason) {
+        if (cancellation != null) {
+            return;
+        }
+        cancellation = reason;
+        Set<Runnable> listeners = cancelListeners;
+        cancelListeners = null;
+        if (listeners != null) {
+            listeners.forEach(Runnable::run);
+        }
+    }
+
+    /** Returns the error with which the request must end, or null unless it is cancelled. */
+    public @Nullable StratagraphException getCancellation() {
+        return cancellation;
+    }
+
+    public void throwIfCancelled() {
+        if (cancellation != null) {
+            throw cancellation;
+        }
+    }
+
+    /** Runs {@code listener} when the request is cancelled, or at once if it is. */
+    public void addCancelListener(Runnable listener) {
+        if (cancellation != null) {
+            listener.run();
+            return;
+        }
+        if (cancelListeners == null) {
+            cancelListeners = new LinkedHashSet<>();
+        }
+        cancelListeners.add(listener);
+    }
+
+    public void removeCancelListener(Runnable listener) {
+        if (cancelListeners != null) {
+            cancelListeners.remove(listener);
+        }
+    }
+
+    /** Releases the request's memory and forgets its listeners. */
+    @Override
+    public void close() {
+        cancelListeners = null;
+        memory.close();
+    }
+
+    private StratagraphException createMemoryPressureError() {
+        return StratagraphException.retryable(
+                "The node's requests together reached limitBytes=%d of memory, and this one was the largest"
+                        .formatted(pool.getLimitBytes()));
+    }
+}

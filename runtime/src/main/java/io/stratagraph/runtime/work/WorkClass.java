@@ -1,0 +1,13 @@
+package io.stratagraph.runtime.work;
+
+/** The priority of a task or a call, from the most to the least urgent. The ordinal is part of the wire format. */
+public enum WorkClass {
+    /** Raft, timestamps and heartbeats. */
+    CONSENSUS,
+    /** Prepares, decisions and transaction recovery, which other requests may be waiting for. */
+    COMMIT,
+    /** A request that has done little work so far. */
+    SHORT_READ,
+    /** A request that has done much work, and all maintenance. */
+    BACKGROUND
+}

@@ -1,0 +1,49 @@
+package io.stratagraph.runtime.net;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.withinPercentage;
+
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class SendPacerTest {
+    private static final int CORE_COUNT = 4;
+    private static final long MAX_INTERVAL_NANOS = 24_000_000;
+
+    private long nowNanos;
+    private long cpuNanos;
+    private final SendPacer pacer = new SendPacer(CORE_COUNT, MAX_INTERVAL_NANOS, () -> cpuNanos, 0);
+
+    @ParameterizedTest
+    @ValueSource(ints = {5, 34, 70})
+    void convergesToTheFrameBudgetAndReturnsToZero(int peerCount) {
+        sendForOneSecond(peerCount, 100_000, 0.9);
+        assertThat((double) pacer.getIntervalNanos())
+                .isCloseTo(peerCount * 1e9 / (SendPacer.BUSY_FRAME_BUDGET * CORE_COUNT), withinPercentage(10));
+
+        sendForOneSecond(peerCount, 2_000, 0.05);
+        assertThat(pacer.getIntervalNanos()).isZero();
+    }
+
+    @Test
+    void spendsIdleCpuOnLatency() {
+        sendForOneSecond(10, 12_000, 0.1);
+        assertThat(pacer.getIntervalNanos()).isZero();
+    }
+
+    @Test
+    void neverExceedsTheMaximumInterval() {
+        sendForOneSecond(500, 100_000, 0.9);
+        assertThat(pacer.getIntervalNanos()).isEqualTo(MAX_INTERVAL_NANOS);
+    }
+
+    private void sendForOneSecond(int peerCount, int messageRate, double utilization) {
+        for (long endNanos = nowNanos + 1_000_000_000; nowNanos < endNanos; ) {
+            long gapNanos = Math.max(1_000_000_000 / messageRate, pacer.getIntervalNanos() / peerCount);
+            nowNanos += gapNanos;
+            cpuNanos += (long) (gapNanos * utilization);
+            pacer.recordFrame(true, nowNanos);
+        }
+    }
+}
