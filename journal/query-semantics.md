@@ -51,5 +51,7 @@ have different edge keys, so that comparator includes the offset.
 
 - `Selection` first took every leading `has()` of a condition as necessary. The generator found
   `filter(where(hasId(...)).count().is(0))` within 5,500 queries: a count has a result without any input.
+- A named `group('x')` looked correct once its keys were filtered. Two generated queries showed that it gives the same traverser
+  object to its value traversal and to the next step: a later merge raised a count, and `local()` set the bulk to 0.
 - `within([set])` with one member was documented to work over GraphBinary. The decoder reads it as `within(set)`. That stays,
   since a sole collection nearly always means its members; the page is corrected.

@@ -6,6 +6,7 @@ import java.math.BigInteger;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.ZoneOffset;
+import java.util.Date;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
@@ -128,7 +129,7 @@ final class RandomData {
             case "name" -> pickOne("", "a", "ab", "abc", "b", "B", "\u00e9", "\uffee", "\ud83d\ude00", "a\0");
             case "tag" -> "tag" + index % 4;
             case "age", "time", "amount" -> nextChance(50) ? (Object) (index - 2) : (Object) (index - 2L);
-            case "score" -> (index - 3) / 2.0;
+            case "score" -> (index - 3) / pickOne(2.0, -2.0);
             case "flagged" -> index % 2 == 0;
             case "seen" -> nextDate(index);
             case "ip" -> pickOne("192.0.2." + index * 30, "2001:db8::" + index);
@@ -139,7 +140,7 @@ final class RandomData {
 
     private Object nextDate(int dayIndex) {
         Instant instant = Instant.parse("2026-01-01T00:00:00Z").plus(Duration.ofDays(dayIndex));
-        return instant.atOffset(ZoneOffset.UTC);
+        return nextChance(35) ? Date.from(instant) : instant.atOffset(ZoneOffset.ofHours(pickOne(0, 0, 2, -5)));
     }
 
     /** GraphBinary sends a collection operand as its items, so sets are compared in {@code within} and in scripts. */
@@ -215,7 +216,7 @@ final class RandomData {
                 number / 2.0,
                 BigInteger.valueOf(number),
                 BigDecimal.valueOf(number * 5L, 1),
-                pickOne(Double.NaN, Double.POSITIVE_INFINITY, 0.0),
+                pickOne(Double.NaN, Double.POSITIVE_INFINITY, -0.0),
                 Long.MAX_VALUE - number,
                 String.valueOf(number),
                 (char) ('0' + number),

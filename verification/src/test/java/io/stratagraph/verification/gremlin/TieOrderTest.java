@@ -4,6 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.stratagraph.verification.cluster.TestCluster;
 import java.nio.file.Path;
+import java.time.Instant;
+import java.time.ZoneOffset;
+import java.util.Date;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
@@ -31,7 +34,17 @@ class TieOrderTest {
     private static final int PAGE_COUNT = 10;
 
     /** Under an edge order, these equal values are in different lists, or in different parts of one. */
-    private static final List<Object> AMOUNTS = List.of(0, 0L, 0.0, 2);
+    private static final List<Object> AMOUNTS = List.of(
+            0,
+            0L,
+            0.0,
+            -0.0,
+            0f,
+            2,
+            Date.from(Instant.EPOCH),
+            Instant.EPOCH.atOffset(ZoneOffset.UTC),
+            Instant.EPOCH.atOffset(ZoneOffset.MIN),
+            Instant.EPOCH.atOffset(ZoneOffset.MAX));
 
     private static TestCluster cluster;
     private static GraphTraversalSource g;

@@ -2,9 +2,11 @@ package io.stratagraph.front.fallback.process;
 
 import java.util.Collection;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.Map;
 import org.apache.tinkerpop.gremlin.process.traversal.Step;
 import org.apache.tinkerpop.gremlin.process.traversal.Traversal;
+import org.apache.tinkerpop.gremlin.process.traversal.TraversalSideEffects;
 import org.apache.tinkerpop.gremlin.process.traversal.Traverser;
 import org.apache.tinkerpop.gremlin.process.traversal.step.FilteringBarrier;
 import org.apache.tinkerpop.gremlin.process.traversal.step.Grouping;
@@ -20,6 +22,7 @@ import org.apache.tinkerpop.gremlin.process.traversal.step.util.EmptyStep;
 import org.apache.tinkerpop.gremlin.process.traversal.step.util.ReducingBarrierStep;
 import org.apache.tinkerpop.gremlin.process.traversal.util.FastNoSuchElementException;
 import org.apache.tinkerpop.gremlin.process.traversal.util.TraversalHelper;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Makes the value of each key of {@code group()} the first result of the value traversal on that key's traversers, and
@@ -34,12 +37,21 @@ final class GroupRewriter {
     static void rewriteGroups(Traversal.Admin<?, ?> traversal) {
         for (int index = traversal.getSteps().size() - 1; index >= 0; index--) {
             Step<?, ?> step = traversal.getSteps().get(index);
+            if (step instanceof GroupSideEffectStep<?, ?, ?> named) {
+                named.getValueTraversal().addStep(0, new CopyStep<>(named.getValueTraversal()));
+            }
             if (step instanceof Grouping<?, ?, ?> group) {
-                if (rewriteValueTraversal(group) && !(step instanceof SideEffectCapable)) {
+                if (!rewriteValueTraversal(group)) {
+                    continue;
+                }
+                if (!(step instanceof GroupSideEffectStep<?, ?, ?> named)) {
                     insertKeyRemoval(traversal, index, false);
+                } else if (isCompleteAfterStep(named)) {
+                    traversal.addStep(index + 1, new FinishGroupStep<>(named));
                 }
             } else if (step instanceof SideEffectCapStep<?, ?> cap
                     && !(step.getPreviousStep() instanceof ProfileSideEffectStep)) {
+                excludeFinishedGroups(cap);
                 insertKeyRemoval(traversal, index, cap.getSideEffectKeys().size() > 1);
             }
         }
@@ -48,8 +60,8 @@ final class GroupRewriter {
     /** Returns whether the value traversal may now yield {@link #NO_RESULT}. */
     private static <S, V> boolean rewriteValueTraversal(Grouping<S, ?, V> group) {
         Traversal.Admin<S, V> values = group.getValueTraversal();
-        if (!(group.determineBarrierStep(values) instanceof Step<?, ?> barrier)
-                || (barrier instanceof ReducingBarrierStep && barrier.getNextStep() instanceof EmptyStep)) {
+        Step<?, ?> barrier = findInnerBarrier(group);
+        if (barrier == null) {
             return false;
         }
         if (barrier instanceof FilteringBarrier && !(barrier instanceof CollectingBarrierStep)) {
@@ -70,10 +82,55 @@ final class GroupRewriter {
         return true;
     }
 
+    /** Returns the first barrier of the value traversal, or null if there is none or its state is the result. */
+    private static <S, V> @Nullable Step<?, ?> findInnerBarrier(Grouping<S, ?, V> group) {
+        return group.determineBarrierStep(group.getValueTraversal()) instanceof Step<?, ?> barrier
+                        && !(barrier instanceof ReducingBarrierStep && barrier.getNextStep() instanceof EmptyStep)
+                ? barrier
+                : null;
+    }
+
+    /** Returns whether nothing adds to the side effect of {@code group} once that step has emitted a traverser. */
+    private static boolean isCompleteAfterStep(GroupSideEffectStep<?, ?, ?> group) {
+        return group.getTraversal().isRoot()
+                && TraversalHelper.getStepsOfAssignableClassRecursively(SideEffectCapable.class, group.getTraversal())
+                                .stream()
+                                .filter(writer -> writer.getSideEffectKey().equals(group.getSideEffectKey()))
+                                .count()
+                        == 1;
+    }
+
+    /** Names the steps whose side effects {@code cap} finishes, so that it finishes no group a second time. */
+    @SuppressWarnings("unchecked")
+    private static void excludeFinishedGroups(SideEffectCapStep<?, ?> cap) {
+        cap.sideEffectCapableSteps = new HashMap<>();
+        for (var writer : TraversalHelper.getStepsOfAssignableClassRecursively(
+                SideEffectCapable.class, TraversalHelper.getRootTraversal(cap.getTraversal()))) {
+            if (cap.getSideEffectKeys().contains(writer.getSideEffectKey())
+                    && !(writer instanceof GroupSideEffectStep<?, ?, ?> group
+                            && findInnerBarrier(group) != null
+                            && isCompleteAfterStep(group))) {
+                cap.sideEffectCapableSteps.putIfAbsent(writer.getSideEffectKey(), writer);
+            }
+        }
+    }
+
     private static void insertKeyRemoval(Traversal.Admin<?, ?> traversal, int index, boolean isNested) {
         RemoveKeysStep removal = new RemoveKeysStep(traversal, isNested);
         TraversalHelper.copyLabels(traversal.getSteps().get(index), removal, true);
         traversal.addStep(index + 1, removal);
+    }
+
+    /** A named group gives one traverser to both its value traversal and the next step, and either may change its bulk. */
+    private static final class CopyStep<S> extends AbstractStep<S, S> {
+        CopyStep(Traversal.Admin<?, ?> traversal) {
+            super(traversal);
+        }
+
+        @Override
+        protected Traverser.Admin<S> processNextStart() {
+            return starts.next().split();
+        }
     }
 
     /** Emits its first input, or else {@link #NO_RESULT}. */
@@ -99,6 +156,28 @@ final class GroupRewriter {
         public void reset() {
             super.reset();
             hasEmitted = false;
+        }
+    }
+
+    /** Finishes a named group, so that {@code select()} reads its results and not the states of its barrier. */
+    private static final class FinishGroupStep<K> extends SideEffectStep<Object> {
+        private final GroupSideEffectStep<?, K, ?> group;
+        private boolean isFinished;
+
+        FinishGroupStep(GroupSideEffectStep<?, K, ?> group) {
+            super(group.getTraversal());
+            this.group = group;
+        }
+
+        @Override
+        protected void sideEffect(Traverser.Admin<Object> traverser) {
+            if (!isFinished) {
+                isFinished = true;
+                TraversalSideEffects sideEffects = getTraversal().getSideEffects();
+                Map<K, ?> results = group.generateFinalResult(sideEffects.<Map<K, ?>>get(group.getSideEffectKey()));
+                results.values().removeIf(NO_RESULT::equals);
+                sideEffects.set(group.getSideEffectKey(), results);
+            }
         }
     }
 
