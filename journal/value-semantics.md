@@ -42,6 +42,9 @@ bytecode instructions fails once a strategy has moved or copied them.
 | Subclass the eight traverser classes with bulk, and saturate | `dedup()` would succeed at any depth, but `groupCount`, `aggregate`, `range` and `tail` add bulks themselves and would still need checks. |
 | Total the bulks that enter each adding step | Chosen: one rule that can be stated as a limit. It refuses a query whose total overflows although each bulk fits. |
 
+The total alone also refused `repeat(both()).emit().times(12).dedup()` among 12 accounts with 12 edges per ordered pair,
+which 0.1.0 answered correctly by luck. That is the usual query for a ring, so bulks that only reach a `dedup()` are reset to 1.
+
 The first version put a check before a nested `match()`, which must be the first step of its pattern. Three Gherkin scenarios
 failed with a cast error.
 

@@ -207,6 +207,10 @@ class ValueSemanticsTest {
             g.V('h').values('amounts').unfold().group('m').by().by(sum()).limit(1).select('m') | [{19.99=199900.0}]
             g.V(1, 2).group('m').by(label).by(values('i').mean()).limit(1).select('m') | [{plain=1.5}]
             g.V(1).union(values('i'), constant(NaN)).sum() | [NaN]
+            g.V('k1').repeat(both()).times(7).dedup().id() | [k2]
+            g.V('k1').repeat(union(out(), __.in())).emit().times(12).id().dedup() | [k2, k1]
+            g.V('k1').repeat(both()).times(3).skip(3374999999).dedup().id() | [k2]
+            g.V('k1').repeat(both()).times(3).groupCount('m').by(id).dedup().cap('m') | [{k2=3375000000}]
             g.V('k1').repeat(both()).times(5).count() | [7593750000000000]
             g.V('k1').repeat(both()).times(3).aggregate('x').cap('x').count(local) | [3375000000]
             g.V('k1').repeat(both()).times(3).aggregate('x').where(within('x')).count() | [3375000000]
@@ -219,7 +223,7 @@ class ValueSemanticsTest {
 
     @ParameterizedTest
     @CsvSource(delimiterString = " | ", quoteCharacter = '"', textBlock = """
-            g.V('k1').repeat(both()).times(7).dedup().id() | paths through one step
+            g.V('k1').repeat(both().groupCount('m')).times(7).dedup().id() | paths through one step
             g.V('k1').repeat(both()).times(7).count() | paths through one step
             g.V('k1').repeat(both()).times(6).count() | paths through one step
             g.V('k1').repeat(both()).until(loops().is(9)).groupCount() | paths through one step

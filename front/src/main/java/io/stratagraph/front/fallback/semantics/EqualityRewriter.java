@@ -3,6 +3,7 @@ package io.stratagraph.front.fallback.semantics;
 import io.stratagraph.front.query.CanonicalPredicate;
 import io.stratagraph.model.value.CanonicalValues;
 import io.stratagraph.model.value.EquivalenceMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -208,7 +209,13 @@ final class EqualityRewriter {
         @Override
         protected boolean filter(Traverser.Admin<Object> traverser) {
             Path path = traverser.path().subPath(original.getFromLabel(), original.getToLabel());
-            return ((Path) CanonicalValues.canonicalize(path)).isSimple() == original.isSimple();
+            Set<@Nullable Object> seenValues = new HashSet<>();
+            for (Object value : path.objects()) {
+                if (!seenValues.add(value instanceof Element ? value : CanonicalValues.canonicalizeNullable(value))) {
+                    return !original.isSimple();
+                }
+            }
+            return original.isSimple();
         }
 
         @Override

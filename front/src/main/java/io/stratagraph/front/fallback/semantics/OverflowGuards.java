@@ -6,18 +6,23 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.apache.tinkerpop.gremlin.process.traversal.Step;
 import org.apache.tinkerpop.gremlin.process.traversal.Traversal;
 import org.apache.tinkerpop.gremlin.process.traversal.Traverser;
 import org.apache.tinkerpop.gremlin.process.traversal.lambda.LoopTraversal;
 import org.apache.tinkerpop.gremlin.process.traversal.step.Barrier;
+import org.apache.tinkerpop.gremlin.process.traversal.step.Mutating;
 import org.apache.tinkerpop.gremlin.process.traversal.step.SideEffectCapable;
+import org.apache.tinkerpop.gremlin.process.traversal.step.TraversalParent;
 import org.apache.tinkerpop.gremlin.process.traversal.step.branch.RepeatStep;
+import org.apache.tinkerpop.gremlin.process.traversal.step.filter.CoinStep;
 import org.apache.tinkerpop.gremlin.process.traversal.step.filter.DedupGlobalStep;
 import org.apache.tinkerpop.gremlin.process.traversal.step.filter.RangeGlobalStep;
 import org.apache.tinkerpop.gremlin.process.traversal.step.map.FoldStep;
 import org.apache.tinkerpop.gremlin.process.traversal.step.map.LoopsStep;
 import org.apache.tinkerpop.gremlin.process.traversal.step.map.MatchStep;
+import org.apache.tinkerpop.gremlin.process.traversal.step.map.NoOpBarrierStep;
 import org.apache.tinkerpop.gremlin.process.traversal.step.util.ComputerAwareStep;
 import org.apache.tinkerpop.gremlin.process.traversal.step.util.EmptyStep;
 import org.apache.tinkerpop.gremlin.process.traversal.step.util.SupplyingBarrierStep;
@@ -27,7 +32,8 @@ import org.apache.tinkerpop.gremlin.process.traversal.util.TraversalHelper;
  * Refuses a request before a bulk or a loop counter overflows, neither of which TinkerPop checks.
  *
  * <p>Invariant: the bulks of all inputs of a step that adds bulks total at most {@code Long.MAX_VALUE}. Each sum that
- * the step forms is a part of that total.
+ * the step forms is a part of that total. Where {@code dedup()} will discard the bulks, they are reset to 1
+ * instead, so a query for the reachable vertices succeeds at any depth.
  */
 public final class OverflowGuards {
     /** TinkerPop's loop counter is a {@code short}. */
@@ -38,7 +44,9 @@ public final class OverflowGuards {
      */
     private static final int MAX_UNGUARDED_STEP_COUNT = 2;
 
-    private final List<Step<?, ?>> addingSteps = new ArrayList<>();
+    private record AddingStep(Step<?, ?> step, boolean isBulkDiscarded) {}
+
+    private final List<AddingStep> addingSteps = new ArrayList<>();
     private final List<Step<?, ?>> loopEnds = new ArrayList<>();
     private boolean readsLoopCounter;
 
@@ -46,7 +54,8 @@ public final class OverflowGuards {
 
     static void insertInto(Traversal.Admin<?, ?> root) {
         OverflowGuards guards = new OverflowGuards();
-        Steps.forEachStep(root, guards::inspectStep);
+        Steps.forEachStep(root, guards::inspectLoopStep);
+        guards.collectAddingSteps(root, false);
         if (!guards.loopEnds.isEmpty() || guards.addingSteps.size() > MAX_UNGUARDED_STEP_COUNT) {
             guards.insertBulkGuards();
         }
@@ -68,10 +77,36 @@ public final class OverflowGuards {
                 "paths through one step; a dedup() between the hops keeps one path per vertex", Long.MAX_VALUE);
     }
 
-    private void inspectStep(Step<?, ?> step) {
-        if (addsBulks(step)) {
-            addingSteps.add(step);
+    private void collectAddingSteps(Traversal.Admin<?, ?> traversal, boolean isOutputBulkDiscarded) {
+        boolean isBulkDiscarded = isOutputBulkDiscarded;
+        for (Step<?, ?> step : traversal.getSteps().reversed()) {
+            isBulkDiscarded = (isBulkDiscarded || step instanceof DedupGlobalStep) && !dependsOnBulk(step);
+            if (addsBulks(step)) {
+                addingSteps.add(new AddingStep(step, isBulkDiscarded));
+            }
+            if (step instanceof TraversalParent parent) {
+                parent.getLocalChildren().forEach(child -> collectAddingSteps(child, false));
+                for (Traversal.Admin<?, ?> child : parent.getGlobalChildren()) {
+                    collectAddingSteps(child, isBulkDiscarded);
+                }
+            }
         }
+    }
+
+    /** Returns whether the bulks of the inputs of {@code step} may affect more than the bulks of its outputs. */
+    private static boolean dependsOnBulk(Step<?, ?> step) {
+        boolean countsInputs =
+                step instanceof Barrier && !(step instanceof NoOpBarrierStep || step instanceof DedupGlobalStep);
+        if (countsInputs || step instanceof SideEffectCapable || step instanceof Mutating || step instanceof CoinStep) {
+            return true;
+        }
+        return step instanceof TraversalParent parent
+                && Stream.concat(parent.getLocalChildren().stream(), parent.getGlobalChildren().stream())
+                        .flatMap(child -> child.getSteps().stream())
+                        .anyMatch(OverflowGuards::dependsOnBulk);
+    }
+
+    private void inspectLoopStep(Step<?, ?> step) {
         if (step instanceof RepeatStep.RepeatEndStep) {
             loopEnds.add(step);
         }
@@ -96,7 +131,12 @@ public final class OverflowGuards {
     private void insertBulkGuards() {
         Map<String, BulkTotal> sideEffectTotals = new HashMap<>();
         BulkTotal matchTotal = new BulkTotal();
-        for (Step<?, ?> step : addingSteps) {
+        for (AddingStep addingStep : addingSteps) {
+            Step<?, ?> step = addingStep.step();
+            if (addingStep.isBulkDiscarded()) {
+                Steps.adaptInput(step, "unit bulk", OverflowGuards::resetBulk);
+                continue;
+            }
             BulkTotal total = switch (step) {
                 case SideEffectCapable<?, ?> writer ->
                     sideEffectTotals.computeIfAbsent(writer.getSideEffectKey(), _ -> new BulkTotal());
@@ -105,6 +145,11 @@ public final class OverflowGuards {
             };
             Steps.adaptInput(step, "bulk limit", total::addTraverser);
         }
+    }
+
+    private static Traverser.Admin<Object> resetBulk(Traverser.Admin<Object> traverser) {
+        traverser.setBulk(1);
+        return traverser;
     }
 
     private static Traverser.Admin<Object> checkLoopCount(Traverser.Admin<Object> traverser) {
