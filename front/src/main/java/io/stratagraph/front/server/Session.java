@@ -267,7 +267,7 @@ final class Session {
                 : transactions.begin(GraphTransaction.Mode.INTERACTIVE, request.deadlineNanos());
         return opened.thenCompose(current -> {
             transaction = current;
-            current.setDeadlineNanos(request.deadlineNanos());
+            current.setContext(transactions.createContext(request.deadlineNanos()));
             if (!query.hasStatements()) {
                 return endTransaction(current, request).thenRun(() -> executor.sendResults(request, List.of()));
             }

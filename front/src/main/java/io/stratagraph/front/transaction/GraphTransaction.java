@@ -7,6 +7,7 @@ import io.stratagraph.model.graph.PropertyValue;
 import io.stratagraph.model.graph.ReadCondition;
 import io.stratagraph.model.graph.VertexRecord;
 import io.stratagraph.model.schema.Schema;
+import io.stratagraph.runtime.work.RequestContext;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -120,9 +121,14 @@ public final class GraphTransaction {
         return snapshot.getCounters();
     }
 
-    /** Sets the event loop time at which later reads and the commit give up, for each request of {@code g.tx()}. */
-    public void setDeadlineNanos(long deadlineNanos) {
-        snapshot.setDeadlineNanos(deadlineNanos);
+    /** Returns the request whose deadline, class and cancellation apply to reads and to the commit. */
+    public RequestContext getContext() {
+        return snapshot.getContext();
+    }
+
+    /** Continues the transaction for another request of {@code g.tx()}. */
+    public void setContext(RequestContext context) {
+        snapshot.setContext(context);
     }
 
     WriteState getWriteState() {

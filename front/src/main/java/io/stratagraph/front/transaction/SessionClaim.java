@@ -54,7 +54,7 @@ public final class SessionClaim {
     public CompletableFuture<Void> commitAndRelease(GraphTransaction transaction, long token) {
         // A transaction without writes must stay without, or its reads would be validated.
         CompletableFuture<Long> released = transaction.getWriteState().writes().isEmpty()
-                ? release(token, transaction.snapshot.getDeadlineNanos())
+                ? release(token, transaction.getContext().getDeadlineNanos())
                 : updateToken(transaction, _ -> NONE);
         return released.thenCompose(stored -> {
             if (stored != token) {

@@ -17,6 +17,7 @@ import io.stratagraph.protocol.storage.ReadRequest;
 import io.stratagraph.protocol.storage.ReadResult;
 import io.stratagraph.protocol.storage.VertexAnswers;
 import io.stratagraph.runtime.Futures;
+import io.stratagraph.runtime.work.RequestContext;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -46,10 +47,10 @@ final class Snapshot {
     private final Schema schema;
     private final int partitionCount;
     private final ReadCounters counters;
-    private long deadlineNanos;
+    private RequestContext context;
 
     /** {@code view} must just have returned {@code timestamp}, so that its schema is the current one. */
-    Snapshot(ClusterView view, ReadBatcher batcher, long timestamp, long deadlineNanos, ReadCounters counters) {
+    Snapshot(ClusterView view, ReadBatcher batcher, long timestamp, RequestContext context, ReadCounters counters) {
         if (!view.isReady()) {
             throw StratagraphException.retryable("The cluster has no partitions yet");
         }
@@ -58,7 +59,7 @@ final class Snapshot {
         this.timestamp = timestamp;
         this.schema = view.getMap().schema();
         this.partitionCount = view.getMap().getPartitionCount();
-        this.deadlineNanos = deadlineNanos;
+        this.context = context;
         this.counters = counters;
     }
 
@@ -78,18 +79,17 @@ final class Snapshot {
         return counters;
     }
 
-    long getDeadlineNanos() {
-        return deadlineNanos;
+    RequestContext getContext() {
+        return context;
     }
 
-    void setDeadlineNanos(long newDeadlineNanos) {
-        deadlineNanos = newDeadlineNanos;
+    void setContext(RequestContext newContext) {
+        context = newContext;
     }
 
     /** Returns a snapshot that includes every write acknowledged until now. */
     CompletableFuture<Snapshot> openLatest() {
-        return view.getSnapshotTimestamp()
-                .thenApply(latest -> new Snapshot(view, batcher, latest, deadlineNanos, counters));
+        return view.getSnapshotTimestamp().thenApply(latest -> new Snapshot(view, batcher, latest, context, counters));
     }
 
     /** Returns, for each of {@code ids}, its record or null if it is absent or does not match. */
@@ -125,7 +125,8 @@ final class Snapshot {
     /** Sends one request to the leader of {@code partition}, and fails if the leader refuses it. */
     CompletableFuture<ReadResult> readPartition(int partition, ReadOperation operation) {
         return batcher.readAlone(
-                        new ReadRequest(partition, view.getEpoch(timestamp), timestamp, operation), deadlineNanos)
+                        new ReadRequest(partition, view.getEpoch(timestamp), timestamp, operation),
+                        context.getDeadlineNanos())
                 .thenApply(FrontierRead::requireServed);
     }
 
@@ -190,9 +191,15 @@ final class Snapshot {
                                 return values;
                             }));
         }
+        StratagraphException cancellation = context.getCancellation();
+        if (cancellation != null) {
+            return CompletableFuture.failedFuture(cancellation);
+        }
+        context.recordWork(keyCount);
         counters.roundTripCount++;
         counters.keyReadCount += keyCount;
-        FrontierRead<K, V> read = new FrontierRead<>(keys, timestamp, deadlineNanos, operation, answerReader);
+        FrontierRead<K, V> read =
+                new FrontierRead<>(keys, timestamp, context.getDeadlineNanos(), operation, answerReader);
         read.start(batcher, partitionCount);
         return read;
     }

@@ -18,6 +18,9 @@ import io.stratagraph.protocol.transaction.CommitResult;
 import io.stratagraph.runtime.EventLoop;
 import io.stratagraph.runtime.Futures;
 import io.stratagraph.runtime.NodeRuntime;
+import io.stratagraph.runtime.work.MemoryPool;
+import io.stratagraph.runtime.work.RequestContext;
+import io.stratagraph.runtime.work.WorkClass;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -44,6 +47,7 @@ public final class TransactionManager {
     private static final int MAX_EXPIRED_SEARCH_RETRY_COUNT = 4;
 
     private final EventLoop loop;
+    private final MemoryPool memoryPool;
     private final ClusterView view;
     private final ReadBatcher batcher;
     private final CommitCoordinator coordinator;
@@ -65,6 +69,7 @@ public final class TransactionManager {
         this.indexClient = new IndexClient(runtime, view);
         this.forwardsIntents = forwardsIntents;
         this.loop = runtime.getLoop();
+        this.memoryPool = runtime.getMemoryPool();
         this.view = view;
         this.batcher = new ReadBatcher(runtime, view);
         this.coordinator = new CommitCoordinator(runtime, view);
@@ -85,36 +90,75 @@ public final class TransactionManager {
         return batcher.getSlowBatchCount();
     }
 
+    /** Returns a context for work that no client can cancel. */
+    public RequestContext createContext(long deadlineNanos) {
+        return new RequestContext(memoryPool, WorkClass.SHORT_READ, deadlineNanos);
+    }
+
     /** Runs {@code body} on a new read-only snapshot. */
+    public <T> CompletableFuture<T> runRead(
+            RequestContext context, Function<GraphTransaction, CompletableFuture<T>> body) {
+        return new Execution<>(Mode.READ_ONLY, false, context, body).start();
+    }
+
+    /** Like the other overload, in a context of its own. */
     public <T> CompletableFuture<T> runRead(long deadlineNanos, Function<GraphTransaction, CompletableFuture<T>> body) {
-        return new Execution<>(Mode.READ_ONLY, false, deadlineNanos, body).start();
+        return runInNewContext(deadlineNanos, context -> runRead(context, body));
     }
 
     /** Runs {@code body} and commits its writes; after a conflict, runs it again until the deadline. */
     public <T> CompletableFuture<T> runWrite(
+            RequestContext context, Function<GraphTransaction, CompletableFuture<T>> body) {
+        return new Execution<>(Mode.WRITE, false, context, body).start();
+    }
+
+    /** Like the other overload, in a context of its own. */
+    public <T> CompletableFuture<T> runWrite(
             long deadlineNanos, Function<GraphTransaction, CompletableFuture<T>> body) {
-        return new Execution<>(Mode.WRITE, false, deadlineNanos, body).start();
+        return runInNewContext(deadlineNanos, context -> runWrite(context, body));
     }
 
     /** Like {@link #runWrite}, but if a write with {@code idempotencyKey} has committed, returns that one's result, or fails if it was a different write. */
+    public <T> CompletableFuture<T> runWriteOnce(
+            RequestContext context,
+            IdempotencyKey idempotencyKey,
+            Codec<T> resultCodec,
+            Function<GraphTransaction, CompletableFuture<T>> body) {
+        return Futures.callSafely(() -> new Execution<>(
+                        Mode.WRITE, true, context, new IdempotentWrite<>(idempotencyKey, resultCodec, body))
+                .start());
+    }
+
+    /** Like the other overload, in a context of its own. */
     public <T> CompletableFuture<T> runWriteOnce(
             long deadlineNanos,
             IdempotencyKey idempotencyKey,
             Codec<T> resultCodec,
             Function<GraphTransaction, CompletableFuture<T>> body) {
-        return Futures.callSafely(() -> new Execution<>(
-                        Mode.WRITE, true, deadlineNanos, new IdempotentWrite<>(idempotencyKey, resultCodec, body))
-                .start());
+        return runInNewContext(deadlineNanos, context -> runWriteOnce(context, idempotencyKey, resultCodec, body));
     }
 
     /**
      * Starts a transaction that is never retried, at a snapshot with every write acknowledged so far. The caller ends
      * it with {@link #commit} or {@link #rollBack}.
      */
-    public CompletableFuture<GraphTransaction> begin(Mode mode, long deadlineNanos) {
+    public CompletableFuture<GraphTransaction> begin(Mode mode, RequestContext context) {
         return view.getSnapshotTimestamp()
                 .thenApply(timestamp -> new GraphTransaction(
-                        indexClient, new Snapshot(view, batcher, timestamp, deadlineNanos, new ReadCounters()), mode));
+                        indexClient, new Snapshot(view, batcher, timestamp, context, new ReadCounters()), mode));
+    }
+
+    /** Like the other overload, in a context that is never closed and therefore must not reserve memory. */
+    public CompletableFuture<GraphTransaction> begin(Mode mode, long deadlineNanos) {
+        return begin(mode, createContext(deadlineNanos));
+    }
+
+    private <T> CompletableFuture<T> runInNewContext(
+            long deadlineNanos, Function<RequestContext, CompletableFuture<T>> operation) {
+        RequestContext context = createContext(deadlineNanos);
+        CompletableFuture<T> result = operation.apply(context);
+        result.whenComplete((_, _) -> context.close());
+        return result;
     }
 
     /** Commits {@code transaction}. One without writes sends nothing: it is serialized at its snapshot. */
@@ -148,7 +192,7 @@ public final class TransactionManager {
                 transaction.getSchema().version(),
                 mutations,
                 transaction.getWriteState().reads().getConditions(),
-                transaction.snapshot.getDeadlineNanos(),
+                transaction.getContext().getDeadlineNanos(),
                 forwardsIntents);
         return coordinator.commit(request).thenAccept(result -> {
             switch (result) {
@@ -186,7 +230,7 @@ public final class TransactionManager {
         private final CompletableFuture<T> result = new CompletableFuture<>();
         private final Mode mode;
         private final boolean isIdempotent;
-        private final long deadlineNanos;
+        private final RequestContext context;
         private final Function<GraphTransaction, CompletableFuture<T>> body;
         private int retryCount;
         private int refusedReadCount;
@@ -198,16 +242,16 @@ public final class TransactionManager {
         Execution(
                 Mode mode,
                 boolean isIdempotent,
-                long deadlineNanos,
+                RequestContext context,
                 Function<GraphTransaction, CompletableFuture<T>> body) {
             this.mode = mode;
             this.isIdempotent = isIdempotent;
-            this.deadlineNanos = deadlineNanos;
+            this.context = context;
             this.body = body;
         }
 
         CompletableFuture<T> start() {
-            begin(mode, deadlineNanos).whenComplete((transaction, error) -> {
+            begin(mode, context).whenComplete((transaction, error) -> {
                 if (error == null) {
                     runAttempt(transaction);
                 } else {
@@ -242,7 +286,7 @@ public final class TransactionManager {
 
         @Override
         public long getDeadlineNanos() {
-            return deadlineNanos;
+            return context.getDeadlineNanos();
         }
 
         /** A transaction does not read its own idempotency claims, so two copies of a request must not share one. */
@@ -271,7 +315,10 @@ public final class TransactionManager {
                 default -> isUnknown && isIdempotent;
             };
             long backoffNanos = getBackoffNanos();
-            if (canRetry && !result.isDone() && deadlineNanos - loop.getNanos() > backoffNanos + MIN_ATTEMPT_NANOS) {
+            if (canRetry
+                    && !result.isDone()
+                    && context.getCancellation() == null
+                    && context.getDeadlineNanos() - loop.getNanos() > backoffNanos + MIN_ATTEMPT_NANOS) {
                 retryCount++;
                 retryCounter.increment();
                 loop.schedule(backoffNanos, this::start);
