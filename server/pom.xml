@@ -4,7 +4,7 @@
   <parent>
     <groupId>io.stratagraph</groupId>
     <artifactId>stratagraph-parent</artifactId>
-    <version>0.1.0</version>
+    <version>0.2.0</version>
   </parent>
   <artifactId>stratagraph-server</artifactId>
   <description>The entry point of a node, and its JVM options.</description>
@@ -43,4 +43,21 @@
       <artifactId>slf4j-simple</artifactId>
     </dependency>
   </dependencies>
+
+  <build>
+    <plugins>
+      <plugin>
+        <!-- The manifest is the class path of a node: this module's dependencies, and nothing else in lib. -->
+        <artifactId>maven-jar-plugin</artifactId>
+        <configuration>
+          <forceCreation>true</forceCreation>
+          <archive>
+            <manifest>
+              <addClasspath>true</addClasspath>
+            </manifest>
+          </archive>
+        </configuration>
+      </plugin>
+    </plugins>
+  </build>
 </project>

@@ -7,15 +7,9 @@ import io.stratagraph.cli.node.NodeCommand;
 import io.stratagraph.cli.schema.SchemaCommand;
 import io.stratagraph.client.TerminalText;
 import io.stratagraph.model.CommandException;
-import io.stratagraph.model.StratagraphException;
 import io.stratagraph.runtime.Futures;
 import io.stratagraph.server.CommandSyntax;
-import java.io.IOException;
-import java.io.UncheckedIOException;
-import java.nio.file.AccessDeniedException;
-import java.nio.file.NoSuchFileException;
 import java.util.ServiceLoader;
-import org.jspecify.annotations.Nullable;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 
@@ -23,7 +17,7 @@ import picocli.CommandLine.Command;
 @Command(
         name = "stratagraph",
         description = "A distributed graph database that speaks Gremlin.",
-        version = "Stratagraph 0.1.0",
+        version = CommandSyntax.VERSION,
         mixinStandardHelpOptions = true,
         scope = CommandLine.ScopeType.INHERIT,
         subcommands = {
@@ -55,21 +49,9 @@ public final class Main {
 
     private static int reportFailure(Exception error, CommandLine command) {
         Throwable cause = Futures.unwrap(error);
-        switch (cause) {
-            case CommandException _, StratagraphException _ ->
-                command.getErr().println(TerminalText.escapeLines(String.valueOf(cause.getMessage())));
-            case UncheckedIOException unchecked -> command.getErr().println(describeFailure(unchecked.getCause()));
-            case IOException failure -> command.getErr().println(describeFailure(failure));
-            default -> cause.printStackTrace(command.getErr());
-        }
+        CommandException.describeFailure(cause)
+                .map(TerminalText::escapeLines)
+                .ifPresentOrElse(command.getErr()::println, () -> cause.printStackTrace(command.getErr()));
         return CommandLine.ExitCode.SOFTWARE;
-    }
-
-    private static String describeFailure(@Nullable IOException failure) {
-        return switch (failure) {
-            case NoSuchFileException missing -> missing.getFile() + ": no such file or directory";
-            case AccessDeniedException denied -> denied.getFile() + ": permission denied";
-            case null, default -> String.valueOf(failure);
-        };
     }
 }

@@ -5,6 +5,9 @@ import picocli.CommandLine;
 
 /** The parsing rules that {@code node run} shares with all other commands. */
 public final class CommandSyntax {
+    /** The output of {@code --version}. */
+    public static final String VERSION = "Stratagraph 0.2.0";
+
     private CommandSyntax() {}
 
     /** Affects only the subcommands that {@code commandLine} already has. */

@@ -19,7 +19,7 @@ import java.util.concurrent.Callable;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
-import picocli.CommandLine;
+import org.rocksdb.RocksDB;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
@@ -117,12 +117,6 @@ public final class NodeRunCommand implements Callable<Integer> {
     @Spec
     private CommandSpec command;
 
-    /** The entry point of local nodes, which skips loading the other commands. */
-    public static void main(String[] arguments) {
-        System.exit(CommandSyntax.configureParser(new CommandLine(new NodeRunCommand()))
-                .execute(arguments));
-    }
-
     @Override
     public Integer call() throws IOException {
         NodeProcess process;
@@ -164,6 +158,9 @@ public final class NodeRunCommand implements Callable<Integer> {
                 security.getNodeTls(hosts),
                 (long) (heapBytes * STORE_SHARE),
                 Duration.ofNanos(TimeUnit.MICROSECONDS.toNanos(maxFlushDelayMicros)));
+        if (role != NodeRole.FRONT) {
+            loadStoreLibrary();
+        }
         NodeProcess process = new NodeProcess(options, config, listenHost, ioThreadCount);
         try {
             switch (role) {
@@ -179,6 +176,21 @@ public final class NodeRunCommand implements Callable<Integer> {
             }
         }
         return process;
+    }
+
+    private static void loadStoreLibrary() {
+        try {
+            RocksDB.loadLibrary();
+        } catch (UnsatisfiedLinkError e) {
+            throw new CommandException(
+                    ("Cannot load RocksDB's native library from java.library.path=%s or from a copy in java.io.tmpdir=%s: %s."
+                                    + " If these are mounted noexec, set the JVM option -Djava.io.tmpdir to a directory that is not.")
+                            .formatted(
+                                    System.getProperty("java.library.path"),
+                                    System.getProperty("java.io.tmpdir"),
+                                    e.getMessage()),
+                    e);
+        }
     }
 
     private Path requireDataDirectory() {

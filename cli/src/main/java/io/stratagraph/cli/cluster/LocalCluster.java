@@ -212,9 +212,7 @@ public final class LocalCluster implements AutoCloseable {
                     return node;
                 }
                 try {
-                    Process process = builder.build(node).start();
-                    process.getOutputStream().close();
-                    return node.withPid(process.pid());
+                    return node.withPid(builder.startProcess(node));
                 } catch (IOException e) {
                     // The pids of the nodes that did start must still be recorded.
                     failures.add(e);

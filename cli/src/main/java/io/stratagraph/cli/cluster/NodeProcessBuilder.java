@@ -1,35 +1,38 @@
 package io.stratagraph.cli.cluster;
 
-import com.sun.management.OperatingSystemMXBean;
 import io.stratagraph.protocol.cluster.ClusterShape;
 import io.stratagraph.protocol.cluster.NodeRole;
+import io.stratagraph.server.JvmOptions;
+import io.stratagraph.server.NodeMain;
 import io.stratagraph.server.local.ClusterFile;
 import io.stratagraph.server.local.LocalNode;
+import java.io.File;
 import java.io.IOException;
 import java.io.InputStream;
-import java.lang.management.ManagementFactory;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Locale;
+import java.util.Map;
 import java.util.Objects;
-import java.util.stream.Stream;
 import org.rocksdb.util.Environment;
 
-/** Builds the command of a local node, and divides the host's memory and cores among the nodes. */
+/** Starts the process of a local node, and divides the host's memory and cores among the nodes. */
 final class NodeProcessBuilder {
     static final String SECRET_FILE = "secret";
 
     private static final String NATIVE_DIRECTORY = "native";
-    private static final String MAIN_CLASS = "io.stratagraph.server.NodeRunCommand";
     private static final String JAVA_OPTIONS_VARIABLE = "STRATAGRAPH_NODE_JAVA_OPTIONS";
+
+    /** Set by {@code bin/stratagraph} to the server's jar, whose manifest lists the libraries that a node needs. */
+    private static final String CLASS_PATH_PROPERTY = "stratagraph.node.classpath";
 
     /** The rest of the host's memory is left to the page cache and to clients. */
     private static final double HOST_MEMORY_SHARE = 0.6;
 
     private static final double HEAP_SHARE = 0.65;
-    private static final long MAX_YOUNG_MEBIBYTES = 1024;
     private static final long MIN_NODE_BYTES = 192L << 20;
 
     private final Path directory;
@@ -56,30 +59,22 @@ final class NodeProcessBuilder {
         Files.move(temporary, temporary.resolveSibling(name), StandardCopyOption.ATOMIC_MOVE);
     }
 
-    ProcessBuilder build(LocalNode node) {
-        long memoryBytes = computeMemoryBytes(node);
+    /** Starts the process of {@code node} and returns its pid. */
+    long startProcess(LocalNode node) throws IOException {
         List<String> command = new ArrayList<>();
         command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
         command.add(node.toProcessMarker());
-        command.addAll(createJavaOptions(node, memoryBytes));
-        if (!node.hasRole(NodeRole.FRONT)) {
-            // A front server fails only the query that exhausted the heap.
-            command.add("-XX:+ExitOnOutOfMemoryError");
-        }
-        command.add(MAIN_CLASS);
+        command.addAll(
+                JvmOptions.create(NodeRole.valueOf(node.role().toUpperCase(Locale.ROOT)), createOverrides(node)));
+        command.add(NodeMain.class.getName());
         command.addAll(createNodeArguments(node));
-        ProcessBuilder builder = new ProcessBuilder(command)
-                .redirectErrorStream(true)
-                .redirectOutput(ProcessBuilder.Redirect.appendTo(
-                        getLogFile(directory, node.name()).toFile()));
-        builder.environment().put("CLASSPATH", System.getProperty("java.class.path"));
-        builder.environment().put("MALLOC_ARENA_MAX", "2");
-        return builder;
+        String classPath = System.getProperty(CLASS_PATH_PROPERTY, System.getProperty("java.class.path"));
+        return MonitoredProcess.start(
+                command, Map.of("CLASSPATH", classPath, "MALLOC_ARENA_MAX", "2"), getLogFile(directory, node.name()));
     }
 
     private long computeMemoryBytes(LocalNode node) {
-        long hostBytes =
-                ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize();
+        long hostBytes = JvmOptions.getHostMemoryBytes();
         long totalBytes = cluster.memoryBytes() > 0 ? cluster.memoryBytes() : (long) (hostBytes * HOST_MEMORY_SHARE);
         int totalWeight = cluster.nodes().stream()
                 .mapToInt(NodeProcessBuilder::getMemoryWeight)
@@ -91,48 +86,24 @@ final class NodeProcessBuilder {
         return node.hasRole(NodeRole.STORAGE) ? 3 : 1;
     }
 
-    private List<String> createJavaOptions(LocalNode node, long memoryBytes) {
+    /** Returns the JVM options that confine a node to its share of the host. */
+    private List<String> createOverrides(LocalNode node) {
         int nodeCount = cluster.nodes().size();
         // Nodes are rarely all busy, so each sees about twice its share of the cores.
         int coreCount = Math.clamp(2L * hostCoreCount / nodeCount, 1, hostCoreCount);
-        long heapMebibytes = (long) (memoryBytes * HEAP_SHARE) >> 20;
+        long heapMebibytes = (long) (computeMemoryBytes(node) * HEAP_SHARE) >> 20;
         List<String> options = new ArrayList<>(List.of(
                 "-Xmx" + heapMebibytes + "m",
                 "-XX:ActiveProcessorCount=" + coreCount,
-                "-XX:+UseCompactObjectHeaders",
                 "-XX:-UsePerfData",
-                "-Djava.library.path=" + directory.resolve(NATIVE_DIRECTORY),
-                "--enable-native-access=ALL-UNNAMED",
-                "--sun-misc-unsafe-memory-access=allow"));
-        if (coreCount == 1) {
-            options.addAll(List.of("-XX:+UseSerialGC", "-Xms16m"));
-        } else {
-            // Short pauses, and no page faults from a heap that keeps changing its size; see journal/tail-latency.md.
-            options.addAll(List.of(
-                    "-Xmn" + Math.min(heapMebibytes / 4, MAX_YOUNG_MEBIBYTES) + "m",
-                    "-XX:MaxTenuringThreshold=2",
-                    "-XX:MaxHeapFreeRatio=100"));
-        }
-        if (coreCount > 1 && node.hasRole(NodeRole.STORAGE)) {
-            // The cache keeps over half of the heap live. By default, that starts one marking cycle after another.
-            options.addAll(List.of(
-                    "-Xms" + heapMebibytes + "m", "-XX:-G1UseAdaptiveIHOP", "-XX:InitiatingHeapOccupancyPercent=66"));
-        }
-        if (coreCount > 1 && Files.exists(Path.of("/sys/kernel/mm/transparent_hugepage/enabled"))) {
-            // Random reads of a large heap miss the TLB. Small nodes go without, since huge pages raise their
-            // footprint.
-            options.add("-XX:+UseTransparentHugePages");
-        }
+                "-XX:ErrorFile=" + getLogFile(directory, node.name() + "-crash-%p"),
+                "-Djava.library.path=" + System.getProperty("java.library.path") + File.pathSeparator
+                        + directory.resolve(NATIVE_DIRECTORY)));
         if (nodeCount > hostCoreCount) {
             // With several JVMs per core, the optimizing compiler takes more CPU than its code saves.
             options.add("-XX:TieredStopAtLevel=1");
         }
-        String extraOptions = System.getenv().getOrDefault(JAVA_OPTIONS_VARIABLE, "");
-        extraOptions
-                .lines()
-                .flatMap(line -> Stream.of(line.split(" +", -1)))
-                .filter(option -> !option.isEmpty())
-                .forEach(options::add);
+        options.addAll(JvmOptions.readVariable(JAVA_OPTIONS_VARIABLE));
         return options;
     }
 
