@@ -103,6 +103,7 @@ public final class MajorityRecovery {
                         partition, map.isPlaced() ? placedNodes : listMetadataVoters(), inventories);
                 Outage outage = survey.findOutage(request.lostNodes(), expelledNodes);
                 if (outage != null) {
+                    outage = includeUnlistedNodes(outage, expelledNodes);
                     partitionsByOutage
                             .computeIfAbsent(outage.withPartitions(List.of()), _ -> new ArrayList<>())
                             .add(partition);
@@ -114,6 +115,28 @@ public final class MajorityRecovery {
             return new Progress(partitionsByOutage.entrySet().stream()
                     .map(entry -> entry.getKey().withPartitions(entry.getValue()))
                     .toList());
+        }
+
+        /** The lost entries may have moved the metadata partition to any node, where it may even have resumed already. */
+        private Outage includeUnlistedNodes(Outage outage, List<String> expelledNodes) {
+            if (outage.cause() != Outage.Cause.MAJORITY_LOST
+                    || !outage.partitions().contains(ClusterMap.METADATA_PARTITION)) {
+                return outage;
+            }
+            List<String> unreachableNodes = askedNodes.keySet().stream()
+                    .filter(name -> !inventories.containsKey(name) && !expelledNodes.contains(name))
+                    .sorted()
+                    .toList();
+            return unreachableNodes.stream()
+                            .allMatch(name -> outage.unreachableNodes().contains(name)
+                                    || request.lostNodes().contains(name)
+                                    || map.findNode(name) == null)
+                    ? outage
+                    : new Outage(
+                            outage.partitions(),
+                            Outage.Cause.MAJORITY_UNREACHABLE,
+                            unreachableNodes,
+                            outage.emptyNodes());
         }
 
         /** Without a map, the configured voters stand in until a replica names the current ones. */

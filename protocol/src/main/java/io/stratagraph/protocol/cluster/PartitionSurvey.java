@@ -29,7 +29,7 @@ final class PartitionSurvey {
 
     private final List<String> unreachableNodes;
 
-    /** The placed nodes that answer and have not yet opened their replica. */
+    /** The placed nodes that answer and have not yet opened their replica. A stored metadata replica opens at once. */
     private final List<String> startingNodes;
 
     /** The replica with the longest log among those that can lead. Of equal logs, Raft prefers the first voter's. */
@@ -53,7 +53,9 @@ final class PartitionSurvey {
                 .sorted()
                 .toList();
         this.startingNodes = placedNodes.stream()
-                .filter(name -> inventories.containsKey(name) && !replicas.containsKey(name))
+                .filter(name -> partition != ClusterMap.METADATA_PARTITION
+                        && inventories.containsKey(name)
+                        && !replicas.containsKey(name))
                 .toList();
         this.candidate = replicas.values().stream()
                 .filter(Replica::hasState)

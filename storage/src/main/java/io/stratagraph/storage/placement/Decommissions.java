@@ -48,7 +48,7 @@ public final class Decommissions {
             if (isDown
                     && partition.replicas().contains(nodeName)
                     && partition.initialVoters().isEmpty()) {
-                checkServedElsewhere(partition, nodeName, findStatus);
+                checkServedElsewhere(map, partition, nodeName, findStatus);
             }
         }
         return next;
@@ -56,8 +56,12 @@ public final class Decommissions {
 
     /** Declaring a node lost is final. Only a leader proves that a partition keeps a majority and a whole state. */
     private static void checkServedElsewhere(
-            PartitionPlacement partition, String lostName, Function<String, @Nullable NodeStatus> findStatus) {
-        boolean hasLeader = partition.replicas().stream()
+            ClusterMap map,
+            PartitionPlacement partition,
+            String lostName,
+            Function<String, @Nullable NodeStatus> findStatus) {
+        boolean hasLeader = map.getNodes(NodeRole.STORAGE).stream()
+                .map(NodeInfo::name)
                 .filter(name -> !name.equals(lostName))
                 .flatMap(name -> Stream.ofNullable(findStatus.apply(name)))
                 .flatMap(status -> status.replicas().stream())

@@ -76,6 +76,17 @@ class DataLossConsentTest {
     }
 
     @Test
+    void metadataPartitionWaitsForEveryNodeThatMayHoldIt() {
+        startCluster(4);
+        crashNodes("storage4");
+        restartEmpty("storage1", "storage2");
+        assertThat(cluster.pollRecovery(List.of(), List.of(-1)).outages().getFirst())
+                .returns(Cause.MAJORITY_UNREACHABLE, Outage::cause)
+                .returns(List.of("storage4"), Outage::unreachableNodes);
+        assertThat(listGroups()).noneMatch(RaftGroup::isLeader);
+    }
+
+    @Test
     void deadMajorityIsAbandonedOnlyByNameAndWithConsent() {
         startCluster(5);
         crashNodes("storage1", "storage2");
