@@ -1,5 +1,6 @@
 package io.stratagraph.front;
 
+import io.micrometer.core.instrument.Gauge;
 import io.stratagraph.front.admin.schema.IndexUpgrader;
 import io.stratagraph.front.server.AdminOperation;
 import io.stratagraph.front.server.GremlinServer;
@@ -39,9 +40,9 @@ public final class FrontServer implements AutoCloseable {
                 .toList();
         this.server =
                 new GremlinServer(options, lanes.stream().map(Lane::serverLane).toList());
-        runtimes.getFirst()
-                .getMeterRegistry()
-                .gauge("stratagraph.front.connections", server, GremlinServer::getConnectionCount);
+        Gauge.builder("stratagraph.front.connections", server, GremlinServer::getConnectionCount)
+                .description("Open client connections")
+                .register(runtimes.getFirst().getMeterRegistry());
     }
 
     private static Lane createLane(NettyRuntime runtime, NodeConfig config, ServerOptions options) {

@@ -8,10 +8,20 @@ record IndexMetrics(Counter appliedRecords, Counter pulls, Counter searches, Cou
 
     static IndexMetrics register(MeterRegistry registry) {
         return new IndexMetrics(
-                registry.counter("stratagraph.index.applied.records"),
-                registry.counter("stratagraph.index.pulls"),
-                registry.counter("stratagraph.index.searches"),
-                registry.counter("stratagraph.index.lag.refusals"),
-                registry.counter("stratagraph.index.rebuilds"));
+                Counter.builder("stratagraph.index.applied.records")
+                        .description("Intent records applied")
+                        .register(registry),
+                Counter.builder("stratagraph.index.pulls")
+                        .description("Pulls of intent records from storage")
+                        .register(registry),
+                Counter.builder("stratagraph.index.searches")
+                        .description("Search requests")
+                        .register(registry),
+                Counter.builder("stratagraph.index.lag.refusals")
+                        .description("Searches refused during catch-up")
+                        .register(registry),
+                Counter.builder("stratagraph.index.rebuilds")
+                        .description("Rebuilds after a trimmed intent log or a repair")
+                        .register(registry));
     }
 }

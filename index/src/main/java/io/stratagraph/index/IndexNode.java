@@ -1,5 +1,6 @@
 package io.stratagraph.index;
 
+import io.micrometer.core.instrument.Gauge;
 import io.stratagraph.model.StratagraphException;
 import io.stratagraph.protocol.cluster.ClusterMap;
 import io.stratagraph.protocol.cluster.ClusterView;
@@ -60,9 +61,15 @@ public final class IndexNode implements AutoCloseable {
         this.residency =
                 new ResidencyManager(runtime.getLoop(), store, config.cacheBytes() / CACHE_BYTES_PER_RESIDENT_BYTE);
         this.metrics = IndexMetrics.register(runtime.getMeterRegistry());
-        runtime.getMeterRegistry().gauge("stratagraph.index.lag.records", lagGauge);
-        runtime.getMeterRegistry().gauge("stratagraph.index.retired.bytes", retiredBytesGauge);
-        runtime.getMeterRegistry().gauge("stratagraph.index.resident.bytes", residentBytesGauge);
+        Gauge.builder("stratagraph.index.lag.records", lagGauge, AtomicLong::get)
+                .description("Intent records known but not applied")
+                .register(runtime.getMeterRegistry());
+        Gauge.builder("stratagraph.index.retired.bytes", retiredBytesGauge, AtomicLong::get)
+                .description("Memory of the retired postings that old snapshots need")
+                .register(runtime.getMeterRegistry());
+        Gauge.builder("stratagraph.index.resident.bytes", residentBytesGauge, AtomicLong::get)
+                .description("Memory of the indexes that are copied to the heap")
+                .register(runtime.getMeterRegistry());
     }
 
     public void start() {

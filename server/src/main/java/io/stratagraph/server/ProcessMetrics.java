@@ -20,15 +20,19 @@ final class ProcessMetrics {
     static void register(MeterRegistry registry, NodeInfo node) {
         Gauge.builder("stratagraph.node", () -> 1)
                 .tags("name", node.name(), "role", node.role().toString())
+                .description("Always 1, with the node's name and role")
                 .register(registry);
         FunctionCounter.builder("process.cpu.seconds", ProcessHandle.current(), ProcessMetrics::getCpuSeconds)
+                .description("User and system CPU time of the process")
                 .register(registry);
         Gauge.builder("process.resident.memory.bytes", ProcessMetrics::readResidentBytes)
+                .description("Resident memory of the process")
                 .register(registry);
     }
 
     static void registerDataDirectory(MeterRegistry registry, Path directory) {
         Gauge.builder("stratagraph.data.directory.bytes", () -> sumFileSizes(directory.toFile()))
+                .description("Size of the files in the data directory")
                 .register(registry);
     }
 

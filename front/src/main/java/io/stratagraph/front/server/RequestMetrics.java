@@ -37,10 +37,19 @@ final class RequestMetrics {
         this.readTimer = createTimer(registry, "read");
         this.writeTimer = createTimer(registry, "write");
         for (ErrorCode code : ErrorCode.values()) {
-            errorCounters.put(code, registry.counter("stratagraph.front.request.errors", "code", code.name()));
+            errorCounters.put(
+                    code,
+                    Counter.builder("stratagraph.front.request.errors")
+                            .tag("code", code.name())
+                            .description("Failed requests, by error code")
+                            .register(registry));
         }
-        this.overloadCounter = registry.counter("stratagraph.front.overload.refusals");
-        this.generalPathCounter = registry.counter("stratagraph.front.general.path.requests");
+        this.overloadCounter = Counter.builder("stratagraph.front.overload.refusals")
+                .description("Requests refused before they started")
+                .register(registry);
+        this.generalPathCounter = Counter.builder("stratagraph.front.general.path.requests")
+                .description("Requests that ran on TinkerPop's steps")
+                .register(registry);
         this.slowQueryNanos = slowQueryThreshold.toNanos();
     }
 
@@ -48,6 +57,7 @@ final class RequestMetrics {
         return Timer.builder("stratagraph.front.requests")
                 .tag("kind", kind)
                 .serviceLevelObjectives(LATENCY_BUCKETS)
+                .description("Latency of requests, by kind")
                 .register(registry);
     }
 

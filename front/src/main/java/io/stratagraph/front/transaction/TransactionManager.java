@@ -75,10 +75,18 @@ public final class TransactionManager {
         this.coordinator = new CommitCoordinator(runtime, view);
         this.contendedWrites = new ContendedWrites(runtime, view, this);
         MeterRegistry registry = runtime.getMeterRegistry();
-        this.keyReadCounter = registry.counter("stratagraph.front.key.reads");
-        this.roundTripCounter = registry.counter("stratagraph.front.read.round.trips");
-        this.commitCounter = registry.counter("stratagraph.front.commits");
-        this.retryCounter = registry.counter("stratagraph.front.transaction.retries");
+        this.keyReadCounter = Counter.builder("stratagraph.front.key.reads")
+                .description("Keys that transactions read from storage")
+                .register(registry);
+        this.roundTripCounter = Counter.builder("stratagraph.front.read.round.trips")
+                .description("Round trips to storage that transactions made for reads")
+                .register(registry);
+        this.commitCounter = Counter.builder("stratagraph.front.commits")
+                .description("Committed transactions")
+                .register(registry);
+        this.retryCounter = Counter.builder("stratagraph.front.transaction.retries")
+                .description("Conflicts and failures that the server retried")
+                .register(registry);
     }
 
     public EventLoop getLoop() {

@@ -52,8 +52,12 @@ public final class DataDirectory implements AutoCloseable {
         }
 
         File volume = this.root.toFile();
-        Gauge.builder("stratagraph.disk.free.bytes", volume::getUsableSpace).register(registry);
-        Gauge.builder("stratagraph.disk.total.bytes", volume::getTotalSpace).register(registry);
+        Gauge.builder("stratagraph.disk.free.bytes", volume::getUsableSpace)
+                .description("Usable space on the data directory's volume")
+                .register(registry);
+        Gauge.builder("stratagraph.disk.total.bytes", volume::getTotalSpace)
+                .description("Size of the data directory's volume")
+                .register(registry);
     }
 
     /** Returns the files as the loop of {@code context} uses them. */
@@ -66,10 +70,20 @@ public final class DataDirectory implements AutoCloseable {
         return stores.computeIfAbsent(FileDisk.checkName(name), ignored -> {
                     RocksStore store =
                             new RocksStore(root.resolve("stores").resolve(name), prefixLength, environment, context);
-                    registerGauge(name, store, "file.bytes", "total-sst-files-size");
-                    registerGauge(name, store, "pending.compaction.bytes", "estimate-pending-compaction-bytes");
-                    registerGauge(name, store, "level0.files", "num-files-at-level0");
-                    registerGauge(name, store, "cache.bytes", "block-cache-usage");
+                    registerGauge(name, store, "file.bytes", "total-sst-files-size", "Size of the SST files");
+                    registerGauge(
+                            name,
+                            store,
+                            "pending.compaction.bytes",
+                            "estimate-pending-compaction-bytes",
+                            "Bytes that compaction has yet to rewrite");
+                    registerGauge(name, store, "level0.files", "num-files-at-level0", "SST files in level 0");
+                    registerGauge(
+                            name,
+                            store,
+                            "cache.bytes",
+                            "block-cache-usage",
+                            "Memory of the block cache and the write buffers");
                     return store;
                 })
                 .withContext(context);
@@ -83,9 +97,11 @@ public final class DataDirectory implements AutoCloseable {
         lockFile.close();
     }
 
-    private void registerGauge(String storeName, RocksStore store, String gaugeName, String property) {
+    private void registerGauge(
+            String storeName, RocksStore store, String gaugeName, String property, String description) {
         Gauge.builder("stratagraph.store." + gaugeName, () -> store.getProperty(property))
                 .tag("store", storeName)
+                .description(description)
                 .register(registry);
     }
 

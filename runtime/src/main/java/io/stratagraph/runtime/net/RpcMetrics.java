@@ -13,15 +13,16 @@ public final class RpcMetrics {
     final LongAdder rejectedConnections = new LongAdder();
 
     public RpcMetrics(MeterRegistry registry) {
-        register(registry, "sent.frames", sentFrames);
-        register(registry, "sent.bytes", sentBytes);
-        register(registry, "received.messages", receivedMessages);
-        register(registry, "timeouts", timeouts);
-        register(registry, "rejected.connections", rejectedConnections);
+        register(registry, "sent.frames", "Frames sent to other nodes", sentFrames);
+        register(registry, "sent.bytes", "Bytes sent to other nodes", sentBytes);
+        register(registry, "received.messages", "Messages received from other nodes", receivedMessages);
+        register(registry, "timeouts", "Calls that timed out", timeouts);
+        register(registry, "rejected.connections", "Inbound connections that were rejected", rejectedConnections);
     }
 
-    private static void register(MeterRegistry registry, String name, LongAdder counter) {
+    private static void register(MeterRegistry registry, String name, String description, LongAdder counter) {
         FunctionCounter.builder("stratagraph.rpc." + name, counter, LongAdder::sum)
+                .description(description)
                 .register(registry);
     }
 }

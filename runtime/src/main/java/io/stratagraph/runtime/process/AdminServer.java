@@ -106,6 +106,7 @@ final class AdminServer implements AutoCloseable {
             for (GarbageCollectorMXBean collector : ManagementFactory.getGarbageCollectorMXBeans()) {
                 FunctionCounter.builder("jvm.gc.collection.seconds", collector, bean -> bean.getCollectionTime() / 1e3)
                         .tag("collector", collector.getName())
+                        .description("Time spent in garbage collections, by collector")
                         .register(registry);
             }
         }

@@ -102,8 +102,10 @@ public final class GraphEngine {
                 .description("Lookups that read the state store")
                 .register(registry);
         Gauge.builder("stratagraph.graph.cache.bytes", cache, ReadCache::getUsedBytes)
+                .description("Memory of the read cache")
                 .register(registry);
         Gauge.builder("stratagraph.graph.history.bytes", this, engine -> engine.sum(VersionedStore::getHistoryBytes))
+                .description("Memory of the superseded values that old snapshots need")
                 .register(registry);
     }
 

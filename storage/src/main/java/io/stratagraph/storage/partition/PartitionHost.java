@@ -85,11 +85,19 @@ public final class PartitionHost implements AutoCloseable {
         this.gauges = List.of(
                 createGauge(
                         "prepared.transactions",
+                        "Transactions that are prepared but not resolved",
                         state -> state.getPreparedTransactions().size()),
-                createGauge("outcomes", state -> state.getOutcomes().getCount()),
-                createGauge("dirty.bytes", state -> state.getGraph().getDirtyBytes()),
+                createGauge(
+                        "outcomes",
+                        "Transaction outcomes that are retained",
+                        state -> state.getOutcomes().getCount()),
+                createGauge(
+                        "dirty.bytes",
+                        "Applied changes not yet written to the state store",
+                        state -> state.getGraph().getDirtyBytes()),
                 createGauge(
                         "intent.records",
+                        "Intent records retained for index replicas",
                         state -> state.getIntentLog().getEnd()
                                 - state.getIntentLog().getTrimmedPosition()));
         this.maintenanceTimer = runtime.getLoop().scheduleRepeating(MAINTENANCE_PERIOD_NANOS, this::runMaintenance);
@@ -278,9 +286,10 @@ public final class PartitionHost implements AutoCloseable {
         });
     }
 
-    private StateGauge createGauge(String name, ToLongFunction<PartitionState> function) {
+    private StateGauge createGauge(String name, String description, ToLongFunction<PartitionState> function) {
         AtomicLong value = new AtomicLong();
         Gauge.builder("stratagraph.storage." + name, value, AtomicLong::get)
+                .description(description)
                 .register(context.runtime().getMeterRegistry());
         return new StateGauge(value, function);
     }

@@ -54,6 +54,10 @@ class MonitoringTest {
                     .isNotEmpty()
                     .isSubsetOf(findMetricNames(metrics));
         }
+        assertThat(findCommentedMetrics(metrics, "TYPE"))
+                .as("Every metric needs a description")
+                .isNotEmpty()
+                .isSubsetOf(findCommentedMetrics(metrics, "HELP"));
         assertThat(metrics.append(logs).toString()).doesNotContain(value, secret);
     }
 
@@ -75,6 +79,15 @@ class MonitoringTest {
         String output = new String(process.getInputStream().readAllBytes(), StandardCharsets.UTF_8);
 
         assertThat(process.waitFor()).as(output).isZero();
+    }
+
+    /** Returns the metrics that have a comment line of {@code keyword} with a value. */
+    private static Set<String> findCommentedMetrics(CharSequence page, String keyword) {
+        return Pattern.compile("# " + keyword + " (\\S+) +\\S")
+                .matcher(page)
+                .results()
+                .map(match -> match.group(1))
+                .collect(Collectors.toSet());
     }
 
     private static Set<String> findMetricNames(CharSequence text) {

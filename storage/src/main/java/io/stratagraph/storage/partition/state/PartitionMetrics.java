@@ -20,20 +20,34 @@ public final class PartitionMetrics {
     private final Map<AbortReason, Counter> rejections = new EnumMap<>(AbortReason.class);
 
     public PartitionMetrics(MeterRegistry registry) {
-        reads = registry.counter("stratagraph.storage.reads");
-        readKeys = registry.counter("stratagraph.storage.read.keys");
-        blockedReads = registry.counter("stratagraph.storage.reads.blocked");
-        refusedReads = registry.counter("stratagraph.storage.reads.refused");
-        prepares = registry.counter("stratagraph.storage.prepares");
-        recoveries = registry.counter("stratagraph.storage.recoveries");
-        logEntries = registry.counter("stratagraph.storage.log.entries");
+        reads = Counter.builder("stratagraph.storage.reads")
+                .description("Read requests")
+                .register(registry);
+        readKeys = Counter.builder("stratagraph.storage.read.keys")
+                .description("Keys in read requests")
+                .register(registry);
+        blockedReads = Counter.builder("stratagraph.storage.reads.blocked")
+                .description("Reads that waited for a pending write")
+                .register(registry);
+        refusedReads = Counter.builder("stratagraph.storage.reads.refused")
+                .description("Read requests that were refused")
+                .register(registry);
+        prepares = Counter.builder("stratagraph.storage.prepares")
+                .description("Prepare requests")
+                .register(registry);
+        recoveries = Counter.builder("stratagraph.storage.recoveries")
+                .description("Transactions that storage set out to finish for a front server")
+                .register(registry);
+        logEntries = Counter.builder("stratagraph.storage.log.entries")
+                .description("Raft log entries proposed")
+                .register(registry);
         for (AbortReason reason : AbortReason.values()) {
             rejections.put(
                     reason,
-                    registry.counter(
-                            "stratagraph.storage.rejections",
-                            "reason",
-                            reason.name().toLowerCase(Locale.ROOT)));
+                    Counter.builder("stratagraph.storage.rejections")
+                            .tag("reason", reason.name().toLowerCase(Locale.ROOT))
+                            .description("Rejected prepare requests, by reason")
+                            .register(registry));
         }
     }
 
