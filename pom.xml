@@ -35,14 +35,6 @@
     <maven.compiler.release>25</maven.compiler.release>
     <project.build.sourceEncoding>UTF-8</project.build.sourceEncoding>
     <tinkerpop.version>3.8.1</tinkerpop.version>
-    <!-- A module may depend on the model and on the modules whose boundary property it sets. -->
-    <boundary.runtime>none:none</boundary.runtime>
-    <boundary.protocol>none:none</boundary.protocol>
-    <boundary.raft>none:none</boundary.raft>
-    <boundary.storage>none:none</boundary.storage>
-    <boundary.index>none:none</boundary.index>
-    <boundary.front>none:none</boundary.front>
-    <boundary.any>none:none</boundary.any>
     <!-- Records carry byte arrays as opaque payloads, wire formats use ordinals, and futures are completed by handlers. -->
     <errorprone.options>-Xplugin:ErrorProne -Xep:ArrayRecordComponent:OFF -Xep:EnumOrdinal:OFF -Xep:FutureReturnValueIgnored:OFF</errorprone.options>
   </properties>
@@ -241,28 +233,12 @@
         <version>3.7.0</version>
         <executions>
           <execution>
-            <id>module-boundaries</id>
+            <id>dependency-versions</id>
             <goals>
               <goal>enforce</goal>
             </goals>
             <configuration>
               <rules>
-                <bannedDependencies>
-                  <excludes>
-                    <exclude>io.stratagraph:*</exclude>
-                  </excludes>
-                  <includes>
-                    <include>io.stratagraph:stratagraph-model</include>
-                    <include>io.stratagraph:stratagraph-simulation:*:jar:test</include>
-                    <include>${boundary.runtime}</include>
-                    <include>${boundary.protocol}</include>
-                    <include>${boundary.raft}</include>
-                    <include>${boundary.storage}</include>
-                    <include>${boundary.index}</include>
-                    <include>${boundary.front}</include>
-                    <include>${boundary.any}</include>
-                  </includes>
-                </bannedDependencies>
                 <!-- Maven picks the nearest version of a library, which may be older than one that other code needs. -->
                 <requireUpperBoundDeps/>
               </rules>

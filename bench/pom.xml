@@ -9,10 +9,6 @@
   <artifactId>stratagraph-bench</artifactId>
   <description>The fraud-check workload and the demo.</description>
 
-  <properties>
-    <boundary.any>io.stratagraph:*</boundary.any>
-  </properties>
-
   <dependencies>
     <dependency>
       <groupId>io.stratagraph</groupId>

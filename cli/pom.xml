@@ -9,10 +9,6 @@
   <artifactId>stratagraph-cli</artifactId>
   <description>Commands and the local cluster launcher.</description>
 
-  <properties>
-    <boundary.any>io.stratagraph:*</boundary.any>
-  </properties>
-
   <dependencies>
     <dependency>
       <groupId>io.stratagraph</groupId>

@@ -9,11 +9,6 @@
   <artifactId>stratagraph-client</artifactId>
   <description>The operator protocol's client: schema, load and backup.</description>
 
-  <properties>
-    <boundary.runtime>io.stratagraph:stratagraph-runtime</boundary.runtime>
-    <boundary.protocol>io.stratagraph:stratagraph-protocol</boundary.protocol>
-  </properties>
-
   <dependencies>
     <dependency>
       <groupId>io.stratagraph</groupId>

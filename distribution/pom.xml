@@ -11,7 +11,6 @@
   <description>The installable directory; -Dassembly.format=tar.gz packs it into the release archive.</description>
 
   <properties>
-    <boundary.any>io.stratagraph:*</boundary.any>
     <assembly.format>dir</assembly.format>
   </properties>
 

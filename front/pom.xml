@@ -9,11 +9,6 @@
   <artifactId>stratagraph-front</artifactId>
   <description>The front tier.</description>
 
-  <properties>
-    <boundary.runtime>io.stratagraph:stratagraph-runtime</boundary.runtime>
-    <boundary.protocol>io.stratagraph:stratagraph-protocol</boundary.protocol>
-  </properties>
-
   <dependencies>
     <dependency>
       <groupId>it.unimi.dsi</groupId>

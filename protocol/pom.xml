@@ -9,10 +9,6 @@
   <artifactId>stratagraph-protocol</artifactId>
   <description>Messages between tiers, routing and transaction recovery.</description>
 
-  <properties>
-    <boundary.runtime>io.stratagraph:stratagraph-runtime</boundary.runtime>
-  </properties>
-
   <dependencies>
     <dependency>
       <groupId>io.stratagraph</groupId>

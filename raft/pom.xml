@@ -9,10 +9,6 @@
   <artifactId>stratagraph-raft</artifactId>
   <description>Consensus core and the shared write-ahead log.</description>
 
-  <properties>
-    <boundary.runtime>io.stratagraph:stratagraph-runtime</boundary.runtime>
-  </properties>
-
   <dependencies>
     <dependency>
       <groupId>io.stratagraph</groupId>

@@ -9,15 +9,6 @@
   <artifactId>stratagraph-server</artifactId>
   <description>The entry point of a node, and its JVM options.</description>
 
-  <properties>
-    <boundary.runtime>io.stratagraph:stratagraph-runtime</boundary.runtime>
-    <boundary.protocol>io.stratagraph:stratagraph-protocol</boundary.protocol>
-    <boundary.raft>io.stratagraph:stratagraph-raft</boundary.raft>
-    <boundary.storage>io.stratagraph:stratagraph-storage</boundary.storage>
-    <boundary.index>io.stratagraph:stratagraph-index</boundary.index>
-    <boundary.front>io.stratagraph:stratagraph-front</boundary.front>
-  </properties>
-
   <dependencies>
     <dependency>
       <groupId>io.stratagraph</groupId>

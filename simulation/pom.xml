@@ -9,10 +9,6 @@
   <artifactId>stratagraph-simulation</artifactId>
   <description>Deterministic implementations of the runtime interfaces, for tests.</description>
 
-  <properties>
-    <boundary.runtime>io.stratagraph:stratagraph-runtime</boundary.runtime>
-  </properties>
-
   <dependencies>
     <dependency>
       <groupId>io.stratagraph</groupId>

@@ -9,12 +9,6 @@
   <artifactId>stratagraph-storage</artifactId>
   <description>The storage tier.</description>
 
-  <properties>
-    <boundary.runtime>io.stratagraph:stratagraph-runtime</boundary.runtime>
-    <boundary.protocol>io.stratagraph:stratagraph-protocol</boundary.protocol>
-    <boundary.raft>io.stratagraph:stratagraph-raft</boundary.raft>
-  </properties>
-
   <dependencies>
     <dependency>
       <groupId>io.stratagraph</groupId>

@@ -9,10 +9,6 @@
   <artifactId>stratagraph-verification</artifactId>
   <description>Simulator, fault runner, history checker and tests on a running cluster.</description>
 
-  <properties>
-    <boundary.any>io.stratagraph:*</boundary.any>
-  </properties>
-
   <dependencyManagement>
     <!-- Cucumber declares these as version ranges, which Maven would resolve anew in every build. -->
     <dependencies>
@@ -63,6 +59,12 @@
         </exclusion>
       </exclusions>
     </dependency>
+    <dependency>
+      <groupId>com.tngtech.archunit</groupId>
+      <artifactId>archunit</artifactId>
+      <version>1.5.1</version>
+      <scope>test</scope>
+    </dependency>
   </dependencies>
 
   <build>
@@ -97,4 +99,31 @@
       </plugin>
     </plugins>
   </build>
+
+  <profiles>
+    <profile>
+      <id>lint</id>
+      <build>
+        <plugins>
+          <plugin>
+            <artifactId>maven-surefire-plugin</artifactId>
+            <executions>
+              <execution>
+                <!-- A static check like Error Prone, so it belongs to compilation. -->
+                <id>architecture</id>
+                <phase>test-compile</phase>
+                <goals>
+                  <goal>test</goal>
+                </goals>
+                <configuration>
+                  <test>ArchitectureTest</test>
+                  <forkCount>1</forkCount>
+                </configuration>
+              </execution>
+            </executions>
+          </plugin>
+        </plugins>
+      </build>
+    </profile>
+  </profiles>
 </project>

@@ -1,7 +1,7 @@
 package io.stratagraph.index;
 
 import io.stratagraph.model.codec.Codec;
-import io.stratagraph.model.codec.Codecs;
+import io.stratagraph.model.codec.typed.Codecs;
 import io.stratagraph.protocol.cluster.Recovery;
 import java.util.List;
 import java.util.Map;

@@ -4,12 +4,11 @@ import io.stratagraph.model.codec.ByteReader;
 import io.stratagraph.model.codec.ByteWriter;
 import io.stratagraph.model.codec.Codec;
 import io.stratagraph.model.codec.MalformedDataException;
-import io.stratagraph.model.codec.UnicodeText;
-import io.stratagraph.model.value.GremlinValues;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import org.apache.tinkerpop.gremlin.process.traversal.Compare;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -57,9 +56,14 @@ public final class ElementId implements Comparable<ElementId> {
             case Long number -> of(number);
             case Integer number -> of(number);
             case String text -> of(text);
-            case Number number -> GremlinValues.areEqual(number, number.longValue()) ? of(number.longValue()) : null;
+            case Number number -> equalsLongValue(number) ? of(number.longValue()) : null;
             case null, default -> null;
         };
+    }
+
+    /** TinkerPop alone tells -0.0 from 0. */
+    private static boolean equalsLongValue(Number number) {
+        return Compare.eq.test(number, number.longValue()) || number.equals(-0.0) || number.equals(-0.0f);
     }
 
     private static ElementId fromUtf8(byte[] utf8) {

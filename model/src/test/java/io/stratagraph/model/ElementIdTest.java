@@ -41,6 +41,10 @@ class ElementIdTest {
     void treatsEqualNumbersAsOneIdAndTheirTextAsAnother() {
         assertThat(ElementId.tryConvert(1)).isEqualTo(ElementId.of(1L)).isNotEqualTo(ElementId.of("1"));
         assertThat(ElementId.tryConvert(1.0)).isEqualTo(ElementId.of(1L));
+        assertThat(ElementId.tryConvert(-0.0))
+                .isEqualTo(ElementId.tryConvert(-0.0f))
+                .isEqualTo(ElementId.of(0L));
+        assertThat(ElementId.tryConvert(Double.NaN)).isNull();
         assertThat(ElementId.tryConvert(1.5)).isNull();
         assertThat(ElementId.tryConvert(BigInteger.ONE.shiftLeft(64))).isNull();
     }

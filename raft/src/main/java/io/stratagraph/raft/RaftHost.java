@@ -1,10 +1,6 @@
 package io.stratagraph.raft;
 
-import io.stratagraph.raft.host.DefaultRaftHost;
-import io.stratagraph.runtime.NodeAddress;
-import io.stratagraph.runtime.NodeRuntime;
 import java.util.List;
-import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -12,22 +8,6 @@ import org.jspecify.annotations.Nullable;
  * Every method of this package, callbacks included, runs on the node's event loop.
  */
 public interface RaftHost extends AutoCloseable {
-    /**
-     * Recovers the write-ahead log from the runtime's disk (files {@code wal-*}) and registers the RPC handlers.
-     *
-     * @param address where other nodes reach this one
-     * @param addressResolver maps a node name to its address, or to null if it is unknown; an address that a peer
-     *     reports in its own messages takes precedence
-     */
-    static RaftHost open(
-            NodeRuntime runtime,
-            String nodeName,
-            NodeAddress address,
-            Function<String, @Nullable NodeAddress> addressResolver,
-            RaftOptions options) {
-        return new DefaultRaftHost(runtime, nodeName, address, addressResolver, options);
-    }
-
     /**
      * Starts this node's replica of {@code groupId}. No callback of {@code stateMachine} except its getters runs before
      * this method returns.

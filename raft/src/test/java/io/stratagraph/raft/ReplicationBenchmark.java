@@ -1,5 +1,6 @@
 package io.stratagraph.raft;
 
+import io.stratagraph.raft.host.DefaultRaftHost;
 import io.stratagraph.runtime.NodeAddress;
 import io.stratagraph.runtime.process.NettyRuntime;
 import io.stratagraph.runtime.process.ProcessRuntime;
@@ -41,7 +42,7 @@ public final class ReplicationBenchmark {
                 NettyRuntime runtime = process.createRuntime(name, Path.of(arguments[0], name));
                 runtime.listen(resolveAddress(name));
                 runtime.callAndWait(() -> {
-                    RaftHost host = RaftHost.open(
+                    RaftHost host = new DefaultRaftHost(
                             runtime,
                             name,
                             resolveAddress(name),

@@ -1,6 +1,7 @@
 package io.stratagraph.raft;
 
 import io.stratagraph.raft.HashChainStateMachine.History;
+import io.stratagraph.raft.host.DefaultRaftHost;
 import io.stratagraph.runtime.KeyValueStore;
 import io.stratagraph.runtime.NodeAddress;
 import io.stratagraph.runtime.NodeRuntime;
@@ -38,7 +39,7 @@ final class SimulatedRaftCluster {
         void start() {
             runtime = node.start();
             store = runtime.openStore("state");
-            host = RaftHost.open(
+            host = new DefaultRaftHost(
                     runtime, getName(), node.getAddress(), SimulatedRaftCluster.this::resolveAddress, options);
             IntStream.range(0, histories.size()).forEach(this::openGroup);
         }

@@ -3,7 +3,7 @@ package io.stratagraph.runtime;
 import io.stratagraph.model.codec.ByteReader;
 import io.stratagraph.model.codec.ByteWriter;
 import io.stratagraph.model.codec.Codec;
-import io.stratagraph.model.codec.Codecs;
+import io.stratagraph.model.codec.typed.Codecs;
 import io.stratagraph.runtime.work.WorkClass;
 import java.util.function.ToIntFunction;
 

@@ -8,6 +8,7 @@ import io.stratagraph.protocol.transaction.TransactionKey;
 import io.stratagraph.protocol.transaction.TransactionStatus;
 import io.stratagraph.raft.RaftHost;
 import io.stratagraph.raft.RaftOptions;
+import io.stratagraph.raft.host.DefaultRaftHost;
 import io.stratagraph.runtime.KeyValueStore;
 import io.stratagraph.runtime.NodeRuntime;
 import io.stratagraph.storage.metadata.MetadataService;
@@ -62,7 +63,7 @@ public final class StorageNode implements AutoCloseable {
         IdentityFile identity = new IdentityFile(runtime, config.node());
         KeyValueStore store = runtime.openStore("state", PartitionKeys.getBloomPrefixLength());
         this.view = new ClusterView(runtime, config);
-        this.raftHost = RaftHost.open(runtime, config.name(), config.address(), view::findAddress, raftOptions);
+        this.raftHost = new DefaultRaftHost(runtime, config.name(), config.address(), view::findAddress, raftOptions);
         UnnamedDirectoryCheck.bindDirectory(runtime, view, identity, raftHost.getStoredGroupIds());
         this.partitions = new PartitionHost(runtime, view, raftHost, store, partitionOptions);
         this.metadata =

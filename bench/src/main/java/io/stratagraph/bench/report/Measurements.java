@@ -5,7 +5,7 @@ import io.stratagraph.bench.traffic.Operation;
 import io.stratagraph.model.codec.ByteReader;
 import io.stratagraph.model.codec.ByteWriter;
 import io.stratagraph.model.codec.Codec;
-import io.stratagraph.model.codec.Codecs;
+import io.stratagraph.model.codec.typed.Codecs;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;

@@ -3,7 +3,7 @@ package io.stratagraph.bench.run;
 import io.stratagraph.bench.client.RequestFailure;
 import io.stratagraph.bench.client.StockSender;
 import io.stratagraph.bench.data.DatasetSpec;
-import io.stratagraph.model.codec.Codecs;
+import io.stratagraph.model.codec.typed.Codecs;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;

@@ -8,7 +8,7 @@ import io.stratagraph.bench.traffic.Schedule;
 import io.stratagraph.bench.traffic.WriteLog;
 import io.stratagraph.model.CommandException;
 import io.stratagraph.model.codec.Codec;
-import io.stratagraph.model.codec.Codecs;
+import io.stratagraph.model.codec.typed.Codecs;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;

@@ -2,7 +2,7 @@ package io.stratagraph.front.transaction;
 
 import io.stratagraph.model.ElementId;
 import io.stratagraph.model.codec.Codec;
-import io.stratagraph.model.codec.Codecs;
+import io.stratagraph.model.codec.typed.Codecs;
 import io.stratagraph.model.graph.ClaimKey;
 import io.stratagraph.model.graph.ClaimOwners;
 import io.stratagraph.model.graph.Mutation;

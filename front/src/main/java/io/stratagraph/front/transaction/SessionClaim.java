@@ -3,7 +3,7 @@ package io.stratagraph.front.transaction;
 import io.stratagraph.model.StratagraphException;
 import io.stratagraph.model.Timestamps;
 import io.stratagraph.model.codec.Codec;
-import io.stratagraph.model.codec.Codecs;
+import io.stratagraph.model.codec.typed.Codecs;
 import io.stratagraph.model.graph.ClaimKey;
 import io.stratagraph.model.graph.Mutation;
 import java.time.Duration;

@@ -1,7 +1,7 @@
 package io.stratagraph.front.transaction;
 
 import io.stratagraph.model.codec.Codec;
-import io.stratagraph.model.codec.Codecs;
+import io.stratagraph.model.codec.typed.Codecs;
 import java.util.Collections;
 import java.util.List;
 

@@ -1,8 +1,8 @@
 package io.stratagraph.front.transaction;
 
 import io.stratagraph.model.StratagraphException;
-import io.stratagraph.model.codec.UnicodeText;
-import io.stratagraph.model.codec.ValueCodec;
+import io.stratagraph.model.UnicodeText;
+import io.stratagraph.model.codec.typed.ValueCodec;
 import java.time.Duration;
 
 /** The limits of one transaction. A request past one of them fails whole as {@code INVALID_REQUEST}. */

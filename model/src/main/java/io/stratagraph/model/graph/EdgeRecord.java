@@ -1,8 +1,8 @@
 package io.stratagraph.model.graph;
 
 import io.stratagraph.model.codec.Codec;
-import io.stratagraph.model.codec.Codecs;
-import io.stratagraph.model.codec.ValueCodec;
+import io.stratagraph.model.codec.typed.Codecs;
+import io.stratagraph.model.codec.typed.ValueCodec;
 import java.util.Map;
 
 /** An edge with its properties, or with those that a read asked for. */

@@ -3,7 +3,7 @@ package io.stratagraph.model.graph;
 import io.stratagraph.model.codec.ByteReader;
 import io.stratagraph.model.codec.ByteWriter;
 import io.stratagraph.model.codec.Codec;
-import io.stratagraph.model.codec.ValueCodec;
+import io.stratagraph.model.codec.typed.ValueCodec;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;

@@ -2,7 +2,7 @@ package io.stratagraph.model.graph;
 
 import io.stratagraph.model.ElementId;
 import io.stratagraph.model.codec.Codec;
-import io.stratagraph.model.codec.Codecs;
+import io.stratagraph.model.codec.typed.Codecs;
 import java.util.List;
 import java.util.Map;
 

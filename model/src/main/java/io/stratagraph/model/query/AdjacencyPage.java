@@ -4,7 +4,7 @@ import io.stratagraph.model.ElementId;
 import io.stratagraph.model.codec.ByteReader;
 import io.stratagraph.model.codec.ByteWriter;
 import io.stratagraph.model.codec.Codec;
-import io.stratagraph.model.codec.Codecs;
+import io.stratagraph.model.codec.typed.Codecs;
 import io.stratagraph.model.graph.EdgeRecord;
 import java.util.List;
 import org.jspecify.annotations.Nullable;

@@ -1,7 +1,7 @@
 package io.stratagraph.protocol.audit;
 
 import io.stratagraph.model.ElementId;
-import io.stratagraph.model.codec.ValueCodec;
+import io.stratagraph.model.codec.typed.ValueCodec;
 import io.stratagraph.model.graph.ClaimKey;
 import io.stratagraph.model.graph.Direction;
 import io.stratagraph.model.graph.EdgeKey;

@@ -1,7 +1,7 @@
 package io.stratagraph.protocol.backup;
 
 import io.stratagraph.model.codec.Codec;
-import io.stratagraph.model.codec.Codecs;
+import io.stratagraph.model.codec.typed.Codecs;
 import io.stratagraph.protocol.load.LoadRow;
 import java.util.List;
 

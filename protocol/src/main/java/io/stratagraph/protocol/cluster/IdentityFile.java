@@ -2,7 +2,7 @@ package io.stratagraph.protocol.cluster;
 
 import io.stratagraph.model.ClusterId;
 import io.stratagraph.model.codec.Codec;
-import io.stratagraph.model.codec.Codecs;
+import io.stratagraph.model.codec.typed.Codecs;
 import io.stratagraph.runtime.DiskFile;
 import io.stratagraph.runtime.NodeRuntime;
 import java.nio.ByteBuffer;

@@ -1,7 +1,7 @@
 package io.stratagraph.protocol.load;
 
 import io.stratagraph.model.codec.Codec;
-import io.stratagraph.model.codec.Codecs;
+import io.stratagraph.model.codec.typed.Codecs;
 import java.util.List;
 
 /** The response to a {@link LoadBatch} that was applied. */

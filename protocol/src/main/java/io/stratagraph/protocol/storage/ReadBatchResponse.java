@@ -3,7 +3,7 @@ package io.stratagraph.protocol.storage;
 import io.stratagraph.model.codec.ByteReader;
 import io.stratagraph.model.codec.ByteWriter;
 import io.stratagraph.model.codec.Codec;
-import io.stratagraph.model.codec.Codecs;
+import io.stratagraph.model.codec.typed.Codecs;
 import java.util.ArrayList;
 import java.util.List;
 

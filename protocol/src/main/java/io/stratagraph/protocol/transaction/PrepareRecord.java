@@ -3,7 +3,7 @@ package io.stratagraph.protocol.transaction;
 import io.stratagraph.model.codec.ByteReader;
 import io.stratagraph.model.codec.ByteWriter;
 import io.stratagraph.model.codec.Codec;
-import io.stratagraph.model.codec.Codecs;
+import io.stratagraph.model.codec.typed.Codecs;
 import io.stratagraph.model.graph.Mutation;
 import io.stratagraph.model.graph.ReadCondition;
 import java.util.List;

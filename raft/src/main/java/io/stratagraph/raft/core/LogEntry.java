@@ -1,7 +1,7 @@
 package io.stratagraph.raft.core;
 
 import io.stratagraph.model.codec.Codec;
-import io.stratagraph.model.codec.Codecs;
+import io.stratagraph.model.codec.typed.Codecs;
 import io.stratagraph.raft.GroupConfiguration;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;

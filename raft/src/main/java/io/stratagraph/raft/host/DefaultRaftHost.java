@@ -62,6 +62,13 @@ public final class DefaultRaftHost implements RaftHost {
     private boolean isStopped;
     private boolean isClosed;
 
+    /**
+     * Recovers the write-ahead log from the runtime's disk (files {@code wal-*}) and registers the RPC handlers.
+     *
+     * @param address where other nodes reach this one
+     * @param addressResolver maps a node name to its address, or to null if it is unknown; an address that a peer
+     *     reports in its own messages takes precedence
+     */
     public DefaultRaftHost(
             NodeRuntime runtime,
             String nodeName,

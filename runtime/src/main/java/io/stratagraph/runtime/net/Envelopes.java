@@ -4,7 +4,7 @@ import io.stratagraph.model.StratagraphException;
 import io.stratagraph.model.codec.ByteReader;
 import io.stratagraph.model.codec.ByteWriter;
 import io.stratagraph.model.codec.Codec;
-import io.stratagraph.model.codec.Codecs;
+import io.stratagraph.model.codec.typed.Codecs;
 import io.stratagraph.runtime.CallHeader;
 import io.stratagraph.runtime.work.WorkClass;
 import java.util.concurrent.TimeUnit;

@@ -3,7 +3,7 @@ package io.stratagraph.storage.graph;
 import io.stratagraph.model.ElementId;
 import io.stratagraph.model.codec.ByteReader;
 import io.stratagraph.model.codec.ByteWriter;
-import io.stratagraph.model.codec.ValueCodec;
+import io.stratagraph.model.codec.typed.ValueCodec;
 import io.stratagraph.model.graph.Direction;
 import io.stratagraph.model.graph.EdgeKey;
 import io.stratagraph.model.graph.EdgeRecord;

@@ -2,7 +2,7 @@ package io.stratagraph.storage.graph;
 
 import io.stratagraph.model.codec.ByteReader;
 import io.stratagraph.model.codec.ByteWriter;
-import io.stratagraph.model.codec.Codecs;
+import io.stratagraph.model.codec.typed.Codecs;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;

@@ -2,7 +2,7 @@ package io.stratagraph.storage.metadata;
 
 import io.stratagraph.model.codec.ByteReader;
 import io.stratagraph.model.codec.Codec;
-import io.stratagraph.model.codec.Codecs;
+import io.stratagraph.model.codec.typed.Codecs;
 import io.stratagraph.protocol.cluster.ClusterMap;
 import io.stratagraph.raft.UnanimousElection;
 import java.util.List;

@@ -3,7 +3,7 @@ package io.stratagraph.storage.partition;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.stratagraph.model.Slots;
-import io.stratagraph.model.codec.Codecs;
+import io.stratagraph.model.codec.typed.Codecs;
 import io.stratagraph.model.graph.ClaimKey;
 import io.stratagraph.model.graph.Mutation;
 import io.stratagraph.protocol.storage.ReadOperation;

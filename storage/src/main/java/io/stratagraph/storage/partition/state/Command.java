@@ -4,7 +4,7 @@ import io.stratagraph.model.FeatureVersion;
 import io.stratagraph.model.codec.ByteReader;
 import io.stratagraph.model.codec.ByteWriter;
 import io.stratagraph.model.codec.Codec;
-import io.stratagraph.model.codec.Codecs;
+import io.stratagraph.model.codec.typed.Codecs;
 import io.stratagraph.model.schema.Schema;
 import io.stratagraph.protocol.cluster.RecoveryMethods;
 import io.stratagraph.protocol.transaction.AbortReason;

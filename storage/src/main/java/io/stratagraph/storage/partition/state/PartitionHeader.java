@@ -2,7 +2,7 @@ package io.stratagraph.storage.partition.state;
 
 import io.stratagraph.model.FeatureVersion;
 import io.stratagraph.model.codec.Codec;
-import io.stratagraph.model.codec.Codecs;
+import io.stratagraph.model.codec.typed.Codecs;
 import io.stratagraph.model.schema.Schema;
 import io.stratagraph.runtime.KeyValueReader;
 import io.stratagraph.runtime.WriteBatch;

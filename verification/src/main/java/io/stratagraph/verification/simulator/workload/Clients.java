@@ -5,7 +5,7 @@ import io.stratagraph.front.transaction.IdempotencyKey;
 import io.stratagraph.front.transaction.TransactionManager;
 import io.stratagraph.model.StratagraphException;
 import io.stratagraph.model.codec.Codec;
-import io.stratagraph.model.codec.Codecs;
+import io.stratagraph.model.codec.typed.Codecs;
 import io.stratagraph.runtime.Futures;
 import io.stratagraph.verification.simulator.cluster.FrontProcess;
 import io.stratagraph.verification.simulator.cluster.SimulatedCluster;

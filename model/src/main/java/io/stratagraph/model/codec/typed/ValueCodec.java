@@ -1,6 +1,11 @@
-package io.stratagraph.model.codec;
+package io.stratagraph.model.codec.typed;
 
 import io.stratagraph.model.StratagraphException;
+import io.stratagraph.model.UnicodeText;
+import io.stratagraph.model.codec.ByteReader;
+import io.stratagraph.model.codec.ByteWriter;
+import io.stratagraph.model.codec.Codec;
+import io.stratagraph.model.codec.MalformedDataException;
 import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.nio.ByteBuffer;

@@ -1,10 +1,13 @@
-package io.stratagraph.model.codec;
+package io.stratagraph.model.codec.typed;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
 import io.stratagraph.model.ElementId;
+import io.stratagraph.model.codec.ByteReader;
+import io.stratagraph.model.codec.Codec;
+import io.stratagraph.model.codec.MalformedDataException;
 import io.stratagraph.model.graph.Direction;
 import io.stratagraph.model.graph.EdgeKey;
 import io.stratagraph.model.graph.Mutation;

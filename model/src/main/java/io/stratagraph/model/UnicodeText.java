@@ -1,6 +1,4 @@
-package io.stratagraph.model.codec;
-
-import io.stratagraph.model.StratagraphException;
+package io.stratagraph.model;
 
 /** Guards the conversion of a client's string to UTF-8. */
 public final class UnicodeText {
