@@ -48,6 +48,10 @@ final class AdjacencyHead {
         return NameDictionary.isAcceptedAt(reader.getBuffer(), keyOffset, labels);
     }
 
+    int getLabelSlot(long header) {
+        return KeyLayout.getLabelSlot(header, reader.getBuffer(), keyOffset);
+    }
+
     int getEntryCount() {
         return countAndComplete >>> 1;
     }

@@ -39,13 +39,18 @@ final class AdjacencyReader {
     byte @Nullable [] findLimitKey(AdjacencyQuery query, ElementId id, long timestamp) {
         byte[] groupKey = layout.getGroupKey(KeySpace.of(query.direction()), id);
         Slice head = store.getNewestGroup(Slice.of(groupKey));
-        byte[] limitKey = AdjacencyHead.findLimitKey(groupKey, head, names.encodeAll(query.labels()), query.limit());
-        return hasChangeThrough(groupKey, limitKey, timestamp) ? null : limitKey;
+        byte[][] labels = names.encodeAll(query.labels());
+        byte[] limitKey = AdjacencyHead.findLimitKey(groupKey, head, labels, query.limit());
+        return store.getHistoryFilter().isHeadUnchanged(layout.getHeader(groupKey), head, labels, timestamp)
+                        || !hasChangeThrough(groupKey, labels, limitKey, timestamp)
+                ? limitKey
+                : null;
     }
 
     /** Returns whether an edge up to {@code lastKey}, or any edge if that is null, may have changed after {@code timestamp}. */
-    private boolean hasChangeThrough(byte[] groupKey, byte @Nullable [] lastKey, long timestamp) {
-        return store.hasChangeAfter(groupKey, timestamp, change -> lastKey == null || change.compareKey(lastKey) <= 0);
+    private boolean hasChangeThrough(byte[] groupKey, byte[][] labels, byte @Nullable [] lastKey, long timestamp) {
+        return store.hasChangeAfter(
+                groupKey, labels, timestamp, change -> lastKey == null || change.compareKey(lastKey) <= 0);
     }
 
     private AdjacencyCursor decodeCursor(byte[] groupKey, byte @Nullable [] cursor) {
@@ -82,6 +87,8 @@ final class AdjacencyReader {
                 Slice head = groups.getNewestGroup(key);
                 if (!isPlain
                         || (groups.mayHaveChangeAfter(key, timestamp)
+                                && !store.getHistoryFilter()
+                                        .isHeadUnchanged(groups.getHeader(key), head, labels, timestamp)
                                 && hasChangedAnswer(groups.createGroupKey(key), head, timestamp))
                         || !tryWriteFromHead(head, output)) {
                     budget = Math.min(
@@ -92,7 +99,7 @@ final class AdjacencyReader {
 
         private boolean hasChangedAnswer(byte[] groupKey, Slice head, long timestamp) {
             return hasChangeThrough(
-                    groupKey, AdjacencyHead.findLimitKey(groupKey, head, labels, query.limit()), timestamp);
+                    groupKey, labels, AdjacencyHead.findLimitKey(groupKey, head, labels, query.limit()), timestamp);
         }
 
         /** Returns what remains of {@code budget}. */

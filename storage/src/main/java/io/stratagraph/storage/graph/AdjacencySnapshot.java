@@ -19,7 +19,7 @@ final class AdjacencySnapshot {
     AdjacencySnapshot(VersionedStore store, byte[] groupKey, Slice head, byte[][] labels, long timestamp) {
         this.store = store;
         this.timestamp = timestamp;
-        undone = store.undoGroup(groupKey, timestamp);
+        undone = store.undoGroup(groupKey, labels, timestamp);
         for (AdjacencyHead lists = new AdjacencyHead(head); lists.nextList(); ) {
             addList(groupKey, lists.getListKey(), labels, lists.getEntries(), lists.isComplete());
         }

@@ -15,11 +15,14 @@ record Change(byte[] chunk, int offset) {
     private static final VarHandle LONG = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
     private static final VarHandle INT = MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.LITTLE_ENDIAN);
 
-    private static final int PREVIOUS_ADDRESS_OFFSET = 0;
-    private static final int PREVIOUS_MAX_TIMESTAMP_OFFSET = 8;
-    private static final int TIMESTAMP_OFFSET = 16;
-    private static final int LENGTHS_OFFSET = 24;
-    private static final int HEADER_LENGTH = 40;
+    /** The offset of a link: the address of the chain's previous record, and the highest timestamp from there back. */
+    static final int BUCKET_LINK = 0;
+
+    static final int LABEL_LINK = 16;
+
+    private static final int TIMESTAMP_OFFSET = 32;
+    private static final int LENGTHS_OFFSET = 40;
+    private static final int HEADER_LENGTH = 56;
 
     private static final int KEY = 0;
     private static final int BEFORE = 1;
@@ -31,27 +34,28 @@ record Change(byte[] chunk, int offset) {
         return HEADER_LENGTH + key.length + getStoredLength(before) + getStoredLength(after) + getStoredLength(delta);
     }
 
-    void writeHeader(long previousAddress, long previousMaxTimestamp, long timestamp) {
-        LONG.set(chunk, offset + PREVIOUS_ADDRESS_OFFSET, previousAddress);
-        LONG.set(chunk, offset + PREVIOUS_MAX_TIMESTAMP_OFFSET, previousMaxTimestamp);
-        LONG.set(chunk, offset + TIMESTAMP_OFFSET, timestamp);
+    void writeLink(int link, long previousAddress, long previousMaxTimestamp) {
+        LONG.set(chunk, offset + link, previousAddress);
+        LONG.set(chunk, offset + link + Long.BYTES, previousMaxTimestamp);
     }
 
-    void writeFields(byte[] key, byte @Nullable [] before, byte @Nullable [] after, byte @Nullable [] delta) {
+    void writeFields(
+            long timestamp, byte[] key, byte @Nullable [] before, byte @Nullable [] after, byte @Nullable [] delta) {
+        LONG.set(chunk, offset + TIMESTAMP_OFFSET, timestamp);
         int position = writeField(KEY, offset + HEADER_LENGTH, key);
         position = writeField(BEFORE, position, before);
         position = writeField(AFTER, position, after);
         writeField(DELTA, position, delta);
     }
 
-    /** Returns the address of the previous record of the same bucket, or 0. */
-    long getPreviousAddress() {
-        return (long) LONG.get(chunk, offset + PREVIOUS_ADDRESS_OFFSET);
+    /** Returns the address of the previous record in the chain of {@code link}, or 0. */
+    long getPreviousAddress(int link) {
+        return (long) LONG.get(chunk, offset + link);
     }
 
-    /** Returns the highest timestamp of all earlier records of the same bucket. */
-    long getPreviousMaxTimestamp() {
-        return (long) LONG.get(chunk, offset + PREVIOUS_MAX_TIMESTAMP_OFFSET);
+    /** Returns the highest timestamp of all earlier records in the chain of {@code link}. */
+    long getPreviousMaxTimestamp(int link) {
+        return (long) LONG.get(chunk, offset + link + Long.BYTES);
     }
 
     long getTimestamp() {
@@ -90,8 +94,8 @@ record Change(byte[] chunk, int offset) {
         }
     }
 
-    boolean isInRange(byte[] fromKey, byte[] toKey) {
-        return compareKey(fromKey) >= 0 && compareKey(toKey) < 0;
+    boolean isInRange(KeyRange range) {
+        return compareKey(range.fromKey()) >= 0 && compareKey(range.toKey()) < 0;
     }
 
     byte[] copyKey() {

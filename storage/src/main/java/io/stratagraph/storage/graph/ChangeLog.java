@@ -1,23 +1,22 @@
 package io.stratagraph.storage.graph;
 
-import io.stratagraph.model.StratagraphException;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The recent key changes of one partition, in apply order, in memory. Its values before each change are the history
  * for snapshot reads and validation; its values after each change are the write-back buffer.
  *
- * <p>Records are packed into chunks and chained per {@linkplain KeyLayout#getBucket bucket}, newest first. Every link
- * carries the highest timestamp behind it, so a reader at timestamp {@code r} stops at the first link that is at most
- * {@code r}, although commits apply out of timestamp order. Collection only drops the oldest chunk: a reader fails if,
- * and only if, it must follow a link into a dropped chunk.
+ * <p>Records are packed into chunks, and collection only drops the oldest chunk. A record of an edge is also in the chain of
+ * its {@linkplain KeyLayout#getLabelSlot label slot}, so that a read of one label passes no change of another.
  */
-final class ChangeLog {
-    private static final int CHUNK_BITS = 16;
+final class ChangeLog extends ChangeChains {
+    static final int NO_LABEL_SLOT = -1;
+
     private static final int CHUNK_LENGTH = 1 << CHUNK_BITS;
-    private static final int OFFSET_MASK = CHUNK_LENGTH - 1;
     private static final int MAX_FREE_ARRAYS = 64;
     private static final int FOLDED_BUCKET_COUNT = 512;
 
@@ -32,8 +31,8 @@ final class ChangeLog {
         }
     }
 
-    /** Per bucket: the address of the newest record (0: none), then the highest timestamp of all its records. */
-    private final long[] bucketHeads = new long[KeyLayout.BUCKET_COUNT * 2];
+    /** Like {@link #bucketHeads}, per label slot. */
+    private final long[] labelHeads = new long[KeyLayout.LABEL_SLOT_COUNT * 2];
 
     /**
      * The highest timestamp of the buckets that share their low bits. Unlike {@link #bucketHeads}, it stays in the
@@ -41,20 +40,24 @@ final class ChangeLog {
      */
     private final long[] foldedMaxTimestamps = new long[FOLDED_BUCKET_COUNT];
 
+    /** Parallel to {@link #chunkArrays}. */
     private final List<Chunk> chunks = new ArrayList<>();
+
     /** Collected arrays are reused, because the garbage collector would copy each new one until it is tenured. */
     private final List<byte[]> freeArrays = new ArrayList<>();
-    /** The sequence number of {@code chunks.get(0)}. An address is {@code sequence << CHUNK_BITS | offset}. */
-    private long firstSequence = 1;
 
     private long endAddress = firstSequence << CHUNK_BITS;
     private long maxTimestamp;
     private long retainedBytes;
     private long appendedBytes;
-    private long traversedCount;
+
+    ChangeLog() {
+        super(new long[KeyLayout.BUCKET_COUNT * 2], 0);
+    }
 
     void append(
             int bucket,
+            int labelSlot,
             long timestamp,
             byte[] key,
             byte @Nullable [] before,
@@ -62,17 +65,16 @@ final class ChangeLog {
             byte @Nullable [] delta) {
         int length = Change.computeLength(key, before, after, delta);
         if (chunks.isEmpty() || chunks.getLast().length + length >= CHUNK_LENGTH) {
-            boolean reusesArray = length <= CHUNK_LENGTH && !freeArrays.isEmpty();
-            chunks.add(new Chunk(reusesArray ? freeArrays.removeLast() : new byte[Math.max(CHUNK_LENGTH, length)]));
-            retainedBytes += chunks.getLast().bytes.length;
+            addChunk(length);
         }
         Chunk chunk = chunks.getLast();
         long chunkAddress = (firstSequence + chunks.size() - 1) << CHUNK_BITS;
         Change change = new Change(chunk.bytes, chunk.length);
-        change.writeHeader(bucketHeads[bucket * 2], bucketHeads[bucket * 2 + 1], timestamp);
-        change.writeFields(key, before, after, delta);
-        bucketHeads[bucket * 2] = chunkAddress + chunk.length;
-        bucketHeads[bucket * 2 + 1] = Math.max(bucketHeads[bucket * 2 + 1], timestamp);
+        change.writeFields(timestamp, key, before, after, delta);
+        linkChange(bucketHeads, bucket, Change.BUCKET_LINK, change, chunkAddress + chunk.length);
+        if (labelSlot != NO_LABEL_SLOT) {
+            linkChange(labelHeads, labelSlot, Change.LABEL_LINK, change, chunkAddress + chunk.length);
+        }
         int foldedBucket = bucket & (FOLDED_BUCKET_COUNT - 1);
         foldedMaxTimestamps[foldedBucket] = Math.max(foldedMaxTimestamps[foldedBucket], timestamp);
         chunk.length += length;
@@ -88,45 +90,14 @@ final class ChangeLog {
                 && bucketHeads[bucket * 2 + 1] > timestamp;
     }
 
-    /**
-     * Returns the records of {@code bucket} with {@code fromKey <= key < toKey}, newest first, back to the earliest
-     * record of the bucket above {@code timestamp}. Throws {@code RETRYABLE} if that record was collected.
-     */
-    List<Change> findChangesAfter(int bucket, long timestamp, byte[] fromKey, byte[] toKey) {
-        List<Change> changes = new ArrayList<>();
-        long address = bucketHeads[bucket * 2];
-        long remainingMaxTimestamp = bucketHeads[bucket * 2 + 1];
-        while (remainingMaxTimestamp > timestamp) {
-            if (!isRetained(address)) {
-                throw StratagraphException.retryable(
-                        "The snapshot at timestamp=%d is older than the retained history: collectedTimestamp=%d"
-                                .formatted(timestamp, remainingMaxTimestamp));
-            }
-            Change change = getChange(address);
-            if (change.isInRange(fromKey, toKey)) {
-                changes.add(change);
-            }
-            address = change.getPreviousAddress();
-            remainingMaxTimestamp = change.getPreviousMaxTimestamp();
-        }
-        return changes;
+    /** Like {@link #visitChangesAfter}, for the records of {@code labelSlot}. */
+    boolean visitLabelChangesAfter(int labelSlot, long timestamp, KeyRange range, Predicate<Change> visitor) {
+        return visitChain(labelHeads, labelSlot, Change.LABEL_LINK, timestamp, range, visitor);
     }
 
-    /** Returns the records of {@code bucket} in the key range, newest first, back to the retained {@code fromAddress}. */
-    List<Change> findChangesFrom(int bucket, long fromAddress, byte[] fromKey, byte[] toKey) {
-        long address = bucketHeads[bucket * 2];
-        if (address < fromAddress) {
-            return List.of();
-        }
-        List<Change> changes = new ArrayList<>();
-        while (address >= fromAddress) {
-            Change change = getChange(address);
-            if (change.isInRange(fromKey, toKey)) {
-                changes.add(change);
-            }
-            address = change.getPreviousAddress();
-        }
-        return changes;
+    /** Returns the highest timestamp of all records of {@code labelSlot}, collected or not. */
+    long getLabelMaxTimestamp(int labelSlot) {
+        return labelHeads[labelSlot * 2 + 1];
     }
 
     /** Returns the packed records from the retained {@code fromAddress} on. Other threads may read them until they are collected. */
@@ -156,13 +127,10 @@ final class ChangeLog {
             }
         }
         chunks.subList(0, count).clear();
+        chunkArrays = Arrays.copyOfRange(chunkArrays, count, chunkArrays.length);
         int freeCount = Math.min(freeArrays.size(), Math.min(MAX_FREE_ARRAYS, chunks.size()));
         freeArrays.subList(freeCount, freeArrays.size()).clear();
         firstSequence += count;
-    }
-
-    boolean isRetained(long address) {
-        return address >> CHUNK_BITS >= firstSequence;
     }
 
     /** Returns an address above those of all records, and at most that of the next one. */
@@ -182,17 +150,18 @@ final class ChangeLog {
         return appendedBytes;
     }
 
-    /** Returns how many records all searches have visited, which is their cost. */
-    long getTraversedCount() {
-        return traversedCount;
+    private void addChunk(int recordLength) {
+        boolean reusesArray = recordLength <= CHUNK_LENGTH && !freeArrays.isEmpty();
+        byte[] bytes = reusesArray ? freeArrays.removeLast() : new byte[Math.max(CHUNK_LENGTH, recordLength)];
+        chunks.add(new Chunk(bytes));
+        chunkArrays = Arrays.copyOf(chunkArrays, chunks.size());
+        chunkArrays[chunks.size() - 1] = bytes;
+        retainedBytes += bytes.length;
     }
 
-    private Change getChange(long address) {
-        traversedCount++;
-        return new Change(chunks.get(getChunkIndex(address)).bytes, (int) address & OFFSET_MASK);
-    }
-
-    private int getChunkIndex(long address) {
-        return (int) ((address >> CHUNK_BITS) - firstSequence);
+    private static void linkChange(long[] heads, int chain, int link, Change change, long address) {
+        change.writeLink(link, heads[chain * 2], heads[chain * 2 + 1]);
+        heads[chain * 2] = address;
+        heads[chain * 2 + 1] = Math.max(heads[chain * 2 + 1], change.getTimestamp());
     }
 }

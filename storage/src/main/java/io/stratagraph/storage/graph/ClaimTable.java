@@ -70,7 +70,7 @@ final class ClaimTable {
     }
 
     boolean hasChangedSince(ClaimKey claim, long timestamp) {
-        return store.hasChangeAfter(layout.getClaimKey(claim), timestamp, change -> true);
+        return store.hasChangeAfter(layout.getClaimKey(claim), VersionedStore.ALL_LABELS, timestamp, change -> true);
     }
 
     KeyReader createReader() {

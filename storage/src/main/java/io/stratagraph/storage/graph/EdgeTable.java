@@ -11,7 +11,9 @@ import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -90,22 +92,40 @@ final class EdgeTable {
      */
     boolean hasChangedSince(
             ReadCondition.Adjacency condition, long timestamp, Map<ByteBuffer, Set<ElementId>> changedNeighbors) {
-        byte[] groupKey = layout.getGroupKey(KeySpace.of(condition.direction()), condition.vertex());
-        byte[] keyPrefix =
-                condition.label() == null ? groupKey : KeyLayout.concatenate(groupKey, names.encode(condition.label()));
+        byte[] groupKey = getGroupKey(condition);
+        byte[][] labels = encodeLabel(condition);
         ElementId neighbor = condition.neighbor();
-        if (neighbor == null || !store.mayHaveChangeAfter(layout.getHeader(keyPrefix), timestamp)) {
-            return store.hasChangeAfter(keyPrefix, timestamp, change -> true);
+        if (neighbor == null || !store.mayHaveChangeAfter(layout.getHeader(groupKey), timestamp)) {
+            return store.hasChangeAfter(groupKey, labels, timestamp, change -> true);
         }
+        byte[] keyPrefix = labels.length == 0 ? groupKey : KeyLayout.concatenate(groupKey, labels[0]);
         Set<ElementId> neighbors = changedNeighbors.computeIfAbsent(
-                ByteBuffer.wrap(keyPrefix), _ -> findChangedNeighbors(keyPrefix, timestamp));
+                ByteBuffer.wrap(keyPrefix), _ -> findChangedNeighbors(groupKey, labels, timestamp));
         return neighbors == null || neighbors.contains(neighbor);
     }
 
+    /** See {@link GraphStore#hasEdgeChangedSince}. */
+    boolean hasEdgeChangedSince(ReadCondition.Adjacency condition, long timestamp, Predicate<EdgeRecord> isRelevant) {
+        return store.hasChangeAfter(getGroupKey(condition), encodeLabel(condition), timestamp, change -> {
+            byte[] after = change.copyAfter();
+            EdgeRecord edge = format.decode(
+                    change.copyKey(), after != null ? after : Objects.requireNonNull(change.copyBefore()));
+            return condition.covers(condition.direction(), edge.key()) && isRelevant.test(edge);
+        });
+    }
+
+    private byte[] getGroupKey(ReadCondition.Adjacency condition) {
+        return layout.getGroupKey(KeySpace.of(condition.direction()), condition.vertex());
+    }
+
+    private byte[][] encodeLabel(ReadCondition.Adjacency condition) {
+        return condition.label() == null ? VersionedStore.ALL_LABELS : new byte[][] {names.encode(condition.label())};
+    }
+
     /** Returns null if the history after {@code timestamp} was collected. */
-    private @Nullable Set<ElementId> findChangedNeighbors(byte[] keyPrefix, long timestamp) {
+    private @Nullable Set<ElementId> findChangedNeighbors(byte[] groupKey, byte[][] labels, long timestamp) {
         Set<ElementId> neighbors = new HashSet<>();
-        boolean isCollected = store.hasChangeAfter(keyPrefix, timestamp, change -> {
+        boolean isCollected = store.hasChangeAfter(groupKey, labels, timestamp, change -> {
             neighbors.add(format.getNeighbor(change.copyKey()));
             return false;
         });

@@ -146,7 +146,7 @@ public final class GraphStore implements AutoCloseable {
     private boolean hasChangedSince(
             ReadCondition condition, long timestamp, Map<ByteBuffer, Set<ElementId>> changedNeighbors) {
         return switch (condition) {
-            case ReadCondition.VertexExistence read -> vertices.hasChangedSince(read.vertex(), timestamp, key -> false);
+            case ReadCondition.VertexExistence read -> vertices.hasExistenceChangedSince(read.vertex(), timestamp);
             case ReadCondition.Property read -> vertices.hasChangedSince(read.vertex(), timestamp, read.key()::equals);
             case ReadCondition.AllProperties read ->
                 vertices.hasChangedSince(
@@ -154,6 +154,15 @@ public final class GraphStore implements AutoCloseable {
             case ReadCondition.Adjacency read -> edges.hasChangedSince(read, timestamp, changedNeighbors);
             case ReadCondition.Claim read -> claims.hasChangedSince(read.key(), timestamp);
         };
+    }
+
+    /**
+     * Returns whether a commit above {@code timestamp} added or removed an edge that {@code condition} covers and {@code
+     * isRelevant} accepts, or history cannot tell.
+     */
+    public boolean hasEdgeChangedSince(
+            ReadCondition.Adjacency condition, long timestamp, Predicate<EdgeRecord> isRelevant) {
+        return edges.hasEdgeChangedSince(condition, timestamp, isRelevant);
     }
 
     /**

@@ -53,24 +53,29 @@ final class GroupCache {
         cache.put(getNamespace(groupKey), layout.getHeader(groupKey.array()), getOwner(groupKey), value);
     }
 
-    /** Keeps the group of {@code key} current if it is cached. Writes never add a group, so a bulk load evicts nothing. */
-    void update(byte[] key, byte @Nullable [] value) {
+    /** Keeps the group of {@code key} current if it is cached. Writes never add a group, so a bulk load evicts nothing. Returns whether a cached head changed. */
+    boolean update(byte[] key, byte @Nullable [] value) {
         int space = layout.getSpaceOrdinal(key);
         if (layout.isEdgeKey(key)) {
             Slice groupKey = new Slice(key, 0, layout.getGroupLength(key));
             Slice head = get(groupKey);
             if (head != null) {
                 Slice updated = applyChange(head, groupKey.length(), key, value);
+                if (Slice.compare(head, updated) == 0) {
+                    return false;
+                }
                 if (value == null && AdjacencyHead.isDepleted(updated)) {
                     cache.remove(getNamespace(groupKey), layout.getHeader(key), getOwner(groupKey));
                 } else {
                     put(groupKey, updated);
                 }
+                return true;
             }
         } else if ((space == KeySpace.VERTEX.ordinal() || space == KeySpace.CLAIM.ordinal())
                 && contains(Slice.of(key))) {
             put(Slice.of(key), value == null ? Slice.EMPTY : Slice.of(value));
         }
+        return false;
     }
 
     /** Returns {@code group} after {@code key} was set to {@code value}. The result is valid until the next call. */

@@ -23,6 +23,7 @@ final class KeyLayout {
 
     private static final int BUCKET_BITS = 12;
     static final int BUCKET_COUNT = KeySpace.COUNT << BUCKET_BITS;
+    static final int LABEL_SLOT_COUNT = 1 << 12;
 
     private static final VarHandle INT = MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.BIG_ENDIAN);
 
@@ -130,6 +131,22 @@ final class KeyLayout {
 
     static int getBucket(long header) {
         return (int) (header >>> (Integer.SIZE - BUCKET_BITS));
+    }
+
+    /**
+     * Hashes a vertex, a direction and the encoded label at {@code labelOffset} of {@code bytes}. The first 127 labels of one
+     * group never collide.
+     */
+    static int getLabelSlot(long header, byte[] bytes, int labelOffset) {
+        int groupHash = (int) ((header * 0x9E3779B97F4A7C15L) >>> 40);
+        int labelHash =
+                bytes[labelOffset] > 0 ? bytes[labelOffset] : bytes[labelOffset] + (bytes[labelOffset + 1] << 8);
+        return (groupHash + labelHash) & (LABEL_SLOT_COUNT - 1);
+    }
+
+    /** Returns the label slot of an edge key, which may end after its label. */
+    int getLabelSlot(byte[] key) {
+        return getLabelSlot(getHeader(key), key, getGroupLength(key));
     }
 
     /** Returns the lowest key above {@code key}. */

@@ -10,6 +10,10 @@ record KeyRange(byte[] fromKey, byte[] toKey) {
         return new KeyRange(keyPrefix, KeyPrefixes.getPrefixEnd(keyPrefix));
     }
 
+    static KeyRange ofKey(byte[] key) {
+        return new KeyRange(key, KeyLayout.getSuccessor(key));
+    }
+
     boolean isEmpty() {
         return Arrays.compareUnsigned(fromKey, toKey) >= 0;
     }

@@ -60,7 +60,7 @@ final class NewestView {
 
     private NavigableMap<byte[], byte @Nullable []> createOverlay(int bucket, byte[] fromKey, byte[] toKey) {
         NavigableMap<byte[], byte @Nullable []> overlay = Overlay.create();
-        Overlay.redo(overlay, log.findChangesFrom(bucket, writtenAddress, fromKey, toKey));
+        Overlay.redo(overlay, log.findChangesFrom(bucket, writtenAddress, new KeyRange(fromKey, toKey)));
         return overlay;
     }
 }

@@ -22,10 +22,10 @@ final class Overlay {
     }
 
     /**
-     * Sets every key that changed after {@code timestamp} to its value at {@code timestamp}: the value before the first
+     * Returns every key that changed after {@code timestamp} with its value at {@code timestamp}: the value before the first
      * such change, plus the changes at or below {@code timestamp} that were applied later.
      */
-    static void undo(NavigableMap<byte[], byte @Nullable []> overlay, List<Change> changes, long timestamp) {
+    static NavigableMap<byte[], byte @Nullable []> undo(List<Change> changes, long timestamp) {
         NavigableMap<byte[], byte @Nullable []> values = create();
         for (Change change : changes.reversed()) {
             byte[] key = change.copyKey();
@@ -37,7 +37,7 @@ final class Overlay {
                 values.put(key, redo(values.get(key), change));
             }
         }
-        overlay.putAll(values);
+        return values;
     }
 
     private static byte @Nullable [] redo(byte @Nullable [] value, Change change) {

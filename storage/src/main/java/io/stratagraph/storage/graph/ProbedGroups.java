@@ -1,6 +1,7 @@
 package io.stratagraph.storage.graph;
 
 import io.stratagraph.protocol.storage.ReadBatchDecoder;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The groups that the keys of one batch of reads refer to. They are looked up together, so that the memory latencies of
@@ -47,6 +48,19 @@ final class ProbedGroups {
 
     boolean mayHaveChangeAfter(int key, long timestamp) {
         return store.mayHaveChangeAfter(headers[key], timestamp);
+    }
+
+    long getHeader(int key) {
+        return headers[key];
+    }
+
+    /** Returns a row whose label and fields with the encoded {@code usedKeys} (null: all) are those at {@code timestamp}. */
+    Slice getRow(int key, byte @Nullable [][] usedKeys, long timestamp) {
+        Slice row = getNewestGroup(key);
+        return !mayHaveChangeAfter(key, timestamp)
+                        || store.getHistoryFilter().isRowUnchanged(headers[key], row, usedKeys, timestamp)
+                ? row
+                : getValue(key, timestamp);
     }
 
     /** Like {@link VersionedStore#getNewestGroup}. */

@@ -83,6 +83,15 @@ final class RowDelta {
         return false;
     }
 
+    static boolean removesKey(byte[] delta) {
+        for (VertexRow fields = VertexRow.openFields(delta); fields.nextField(); ) {
+            if (fields.newValuesReader().readVarInt() == 0) {
+                return true;
+            }
+        }
+        return false;
+    }
+
     /** Leaves {@code fields} at the last field. */
     private static Update[] decodeUpdates(VertexRow fields) {
         Update[] updates = new Update[1];

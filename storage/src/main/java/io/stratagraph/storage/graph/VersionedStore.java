@@ -1,8 +1,8 @@
 package io.stratagraph.storage.graph;
 
 import io.stratagraph.model.StratagraphException;
-import io.stratagraph.model.codec.KeyPrefixes;
 import io.stratagraph.runtime.KeyValueReader;
+import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
@@ -24,10 +24,13 @@ final class VersionedStore {
     /** The timestamp of a change that all snapshots see and that conflicts with no read. */
     static final long UNVERSIONED = 0;
 
+    static final byte[][] ALL_LABELS = new byte[0][];
+
     private final KeyValueReader disk;
     private final KeyLayout layout;
     private final GroupCache cache;
     private final ChangeLog log = new ChangeLog();
+    private final HistoryFilter historyFilter = new HistoryFilter(log);
 
     /** The log is retained from this address on. */
     private long writtenAddress = log.getEndAddress();
@@ -51,8 +54,16 @@ final class VersionedStore {
 
     /** Changes {@code key} from {@code before} to {@code after}; null is absent. See {@link Change} for {@code delta}. */
     void write(byte[] key, long timestamp, byte @Nullable [] before, byte @Nullable [] after, byte @Nullable [] delta) {
-        log.append(layout.getBucket(key), timestamp, key, before, after, delta);
-        cache.update(key, after);
+        int bucket = layout.getBucket(key);
+        boolean isEdge = layout.isEdgeKey(key);
+        int labelSlot = isEdge ? layout.getLabelSlot(key) : ChangeLog.NO_LABEL_SLOT;
+        log.append(bucket, labelSlot, timestamp, key, before, after, delta);
+        if (isEdge ? after == null : delta == null || RowDelta.removesKey(delta)) {
+            historyFilter.recordStructuralChange(bucket, timestamp);
+        }
+        if (cache.update(key, after)) {
+            historyFilter.recordHeadChange(labelSlot, timestamp);
+        }
     }
 
     void writeUnversioned(byte[] key, byte @Nullable [] value) {
@@ -85,8 +96,7 @@ final class VersionedStore {
         if (cached != null) {
             return cached.isEmpty() ? null : cached.toByteArray();
         }
-        List<Change> changes =
-                log.findChangesFrom(layout.getBucket(key), writtenAddress, key, KeyLayout.getSuccessor(key));
+        List<Change> changes = log.findChangesFrom(layout.getBucket(key), writtenAddress, KeyRange.ofKey(key));
         return changes.isEmpty() ? disk.get(key) : changes.getFirst().copyAfter();
     }
 
@@ -97,7 +107,7 @@ final class VersionedStore {
     /** Returns the row or claim {@code key} at {@code timestamp}. Empty means absent. */
     Slice getValue(Slice key, long timestamp) {
         if (mayHaveChangeAfter(layout.getHeader(key.array()), timestamp)) {
-            NavigableMap<byte[], byte @Nullable []> undone = undoGroup(key.toByteArray(), timestamp);
+            NavigableMap<byte[], byte @Nullable []> undone = undoGroup(key.toByteArray(), ALL_LABELS, timestamp);
             if (!undone.isEmpty()) {
                 byte[] value = undone.firstEntry().getValue();
                 return value == null ? Slice.EMPTY : Slice.of(value);
@@ -111,28 +121,33 @@ final class VersionedStore {
         return log.hasChangeAfter(KeyLayout.getBucket(header), timestamp);
     }
 
-    /** Returns the values at {@code timestamp} of the keys of a group that changed after it. */
-    NavigableMap<byte[], byte @Nullable []> undoGroup(byte[] groupKey, long timestamp) {
-        NavigableMap<byte[], byte @Nullable []> overlay = Overlay.create();
-        Overlay.undo(overlay, findChangesAfter(groupKey, timestamp), timestamp);
-        return overlay;
+    HistoryFilter getHistoryFilter() {
+        return historyFilter;
     }
 
-    /** Tests the changes after {@code timestamp} to keys with {@code keyPrefix}. Returns true if any was collected. */
-    boolean hasChangeAfter(byte[] keyPrefix, long timestamp, Predicate<Change> isRelevant) {
-        if (timestamp < floorTimestamp) {
-            return true;
-        }
+    /** Returns the values at {@code timestamp} of the keys of a group, with the encoded {@code labels}, that changed after it. */
+    NavigableMap<byte[], byte @Nullable []> undoGroup(byte[] groupKey, byte[][] labels, long timestamp) {
+        List<Change> changes = new ArrayList<>();
+        visitChangesAfter(groupKey, labels, timestamp, changes::add);
+        return Overlay.undo(changes, timestamp);
+    }
+
+    /** Tests the changes after {@code timestamp} to a group's keys with the encoded {@code labels}. Returns true if any was collected. */
+    boolean hasChangeAfter(byte[] groupKey, byte[][] labels, long timestamp, Predicate<Change> isRelevant) {
         try {
-            for (Change change : findChangesAfter(keyPrefix, timestamp)) {
-                if (change.getTimestamp() > timestamp && isRelevant.test(change)) {
-                    return true;
-                }
-            }
-            return false;
+            return timestamp < floorTimestamp
+                    || !visitChangesAfter(
+                            groupKey,
+                            labels,
+                            timestamp,
+                            change -> change.getTimestamp() <= timestamp || !isRelevant.test(change));
         } catch (StratagraphException historyCollected) {
             return true;
         }
+    }
+
+    boolean isReadable(long timestamp) {
+        return timestamp >= floorTimestamp;
     }
 
     EntryCursor scanNewest(byte[] fromKey, byte[] toKey, boolean reverse) {
@@ -243,30 +258,44 @@ final class VersionedStore {
         return Math.max(initialTimestamp, log.getMaxTimestamp());
     }
 
-    private List<Change> findChangesAfter(byte[] keyPrefix, long timestamp) {
-        int bucket = layout.getBucket(keyPrefix);
-        return log.hasChangeAfter(bucket, timestamp)
-                ? log.findChangesAfter(bucket, timestamp, keyPrefix, KeyPrefixes.getPrefixEnd(keyPrefix))
-                : List.of();
+    /** See {@link ChangeChains#visitChangesAfter}. Only the changes of one key are in order. */
+    private boolean visitChangesAfter(byte[] groupKey, byte[][] labels, long timestamp, Predicate<Change> visitor) {
+        int bucket = layout.getBucket(groupKey);
+        if (!log.hasChangeAfter(bucket, timestamp)) {
+            return true;
+        }
+        for (byte[] label : labels) {
+            int labelSlot = KeyLayout.getLabelSlot(layout.getHeader(groupKey), label, 0);
+            if (log.getLabelMaxTimestamp(labelSlot) > timestamp
+                    && !log.visitLabelChangesAfter(
+                            labelSlot, timestamp, KeyRange.ofPrefix(KeyLayout.concatenate(groupKey, label)), visitor)) {
+                return false;
+            }
+        }
+        return labels.length > 0 || log.visitChangesAfter(bucket, timestamp, KeyRange.ofPrefix(groupKey), visitor);
     }
 
     private void addChanges(
             NavigableMap<byte[], byte @Nullable []> overlay, int bucket, byte[] fromKey, byte[] toKey, long timestamp) {
-        Overlay.redo(overlay, log.findChangesFrom(bucket, writtenAddress, fromKey, toKey));
+        Overlay.redo(overlay, log.findChangesFrom(bucket, writtenAddress, new KeyRange(fromKey, toKey)));
         if (log.hasChangeAfter(bucket, timestamp)) {
-            Overlay.undo(overlay, log.findChangesAfter(bucket, timestamp, fromKey, toKey), timestamp);
+            overlay.putAll(
+                    Overlay.undo(log.findChangesAfter(bucket, timestamp, new KeyRange(fromKey, toKey)), timestamp));
         }
     }
 
     private byte[] cacheLoadedGroup(byte[] groupKey, byte[] loaded, long loadAddress) {
         byte[] value = loaded;
-        List<Change> changes = log.findChangesFrom(
-                layout.getBucket(groupKey), loadAddress, groupKey, KeyPrefixes.getPrefixEnd(groupKey));
+        List<Change> changes =
+                log.findChangesFrom(layout.getBucket(groupKey), loadAddress, KeyRange.ofPrefix(groupKey));
         for (Change change : changes.reversed()) {
             value = cache.applyChange(Slice.of(value), groupKey.length, change.copyKey(), change.copyAfter())
                     .toByteArray();
         }
         cache.put(Slice.of(groupKey), Slice.of(value));
+        if (layout.isEdgeKey(groupKey)) {
+            historyFilter.recordHeadLoad(layout.getHeader(groupKey), Slice.of(value));
+        }
         return value;
     }
 }

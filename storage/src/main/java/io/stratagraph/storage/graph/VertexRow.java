@@ -83,6 +83,18 @@ final class VertexRow {
         output.writeBoolean(false);
     }
 
+    /** Returns whether a field with one of the encoded {@code keys}, or any if that is null, was written after {@code timestamp}. */
+    static boolean hasFieldAfter(Slice row, byte @Nullable [][] keys, long timestamp) {
+        for (VertexRow fields = open(row); (keys == null || keys.length > 0) && fields.nextField(); ) {
+            if (fields.hasVersion
+                    && (keys == null || NameDictionary.isAcceptedAt(row.array(), fields.fieldOffset, keys))
+                    && fields.getVersion().commitTimestamp() > timestamp) {
+                return true;
+            }
+        }
+        return false;
+    }
+
     /** Advances to the field with the encoded {@code name}, or to the end of the row. */
     boolean findField(byte[] name) {
         while (nextField()) {

@@ -107,10 +107,18 @@ final class VertexTable {
         return !getNewestRow(id).isEmpty();
     }
 
+    /** Returns whether the vertex was created or dropped after {@code timestamp}. */
+    boolean hasExistenceChangedSince(ElementId id, long timestamp) {
+        long header = KeyLayout.getHeader(KeySpace.VERTEX.ordinal(), id.hashCode());
+        return !store.isReadable(timestamp)
+                || (store.getHistoryFilter().mayHaveStructuralChangeAfter(header, timestamp)
+                        && hasChangedSince(id, timestamp, _ -> false));
+    }
+
     /** Returns whether the vertex was created or dropped, or a key that {@code isRead} accepts was written. */
     boolean hasChangedSince(ElementId id, long timestamp, Predicate<String> isRead) {
         byte[] key = getKey(id);
-        return store.hasChangeAfter(key, timestamp, change -> {
+        return store.hasChangeAfter(key, VersionedStore.ALL_LABELS, timestamp, change -> {
             byte[] delta = change.copyDelta();
             return delta == null || RowDelta.writesKey(delta, names, isRead);
         });

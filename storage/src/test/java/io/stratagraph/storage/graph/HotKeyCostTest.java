@@ -1,0 +1,123 @@
+package io.stratagraph.storage.graph;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.stratagraph.model.ElementId;
+import io.stratagraph.model.graph.Direction;
+import io.stratagraph.model.graph.EdgeKey;
+import io.stratagraph.model.graph.EdgeRecord;
+import io.stratagraph.model.graph.Mutation;
+import io.stratagraph.model.graph.PropertyValue;
+import io.stratagraph.model.graph.ReadCondition;
+import io.stratagraph.model.graph.VertexRecord;
+import io.stratagraph.model.query.AdjacencyQuery;
+import io.stratagraph.model.query.Operator;
+import io.stratagraph.model.query.PropertyFilter;
+import io.stratagraph.model.query.VertexQuery;
+import io.stratagraph.model.schema.EdgeOrder;
+import io.stratagraph.protocol.storage.ReadOperation;
+import io.stratagraph.protocol.storage.ReadResult;
+import io.stratagraph.storage.AnswerDecoder;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Predicate;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** Counts the change log records that reads of one account visit while it has many commits above their snapshot. */
+class HotKeyCostTest {
+    private static final ElementId ACCOUNT = ElementId.of(1);
+    private static final AdjacencyQuery FIRST_LINKS =
+            AdjacencyQuery.of(Direction.OUT, List.of("uses", "ships_to"), 20, AdjacencyQuery.Output.NEIGHBORS);
+    private static final int LINK_COUNT = 400;
+    private static final int PAYMENT_COUNT = 1000;
+
+    private final StoreFixture fixture = new StoreFixture(1, 16 << 20);
+
+    @BeforeEach
+    void createAccount() {
+        fixture.setSchema(List.of(), List.of(new EdgeOrder("paid", "time")));
+        fixture.commit(1, new Mutation.CreateVertex(new VertexRecord(ACCOUNT, "account", Map.of())));
+        fixture.commit(1, setProperty("flagged", true), setProperty("risk", 5L));
+        for (int target = 0; target < LINK_COUNT; target++) {
+            fixture.commit(1, new Mutation.AddEdge(Direction.OUT, createEdge("uses", target)));
+        }
+        readNeighbors(FIRST_LINKS, 1);
+    }
+
+    @Test
+    void visitsNoRecordThatCannotChangeResult() {
+        for (long timestamp = 2; timestamp < 2 + PAYMENT_COUNT; timestamp++) {
+            fixture.commit(
+                    timestamp,
+                    setProperty("last_payment", timestamp),
+                    new Mutation.AddEdge(Direction.OUT, createEdge("paid", timestamp)),
+                    new Mutation.AddEdge(Direction.OUT, createEdge("uses", LINK_COUNT + timestamp)));
+        }
+        VertexQuery isFlagged = new VertexQuery(
+                List.of(), List.of(PropertyFilter.of("flagged", Operator.EQ, true)), true, List.of("risk"));
+        AdjacencyQuery linkEdges =
+                AdjacencyQuery.of(Direction.OUT, List.of("ships_to"), 20, AdjacencyQuery.Output.EDGES);
+        long startCount = fixture.graph.getVersionedStore().getTraversedChangeCount();
+
+        assertThat(readProperties(isFlagged, 1)).containsOnlyKeys("risk");
+        assertThat(readProperties(VertexQuery.LABEL, 1)).isEmpty();
+        assertThat(readNeighbors(FIRST_LINKS, 1)).hasSize(20);
+        assertThat(fixture.readPage(linkEdges, ACCOUNT, null, 1).edges()).isEmpty();
+        assertThat(fixture.hasChangedSince(new ReadCondition.VertexExistence(ACCOUNT), 1))
+                .isFalse();
+        assertThat(fixture.hasChangedSince(new ReadCondition.Adjacency(ACCOUNT, Direction.OUT, "ships_to", null), 1))
+                .isFalse();
+
+        assertThat(fixture.graph.getVersionedStore().getTraversedChangeCount()).isEqualTo(startCount);
+        assertThat(readProperties(VertexQuery.WHOLE, 1)).containsOnlyKeys("flagged", "risk");
+    }
+
+    @Test
+    void seesPropertyWhoseRemovalAppliedBeforeOlderRemoval() {
+        fixture.commit(3, new Mutation.SetProperty(ACCOUNT, "flagged", List.of()));
+        fixture.commit(2, new Mutation.SetProperty(ACCOUNT, "risk", List.of()));
+        assertThat(readProperties(VertexQuery.WHOLE, 2)).containsOnlyKeys("flagged");
+    }
+
+    @Test
+    void hidesNewerEdgeThatReloadBringsIntoHead() {
+        fixture.commit(3, new Mutation.AddEdge(Direction.OUT, createEdge("uses", LINK_COUNT)));
+        for (int target = 0; target < LINK_COUNT; target++) {
+            fixture.commit(2, new Mutation.RemoveEdge(Direction.OUT, createEdge("uses", target)));
+        }
+        assertThat(readNeighbors(FIRST_LINKS, 3)).containsExactly(ElementId.of(LINK_COUNT));
+        assertThat(readNeighbors(FIRST_LINKS, 2)).isEmpty();
+        assertThat(readNeighbors(FIRST_LINKS, 1)).hasSize(20);
+    }
+
+    @Test
+    void validatesOnlyEdgesThatPredicateAccepts() {
+        ReadCondition.Adjacency payments = new ReadCondition.Adjacency(ACCOUNT, Direction.OUT, "paid", null);
+        fixture.commit(2, new Mutation.AddEdge(Direction.OUT, createEdge("paid", 10)));
+        fixture.commit(3, new Mutation.AddEdge(Direction.OUT, createEdge("paid", 20)));
+        Predicate<EdgeRecord> isEarly = edge -> (long) edge.properties().get("time") < 15;
+        assertThat(fixture.graph.hasEdgeChangedSince(payments, 1, isEarly)).isTrue();
+        assertThat(fixture.graph.hasEdgeChangedSince(payments, 2, isEarly)).isFalse();
+        fixture.commit(4, new Mutation.RemoveEdge(Direction.OUT, createEdge("paid", 10)));
+        assertThat(fixture.graph.hasEdgeChangedSince(payments, 2, isEarly)).isTrue();
+    }
+
+    private Map<String, List<PropertyValue>> readProperties(VertexQuery query, long timestamp) {
+        ReadResult result = fixture.graph.read(new ReadOperation.Vertices(query, List.of(ACCOUNT)), timestamp);
+        return AnswerDecoder.decodeVertices(result, List.of(ACCOUNT)).getFirst().properties();
+    }
+
+    private List<ElementId> readNeighbors(AdjacencyQuery query, long timestamp) {
+        return fixture.readAllPages(query, ACCOUNT, timestamp, () -> {}).neighbors();
+    }
+
+    private static Mutation setProperty(String key, Object value) {
+        return new Mutation.SetProperty(ACCOUNT, key, List.of(PropertyValue.of(value)));
+    }
+
+    private static EdgeRecord createEdge(String label, long target) {
+        return new EdgeRecord(
+                new EdgeKey(ACCOUNT, label, ElementId.of(target), ElementId.of(1), false), Map.of("time", target));
+    }
+}
