@@ -74,7 +74,7 @@ test.runSuccessfully("node", "decommission", "storage1", "storage2", "--accept-d
             assertThat(test.runSuccessfully("graph", "repair", "--json")).contains("\"examples\":[]");
             assertOnlyUnownedEmailsAreFree(g);
             test.runSuccessfully("index", "verify");
-            test.runSuccessfully("backup", "create", backup.toString());
+            edgeIds = g.E().id().toList(); test.runSuccessfully("backup", "create", backup.toString());
         }
 
         try (TestCluster target = startCluster("target", 1, 1)) {
