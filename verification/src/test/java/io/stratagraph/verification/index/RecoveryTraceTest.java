@@ -210,20 +210,18 @@ class RecoveryTraceTest {
     }
 
     @Test
-    void metadataRegainsTimestampsAndSchemaFromOtherNodes() {
-        ElementId vertex = addVertex(1, KEY, "old");
-        loseWrites(storage1, () -> {
-            storage1.adjustClock(Duration.ofHours(1), 1);
-            cluster.runForSeconds(2);
+    void metadataRegainsTimestampsAndSchemaFromDataPartitions() {
+        List<ElementId> vertices = new ArrayList<>(); loseWrites(storage1, () -> {
             front.applySchema(Front.STRING_INDEX, EMAIL_INDEX, Front.createIndex("phone", IndexType.STRING, true));
-            front.set(vertex.getLong(), "new");
-            front.node.kill();
+            storage1.adjustClock(Duration.ofHours(1), 1); cluster.runForSeconds(2);
+// A write that reads nothing extends no lease.
+vertices.add(addVertex(1, KEY, "new")); storage1.pause(); storage2.crash(); cluster.startStorageNode(storage2); front.node.kill();
             cluster.indexNodes.forEach(SimulatedNode::kill);
         });
 
         Front newFront = cluster.addFront(false);
 
-        assertThat(readVertex(newFront, vertex).getValues(KEY)).isEqualTo(Front.toProperties("new"));
+        assertThat(readVertex(newFront, vertices.getFirst()).getValues(KEY)).isEqualTo(Front.toProperties("new"));
         assertThat(newFront.view
                         .getMap()
                         .schema()
