@@ -12,14 +12,18 @@ import io.stratagraph.protocol.audit.GraphAuditMethods.Records;
 import io.stratagraph.protocol.backup.PinnedSnapshot;
 import io.stratagraph.protocol.cluster.ClusterMap;
 import io.stratagraph.protocol.cluster.ClusterView;
+import io.stratagraph.protocol.cluster.PartitionPlacement;
 import io.stratagraph.runtime.Futures;
 import io.stratagraph.runtime.NodeRuntime;
 import io.stratagraph.runtime.Rpc;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BiFunction;
 import java.util.function.Function;
 import java.util.function.ToIntFunction;
 import java.util.stream.Collectors;
@@ -28,6 +32,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Sends the reads of {@link GraphAuditMethods} to the nodes that keep one snapshot of all partitions. */
 final class AuditSnapshot {
+    private static final int CONCURRENT_SCAN_COUNT = 16;
     private static final long READ_TIMEOUT_NANOS = TimeUnit.MINUTES.toNanos(2);
 
     private final Rpc rpc;
@@ -60,12 +65,21 @@ final class AuditSnapshot {
         return map;
     }
 
-    /** Passes each page of {@code scan} to {@code visitor}, and reads the next once the visit has completed. */
-    CompletableFuture<Void> scanPartition(
-            int partition, Read scan, Function<Records, CompletableFuture<Void>> visitor) {
-        CompletableFuture<Void> result = new CompletableFuture<>();
-        visitPage(partition, scan, null, visitor, result);
-        return result;
+    /** Runs {@code scans} on every partition. A scan reads its next page once the visit of the last has completed. */
+    CompletableFuture<?> scanPartitions(List<Read> scans, BiFunction<Read, Records, CompletableFuture<Void>> visitor) {
+        List<CompletableFuture<Void>> queues =
+                new ArrayList<>(Collections.nCopies(CONCURRENT_SCAN_COUNT, CompletableFuture.completedFuture(null)));
+        for (PartitionPlacement partition : map.partitions()) {
+            int queue = partition.id() % CONCURRENT_SCAN_COUNT;
+            for (Read scan : scans) {
+                queues.set(queue, queues.get(queue).thenCompose(_ -> {
+                    CompletableFuture<Void> result = new CompletableFuture<>();
+                    visitPage(partition.id(), scan, null, page -> visitor.apply(scan, page), result);
+                    return result;
+                }));
+            }
+        }
+        return Futures.collectAll(queues);
     }
 
     CompletableFuture<List<VertexRecord>> getVertices(Stream<ElementId> ids, List<String> propertyKeys) {

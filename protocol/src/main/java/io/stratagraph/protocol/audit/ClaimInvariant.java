@@ -14,10 +14,17 @@ import java.util.stream.Stream;
 
 /** The claim of a unique value or a supplied edge id names exactly the elements that hold it. A building index is exempt. */
 final class ClaimInvariant implements Invariant<Ownership> {
+    private long claimCount;
+
     @Override
-    public List<Read> listScans(AuditSnapshot snapshot) {
-        List<Read> scans = new ArrayList<>(
-                List.of(new GraphAuditMethods.ScanClaims(), new GraphAuditMethods.ScanHalves(Direction.OUT, true)));
+    public long getRecordCount() {
+        return claimCount;
+    }
+
+    @Override
+    public CompletableFuture<List<Read>> planScans(AuditSnapshot snapshot) {
+        List<Read> scans =
+                new ArrayList<>(List.of(new GraphAuditMethods.ScanClaims(), new GraphAuditMethods.ScanSuppliedIds()));
         AuditedClaims audited = getAuditedClaims(snapshot);
         List<String> labels = audited.uniqueIndexes().stream()
                 .map(IndexDefinition::label)
@@ -27,13 +34,14 @@ final class ClaimInvariant implements Invariant<Ownership> {
             scans.add(new GraphAuditMethods.ScanVertices(
                     new VertexQuery(labels, List.of(), true, audited.listPropertyKeys())));
         }
-        return scans;
+        return CompletableFuture.completedFuture(scans);
     }
 
     @Override
     public CompletableFuture<List<Ownership>> findViolations(AuditSnapshot snapshot, Read scan, Records page) {
         AuditedClaims audited = getAuditedClaims(snapshot);
         if (scan instanceof GraphAuditMethods.ScanClaims) {
+            claimCount += page.claims().size();
             Set<Ownership> claimed = audited.listClaimed(page.claims());
             return readHolders(snapshot, claimed, false)
                     .thenApply(holders -> subtractSets(claimed, audited.listHeld(holders)));

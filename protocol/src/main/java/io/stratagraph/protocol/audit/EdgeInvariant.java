@@ -11,12 +11,14 @@ import io.stratagraph.protocol.audit.GraphAuditMethods.Records;
 import io.stratagraph.protocol.audit.GraphAuditMethods.ScanHalves;
 import io.stratagraph.protocol.cluster.ClusterMap;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -63,6 +65,7 @@ final class EdgeInvariant implements Invariant<EdgeInvariant.UnmatchedHalf> {
     }
 
     private final Comparator<Integer> partitionAgeOrder;
+    private long halfCount;
 
     /** {@code partitionAgeOrder} sorts partition ids from the one with the oldest data to the one with the newest. */
     EdgeInvariant(Comparator<Integer> partitionAgeOrder) {
@@ -70,8 +73,35 @@ final class EdgeInvariant implements Invariant<EdgeInvariant.UnmatchedHalf> {
     }
 
     @Override
-    public List<Read> listScans(AuditSnapshot snapshot) {
-        return List.of(new ScanHalves(Direction.OUT, false), new ScanHalves(Direction.IN, false));
+    public CompletableFuture<List<Read>> planScans(AuditSnapshot snapshot) {
+        // Matching halves cancel, so only the halves in the remaining buckets need a look-up.
+        long[] digests = new long[GraphAuditMethods.BUCKET_COUNT];
+        List<Read> scans = List.of(
+                new GraphAuditMethods.ScanFingerprints(Direction.OUT),
+                new GraphAuditMethods.ScanFingerprints(Direction.IN));
+        return snapshot.scanPartitions(scans, (_, page) -> {
+                    halfCount += page.fingerprints().length;
+                    for (long fingerprint : page.fingerprints()) {
+                        digests[GraphAuditMethods.getBucket(fingerprint)] ^= fingerprint;
+                    }
+                    return CompletableFuture.completedFuture(null);
+                })
+                .thenApply(_ -> {
+                    BitSet buckets = new BitSet();
+                    IntStream.range(0, digests.length)
+                            .filter(bucket -> digests[bucket] != 0)
+                            .forEach(buckets::set);
+                    return buckets.isEmpty()
+                            ? List.of()
+                            : List.of(
+                                    new ScanHalves(Direction.OUT, buckets.toLongArray()),
+                                    new ScanHalves(Direction.IN, buckets.toLongArray()));
+                });
+    }
+
+    @Override
+    public long getRecordCount() {
+        return halfCount;
     }
 
     @Override

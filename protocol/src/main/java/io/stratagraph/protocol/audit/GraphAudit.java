@@ -4,14 +4,12 @@ import io.stratagraph.model.StratagraphException;
 import io.stratagraph.protocol.audit.GraphAuditMethods.Read;
 import io.stratagraph.protocol.audit.GraphAuditMethods.Records;
 import io.stratagraph.protocol.cluster.ClusterView;
-import io.stratagraph.protocol.cluster.PartitionPlacement;
 import io.stratagraph.protocol.transaction.CommitCoordinator;
 import io.stratagraph.protocol.transaction.CommitRequest;
 import io.stratagraph.protocol.transaction.CommitResult;
 import io.stratagraph.runtime.Futures;
 import io.stratagraph.runtime.NodeRuntime;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.Comparator;
 import java.util.EnumMap;
 import java.util.List;
@@ -26,13 +24,13 @@ import org.slf4j.LoggerFactory;
 /**
  * One pass over the whole graph that checks the {@link EdgeInvariant} and then the {@link ClaimInvariant}.
  *
- * <p>It scans one pinned snapshot page by page and looks up each record's counterpart in the same snapshot, so its
+ * <p>It scans one pinned snapshot page by page and looks up the records' counterparts in the same snapshot, so its
  * memory does not grow with the graph. It then reads each batch of violations again at a new snapshot, and repairs them
  * in a serializable transaction at that snapshot, so clients may write meanwhile.
  */
 public final class GraphAudit {
     private static final Logger LOG = LoggerFactory.getLogger(GraphAudit.class);
-    private static final int CONCURRENT_SCAN_COUNT = 16;
+
     private static final int MAX_BATCH_SIZE = 256;
     private static final int MAX_BATCH_BYTES = 1 << 20;
     private static final int MAX_BATCH_ATTEMPT_COUNT = 20;
@@ -86,7 +84,7 @@ public final class GraphAudit {
 
     /** Edges come first, because their repair decides which of them hold an id. */
     private CompletableFuture<AuditReport> checkInvariants(Comparator<Integer> partitionAgeOrder) {
-        return new Pass<>(new EdgeInvariant(partitionAgeOrder), Records::edges)
+        return new Pass<>(new EdgeInvariant(partitionAgeOrder))
                 .run()
                 .thenCompose(halfCount -> checkClaims()
                         .thenApply(claimCount -> new AuditReport(halfCount, claimCount, differenceCounts, examples)));
@@ -95,7 +93,7 @@ public final class GraphAudit {
     /** A value that a second holder loses may have a claim in another index of its property, so the pass repeats. */
     private CompletableFuture<Long> checkClaims() {
         long earlierCount = countSecondHolders();
-        return new Pass<>(new ClaimInvariant(), Records::claims)
+        return new Pass<>(new ClaimInvariant())
                 .run()
                 .thenCompose(claimCount -> !commitsRepairs || countSecondHolders() == earlierCount
                         ? CompletableFuture.completedFuture(claimCount)
@@ -145,44 +143,29 @@ public final class GraphAudit {
     /** The check of one invariant. */
     private final class Pass<V> {
         private final Invariant<V> invariant;
-        private final Function<Records, List<?>> getCountedRecords;
+
         private final List<V> batch = new ArrayList<>();
         private int batchByteCount;
-        private long recordCount;
 
         /** Batches run one after another, so that repairs do not conflict with each other. */
         private CompletableFuture<Void> lastBatch = CompletableFuture.completedFuture(null);
 
-        Pass(Invariant<V> invariant, Function<Records, List<?>> getCountedRecords) {
+        Pass(Invariant<V> invariant) {
             this.invariant = invariant;
-            this.getCountedRecords = getCountedRecords;
         }
 
-        /** Returns the number of counted records. */
+        /** Returns the number of examined records. */
         CompletableFuture<Long> run() {
-            return runWithNewSnapshot(this::scanPartitions)
+            return runWithNewSnapshot(snapshot -> invariant
+                            .planScans(snapshot)
+                            .thenCompose(scans ->
+                                    snapshot.scanPartitions(scans, (scan, page) -> checkPage(snapshot, scan, page))))
                     .thenCompose(_ -> submitBatch())
-                    .thenApply(_ -> recordCount);
-        }
-
-        private CompletableFuture<List<Void>> scanPartitions(AuditSnapshot snapshot) {
-            List<CompletableFuture<Void>> queues = new ArrayList<>(
-                    Collections.nCopies(CONCURRENT_SCAN_COUNT, CompletableFuture.completedFuture(null)));
-            for (PartitionPlacement partition : snapshot.getMap().partitions()) {
-                int queue = partition.id() % CONCURRENT_SCAN_COUNT;
-                for (Read scan : invariant.listScans(snapshot)) {
-                    queues.set(
-                            queue,
-                            queues.get(queue)
-                                    .thenCompose(_ -> snapshot.scanPartition(
-                                            partition.id(), scan, page -> checkPage(snapshot, scan, page))));
-                }
-            }
-            return Futures.collectAll(queues);
+                    .thenApply(_ -> invariant.getRecordCount());
         }
 
         private CompletableFuture<Void> checkPage(AuditSnapshot snapshot, Read scan, Records page) {
-            recordCount += getCountedRecords.apply(page).size();
+
             return invariant.findViolations(snapshot, scan, page).thenCompose(violations -> {
                 for (V violation : violations) {
                     batch.add(violation);

@@ -21,7 +21,13 @@ public final class GraphAuditMethods {
     public static final RpcMethod<Request, Records> READ =
             RpcMethod.of(62, "audit.read", Request.class, Records.class).withWorkClass(WorkClass.BACKGROUND);
 
+    public static final int BUCKET_COUNT = 1 << 16;
+
     private GraphAuditMethods() {}
+
+    public static int getBucket(long fingerprint) {
+        return (int) fingerprint & (BUCKET_COUNT - 1);
+    }
 
     /** {@code cursor} continues a scan, and is null otherwise. */
     public record Request(long pinId, int partition, Read read, byte @Nullable [] cursor) {}
@@ -32,8 +38,17 @@ public final class GraphAuditMethods {
     /** Returns the vertices that match {@code query}. */
     public record ScanVertices(VertexQuery query) implements Read {}
 
-    /** Returns the halves of one direction, or only those of edges with a supplied id. */
-    public record ScanHalves(Direction half, boolean requiresSuppliedId) implements Read {}
+    /**
+     * Returns a 64-bit fingerprint of each half of one direction. The two halves of an edge have the same one if they are
+     * equal and both vertices exist.
+     */
+    public record ScanFingerprints(Direction half) implements Read {}
+
+    /** Returns the halves whose fingerprints are in {@code buckets}, the words of a {@link java.util.BitSet}. */
+    public record ScanHalves(Direction half, long[] buckets) implements Read {}
+
+    /** Returns the outgoing halves, without properties, of the edges that have a supplied id. */
+    public record ScanSuppliedIds() implements Read {}
 
     /** Returns the claims that never expire. */
     public record ScanClaims() implements Read {}
@@ -55,7 +70,20 @@ public final class GraphAuditMethods {
 
     /** The result of a {@link Read}; {@code cursor} is null unless a scan has another page. */
     public record Records(
-            List<VertexRecord> vertices, List<EdgeRecord> edges, List<Claim> claims, byte @Nullable [] cursor) {
+            List<VertexRecord> vertices,
+            List<EdgeRecord> edges,
+            List<Claim> claims,
+            long[] fingerprints,
+            byte @Nullable [] cursor) {
+        public Records(
+                List<VertexRecord> vertices, List<EdgeRecord> edges, List<Claim> claims, byte @Nullable [] cursor) {
+            this(vertices, edges, claims, new long[0], cursor);
+        }
+
+        public static Records ofFingerprints(long[] fingerprints, byte @Nullable [] cursor) {
+            return new Records(List.of(), List.of(), List.of(), fingerprints, cursor);
+        }
+
         public static Records ofVertices(List<VertexRecord> vertices, byte @Nullable [] cursor) {
             return new Records(vertices, List.of(), List.of(), cursor);
         }

@@ -11,8 +11,11 @@ import java.util.concurrent.CompletableFuture;
  * @param <V> identifies one violation
  */
 interface Invariant<V> {
-    /** Returns the scans that together visit every record that the rule covers. */
-    List<Read> listScans(AuditSnapshot snapshot);
+    /** Returns the scans that together visit every record that may violate the rule. */
+    CompletableFuture<List<Read>> planScans(AuditSnapshot snapshot);
+
+    /** Returns how many edge halves or claims have been examined. */
+    long getRecordCount();
 
     /** Looks up the counterparts of the records in {@code page}. */
     CompletableFuture<List<V>> findViolations(AuditSnapshot snapshot, Read scan, Records page);

@@ -1,8 +1,11 @@
 package io.stratagraph.storage.graph;
 
 import io.stratagraph.model.ElementId;
+import io.stratagraph.model.Slots;
 import io.stratagraph.model.codec.ByteReader;
+import io.stratagraph.model.codec.ByteWriter;
 import io.stratagraph.model.codec.KeyPrefixes;
+import io.stratagraph.model.codec.ValueCodec;
 import io.stratagraph.model.graph.ClaimKey;
 import io.stratagraph.model.graph.Direction;
 import io.stratagraph.model.graph.EdgeKey;
@@ -15,6 +18,8 @@ import io.stratagraph.protocol.storage.ReadOperation;
 import io.stratagraph.protocol.storage.ReadResult;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -22,6 +27,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.BiConsumer;
+import java.util.function.ObjLongConsumer;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /** Answers the reads of {@link GraphAuditMethods} from a {@link GraphSnapshot}. */
@@ -52,6 +59,8 @@ final class AuditReader {
                 yield Records.ofVertices(page.vertices(), page.cursor());
             }
             case GraphAuditMethods.ScanHalves scan -> scanHalves(scan, cursor);
+            case GraphAuditMethods.ScanFingerprints scan -> scanFingerprints(scan.half(), cursor);
+            case GraphAuditMethods.ScanSuppliedIds _ -> scanSuppliedIds(cursor);
             case GraphAuditMethods.ScanClaims _ -> scanClaims(cursor);
             case GraphAuditMethods.GetVertices lookup -> getVertices(lookup);
             case GraphAuditMethods.GetHalves lookup -> getHalves(lookup);
@@ -71,12 +80,62 @@ final class AuditReader {
         };
     }
 
+    private Records scanFingerprints(Direction half, byte @Nullable [] cursor) {
+        LongStream.Builder fingerprints = LongStream.builder();
+        byte[] nextCursor = visitFingerprints(half, cursor, (_, fingerprint) -> fingerprints.add(fingerprint));
+        return Records.ofFingerprints(fingerprints.build().toArray(), nextCursor);
+    }
+
     private Records scanHalves(GraphAuditMethods.ScanHalves scan, byte @Nullable [] cursor) {
+        BitSet buckets = BitSet.valueOf(scan.buckets());
         List<EdgeRecord> edges = new ArrayList<>();
-        GraphScanner.Page page = scanner.scanPage(KeySpace.of(scan.half()), cursor, MAX_PAGE_ENTRIES, (key, value) -> {
-            EdgeRecord edge = format.decode(key, value);
-            if (edge.key().supplied() || !scan.requiresSuppliedId()) {
+        byte[] nextCursor = visitFingerprints(scan.half(), cursor, (edge, fingerprint) -> {
+            if (buckets.get(GraphAuditMethods.getBucket(fingerprint))) {
                 edges.add(edge);
+            }
+        });
+        return Records.ofEdges(edges, nextCursor);
+    }
+
+    /** Visits one page of halves, and returns the cursor of the next. */
+    private byte @Nullable [] visitFingerprints(
+            Direction half, byte @Nullable [] cursor, ObjLongConsumer<EdgeRecord> visitor) {
+        Map<ElementId, Boolean> vertexExistence = new HashMap<>();
+        ByteWriter writer = new ByteWriter();
+        return scanner.scanPage(KeySpace.of(half), cursor, MAX_PAGE_ENTRIES, (key, value) -> {
+                    EdgeRecord edge = format.decode(key, value);
+                    long hash = hashEdge(edge, writer);
+                    boolean hasVertex =
+                            vertexExistence.computeIfAbsent(edge.key().getVertex(half), id -> getRow(id) != null);
+                    visitor.accept(edge, Slots.hash(hasVertex ? hash : hash + 1 + half.ordinal()));
+                })
+                .cursor();
+    }
+
+    /** Does not depend on the order of the properties, which differs between edge orders. */
+    private static long hashEdge(EdgeRecord edge, ByteWriter writer) {
+        EdgeKey.CODEC.encode(writer, edge.key());
+        long hash = hashAndClear(writer);
+        for (Map.Entry<String, Object> property : edge.properties().entrySet()) {
+            writer.writeString(property.getKey());
+            ValueCodec.INSTANCE.encode(writer, property.getValue());
+            hash += hashAndClear(writer);
+        }
+        return hash;
+    }
+
+    private static long hashAndClear(ByteWriter writer) {
+        byte[] bytes = writer.toByteArray();
+        writer.truncate(0);
+        return Slots.hash(bytes, 0, bytes.length);
+    }
+
+    private Records scanSuppliedIds(byte @Nullable [] cursor) {
+        List<EdgeRecord> edges = new ArrayList<>();
+        GraphScanner.Page page = scanner.scanPage(KeySpace.OUT_EDGE, cursor, MAX_PAGE_ENTRIES, (key, value) -> {
+            EdgeKey edge = format.decode(key, value).key();
+            if (edge.supplied()) {
+                edges.add(new EdgeRecord(edge, Map.of()));
             }
         });
         return Records.ofEdges(edges, page.cursor());

@@ -231,16 +231,12 @@ public final class PartitionHost implements AutoCloseable {
         removingPartitions.add(partition);
         raftHost.removeGroup(partition);
         PartitionReplica replica = replicas.remove(partition);
-        (replica == null ? CompletableFuture.<Void>completedFuture(null) : replica.close())
-                .thenCompose(_ -> {
-                    // Only the replica's own instance can stop a snapshot install that is still writing.
-                    KeyValueSnapshots snapshots = replica == null
-                            ? KeyValueSnapshots.open(
-                                    context.loop(), context.store(), new PartitionKeys(partition).getPrefix())
-                            : replica.getSnapshots();
-                    snapshots.deleteState();
-                    return context.store().flush();
-                })
+        if (replica == null) {
+            KeyValueSnapshots.open(context.loop(), context.store(), new PartitionKeys(partition).getPrefix())
+                    .deleteState();
+        }
+        (replica == null ? CompletableFuture.<Void>completedFuture(null) : replica.deleteState())
+                .thenCompose(_ -> context.store().flush())
                 .thenRun(() -> context.loop().execute(() -> {
                     removingPartitions.remove(partition);
                     applyMap(context.view().getMap());

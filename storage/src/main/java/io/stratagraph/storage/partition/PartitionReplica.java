@@ -75,10 +75,6 @@ final class PartitionReplica implements StateMachine {
         return group;
     }
 
-    KeyValueSnapshots getSnapshots() {
-        return snapshots;
-    }
-
     /** Returns whether the replica is active, and its partition is not known to wait for a recovery epoch. */
     boolean isReady() {
         return group.isActive()
@@ -258,6 +254,11 @@ final class PartitionReplica implements StateMachine {
     CompletableFuture<Void> close() {
         isClosed = true;
         return unload();
+    }
+
+    /** Stops the replica and deletes its state. A snapshot install in progress writes nothing afterwards. */
+    CompletableFuture<Void> deleteState() {
+        return close().thenRun(snapshots::deleteState);
     }
 
     private void load() {

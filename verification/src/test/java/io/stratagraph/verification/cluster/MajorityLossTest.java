@@ -1,20 +1,21 @@
 package io.stratagraph.verification.cluster;
 
-import io.stratagraph.cli.cluster.ClusterLayout;
-import java.nio.file.Files;
-import java.util.stream.IntStream;
-import java.util.List;
-import io.stratagraph.cli.cluster.LocalCluster;
-import java.nio.file.Path;
-import java.util.Set;
-import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.Timeout;
+import static org.apache.tinkerpop.gremlin.process.traversal.dsl.graph.__.V;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.apache.tinkerpop.gremlin.process.traversal.dsl.graph.__.V;
+
+import io.stratagraph.cli.cluster.ClusterLayout;
+import io.stratagraph.cli.cluster.LocalCluster;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.IntStream;
 import org.apache.tinkerpop.gremlin.process.traversal.dsl.graph.GraphTraversalSource;
 import org.apache.tinkerpop.gremlin.structure.T;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
 
 /** Loses acknowledged writes together with a majority of real processes, and checks the promises for later writes. */
 @Timeout(300)
@@ -37,7 +38,8 @@ class MajorityLossTest {
             LocalCluster cluster = test.getCluster();
             GraphTraversalSource g = loseRecentWrites(test);
             for (String name : List.of("storage1", "storage2")) {
-                Path dataDirectory = cluster.getDirectory().resolve(cluster.getNode(name).dataDirectory());
+                Path dataDirectory =
+                        cluster.getDirectory().resolve(cluster.getNode(name).dataDirectory());
                 Files.move(dataDirectory, directory.resolve(name));
                 cluster.launchNode(name);
             }
@@ -63,18 +65,25 @@ class MajorityLossTest {
 
             waitForStatus(test, "unreachable nodes=[storage1, storage2]");
 
-test.runSuccessfully("node", "decommission", "storage1", "storage2", "--accept-data-loss",
+            test.runSuccessfully(
+                    "node",
+                    "decommission",
+                    "storage1",
+                    "storage2",
+                    "--accept-data-loss",
                     "--directory=" + test.getCluster().getDirectory());
             test.getCluster().start();
 
             assertThat(g.V().count().next()).isStrictlyBetween((long) COUNT, 2L * COUNT);
             edgeIds = g.V().outE().id().toList();
             assertThat(g.V().inE().id().toList()).containsExactlyInAnyOrderElementsOf(edgeIds);
-            assertThat(test.runSuccessfully("graph", "verify")).contains("Checked %d edge halves".formatted(2 * edgeIds.size()), "No differences");
+            assertThat(test.runSuccessfully("graph", "verify"))
+                    .contains("Checked %d edge halves".formatted(2 * edgeIds.size()), "No differences");
             assertThat(test.runSuccessfully("graph", "repair", "--json")).contains("\"examples\":[]");
             assertOnlyUnownedEmailsAreFree(g);
             test.runSuccessfully("index", "verify");
-            edgeIds = g.E().id().toList(); test.runSuccessfully("backup", "create", backup.toString());
+            edgeIds = g.E().id().toList();
+            test.runSuccessfully("backup", "create", backup.toString());
         }
 
         try (TestCluster target = startCluster("target", 1, 1)) {
@@ -87,7 +96,9 @@ test.runSuccessfully("node", "decommission", "storage1", "storage2", "--accept-d
     }
 
     private TestCluster startCluster(String name, int storageCount, int replicaCount) throws Exception {
-        return TestCluster.start(directory.resolve(name), ClusterLayout.createSmall(1, storageCount, 1, replicaCount, TestCluster.findFreeBasePort()));
+        return TestCluster.start(
+                directory.resolve(name),
+                ClusterLayout.createSmall(1, storageCount, 1, replicaCount, TestCluster.findFreeBasePort()));
     }
 
     /** Writes while {@code storage3} is down, kills {@code storage1} and {@code storage2}, and starts the former. */
@@ -108,8 +119,14 @@ test.runSuccessfully("node", "decommission", "storage1", "storage2", "--accept-d
     }
 
     private static void addAccount(GraphTraversalSource g, String id, String email, int payeeNumber) {
-        g.addV("account").property(T.id, id).property("email", email).property("status", "new")
-                .addE("paid").to(V("old" + payeeNumber)).property("amount", payeeNumber).iterate();
+        g.addV("account")
+                .property(T.id, id)
+                .property("email", email)
+                .property("status", "new")
+                .addE("paid")
+                .to(V("old" + payeeNumber))
+                .property("amount", payeeNumber)
+                .iterate();
     }
 
     private static void assertOnlyUnownedEmailsAreFree(GraphTraversalSource g) {
@@ -117,7 +134,8 @@ test.runSuccessfully("node", "decommission", "storage1", "storage2", "--accept-d
         for (int number = 0; number < COUNT; number++) {
             String email = "recent" + number;
             if (ownedEmails.contains(email)) {
-                assertThatThrownBy(() -> addAccount(g, "second-" + email, email, 0)).hasMessageContaining("CONSTRAINT_VIOLATION");
+                assertThatThrownBy(() -> addAccount(g, "second-" + email, email, 0))
+                        .hasMessageContaining("CONSTRAINT_VIOLATION");
             } else {
                 addAccount(g, "second-" + email, email, 0);
             }

@@ -211,11 +211,17 @@ class RecoveryTraceTest {
 
     @Test
     void metadataRegainsTimestampsAndSchemaFromDataPartitions() {
-        List<ElementId> vertices = new ArrayList<>(); loseWrites(storage1, () -> {
+        List<ElementId> vertices = new ArrayList<>();
+        loseWrites(storage1, () -> {
             front.applySchema(Front.STRING_INDEX, EMAIL_INDEX, Front.createIndex("phone", IndexType.STRING, true));
-            storage1.adjustClock(Duration.ofHours(1), 1); cluster.runForSeconds(2);
-// A write that reads nothing extends no lease.
-vertices.add(addVertex(1, KEY, "new")); storage1.pause(); storage2.crash(); cluster.startStorageNode(storage2); front.node.kill();
+            storage1.adjustClock(Duration.ofHours(1), 1);
+            cluster.runForSeconds(2);
+            // A write that reads nothing extends no lease.
+            vertices.add(addVertex(1, KEY, "new"));
+            storage1.pause();
+            storage2.crash();
+            cluster.startStorageNode(storage2);
+            front.node.kill();
             cluster.indexNodes.forEach(SimulatedNode::kill);
         });
 

@@ -41,9 +41,17 @@ public final class OperatorClient {
 
     /** Runs {@code node decommission} for {@code lostNodes} and {@code cluster recover}, both with {@code --accept-data-loss}. */
     public CompletableFuture<?> acceptDataLoss(List<String> lostNodes) {
-List<Integer> partitions = IntStream.range(ClusterMap.METADATA_PARTITION, cluster.getLayout().shape().partitionCount()).boxed().toList();
-return callWithRetries(front -> pollRecovery(front, lostNodes, partitions).thenCompose(_ -> pollRecovery(front, List.of(), partitions)))
-.thenCompose(_ -> Futures.collectAll(lostNodes.stream().map(nodeName -> decommissionNode(nodeName, () -> lostNodes)).toList())); }
+        List<Integer> partitions = IntStream.range(
+                        ClusterMap.METADATA_PARTITION,
+                        cluster.getLayout().shape().partitionCount())
+                .boxed()
+                .toList();
+        return callWithRetries(front -> pollRecovery(front, lostNodes, partitions)
+                        .thenCompose(_ -> pollRecovery(front, List.of(), partitions)))
+                .thenCompose(_ -> Futures.collectAll(lostNodes.stream()
+                        .map(nodeName -> decommissionNode(nodeName, () -> lostNodes))
+                        .toList()));
+    }
 
     /** Runs {@code node decommission} until the node is removed. No election waits for the {@code leavingNodes}. */
     public CompletableFuture<Void> decommissionNode(String nodeName, Supplier<List<String>> leavingNodes) {
