@@ -23,11 +23,13 @@ public class SendPayments {
     }
 
     static void sendPayment(GraphTraversalSource g, String buyer, String seller, String paymentId) throws InterruptedException {
+        // A resend must have the same values as the first attempt.
+        long createdAt = System.currentTimeMillis();
         for (int attempt = 1; ; attempt++) {
             try {
                 g.with("idempotencyKey", paymentId)
                         .V(buyer).addE("paid").to(V(seller))
-                        .property("payment_id", paymentId).property("created_at", System.currentTimeMillis())
+                        .property("payment_id", paymentId).property("created_at", createdAt)
                         .iterate();
                 return;
             } catch (RuntimeException error) {

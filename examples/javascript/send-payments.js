@@ -19,12 +19,14 @@ function withTimeout(request) {
 }
 
 async function sendPayment(paymentId) {
+  // A resend must have the same values as the first attempt.
+  const createdAt = Date.now();
   for (let attempt = 1; ; attempt++) {
     try {
       const g = AnonymousTraversalSource.traversal().withRemote(connection);
       return await withTimeout(g.with_('idempotencyKey', paymentId)
         .V(buyer).addE('paid').to(__.V(seller))
-        .property('payment_id', paymentId).property('created_at', Date.now())
+        .property('payment_id', paymentId).property('created_at', createdAt)
         .iterate());
     } catch (error) {
       // With the key, a resend is safe after RETRYABLE, UNKNOWN_OUTCOME and a lost connection alike.
