@@ -5,7 +5,7 @@ import io.stratagraph.model.Slots;
 import io.stratagraph.model.codec.ByteReader;
 import io.stratagraph.model.codec.ByteWriter;
 import io.stratagraph.model.codec.KeyPrefixes;
-import io.stratagraph.model.codec.ValueCodec;
+import io.stratagraph.model.codec.typed.ValueCodec;
 import io.stratagraph.model.graph.ClaimKey;
 import io.stratagraph.model.graph.Direction;
 import io.stratagraph.model.graph.EdgeKey;
