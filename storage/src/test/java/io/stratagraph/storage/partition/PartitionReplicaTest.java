@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.stratagraph.model.codec.ByteWriter;
 import io.stratagraph.raft.RaftHost;
 import io.stratagraph.raft.RaftOptions;
+import io.stratagraph.raft.host.DefaultRaftHost;
 import io.stratagraph.runtime.KeyValueStore;
 import io.stratagraph.runtime.NodeRuntime;
 import io.stratagraph.storage.graph.GraphEngine;
@@ -30,7 +31,7 @@ class PartitionReplicaTest {
                 new GraphEngine(runtime, store, 1 << 20),
                 StorageCluster.OPTIONS,
                 new PartitionMetrics(runtime.getMeterRegistry()));
-        RaftHost host = RaftHost.open(
+        RaftHost host = new DefaultRaftHost(
                 runtime,
                 client.node.getName(),
                 client.node.getAddress(),
