@@ -85,7 +85,7 @@ final class FrameTimer {
     private void finishEntry(Entry entry, long nowNanos) {
         OpenFrame frame = entry.frame;
         if (!entry.tasks.isEmpty()) {
-            // A task may append another to this list.
+            // A task may append further tasks.
             for (int index = 0; index < entry.tasks.size(); index++) {
                 loop.runGuarded(entry.tasks.get(index));
             }
