@@ -19,7 +19,7 @@ import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Decides when a shard replica pulls. A round sends one request per storage node, for the partitions that need one:
+ * Decides when a shard replica pulls. A round sends one request for each partition that needs one:
  * because a search waits, because records are known to be missing, or because the polling interval has passed.
  *
  * <p>A partition has one pull in flight and a pull has a bounded size, so a backlog stays on storage's disk and drains
@@ -173,17 +173,11 @@ final class IntentPuller {
             return;
         }
         roundScheduled = false;
-        Map<String, List<Source>> sourcesByNode = new TreeMap<>();
-        for (Source source : sources) {
-            if (needsPull(source)) {
-                String nodeName = view.getRouter().getLeader(source.follower.getPartitionId());
-                sourcesByNode
-                        .computeIfAbsent(nodeName, name -> new ArrayList<>())
-                        .add(source);
+        List<Source> dueSources = sources.stream().filter(this::needsPull).toList();
+        if (!dueSources.isEmpty()) {
+            for (Source source : dueSources) {
+                pull(view.getRouter().getLeader(source.follower.getPartitionId()), List.of(source));
             }
-        }
-        if (!sourcesByNode.isEmpty()) {
-            sourcesByNode.forEach(this::pull);
             if (searchCountSinceRound > 0) {
                 roundDelayNanos = Math.clamp(
                         (searchCountSinceRound - 1) * ROUND_DELAY_PER_SEARCH_NANOS,

@@ -4,8 +4,8 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The Raft replicas of one node. They share one write-ahead log, one timer and one message per peer and loop iteration.
- * Every method of this package, callbacks included, runs on the node's event loop.
+ * The Raft replicas of one event loop, which share one write-ahead log and one timer. Every method of this package,
+ * callbacks included, runs on that loop. A group must be opened on the loop whose log holds it.
  */
 public interface RaftHost extends AutoCloseable {
     /**

@@ -1,12 +1,13 @@
 package io.stratagraph.raft;
 
 /**
- * Size limits of a {@link RaftHost}.
+ * Size limits of a {@link RaftHost}, and thus of each log of a node.
  *
  * @param maxSegmentBytes size up to which write-ahead log segments grow; a node starts with small ones
  * @param retainedLogBytes log size above which state machines are asked to checkpoint and old segments are dropped
  * @param maxRetainedLogBytes log size up to which old segments are kept for a follower that lags
- * @param cacheBytesPerGroup memory for recent entries that are applied but may still be needed by a follower
+ * @param cacheBytesPerGroup memory for recent entries that are applied but may still be needed by a follower. The
+ *     loop's memory pool may lower it
  */
 public record RaftOptions(
         int maxSegmentBytes, long retainedLogBytes, long maxRetainedLogBytes, int cacheBytesPerGroup) {

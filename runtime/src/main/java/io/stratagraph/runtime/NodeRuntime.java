@@ -17,6 +17,11 @@ public interface NodeRuntime {
     /** Returns the runtimes of all loops of this node, in the same order on each. */
     List<? extends NodeRuntime> getLoopRuntimes();
 
+    /** Returns the index of this runtime in {@link #getLoopRuntimes}. */
+    default int getLoopIndex() {
+        return getLoopRuntimes().indexOf(this);
+    }
+
     /** Returns this loop's share of the node's memory for requests. */
     MemoryPool getMemoryPool();
 

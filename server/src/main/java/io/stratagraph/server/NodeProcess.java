@@ -46,10 +46,10 @@ final class NodeProcess {
         finishStart(lanes.getFirst(), server::isReady, server::close);
     }
 
-    void startStorage(Path dataDirectory, Duration rebuildDelay) {
-        NettyRuntime runtime = createStatefulRuntime(dataDirectory);
+    void startStorage(Path dataDirectory, int dataLoopCount, Duration rebuildDelay) {
+        NettyRuntime runtime = createStatefulRuntime(dataDirectory, StorageLoops.computeTotalLoopCount(dataLoopCount));
         StorageNode node = runtime.callAndWait(
-                () -> new StorageNode(runtime, config, RaftOptions.DEFAULT, PartitionOptions.DEFAULT, rebuildDelay));
+                () -> StorageNode.open(runtime, config, RaftOptions.DEFAULT, PartitionOptions.DEFAULT, rebuildDelay)).join();
         listen(runtime, node::start);
         finishStart(runtime, node::isReady, () -> {
             Futures.callOnLoop(runtime.getLoop(), node::handOffLeadership).join();
@@ -58,7 +58,7 @@ final class NodeProcess {
     }
 
     void startIndex(Path dataDirectory) {
-        NettyRuntime runtime = createStatefulRuntime(dataDirectory);
+        NettyRuntime runtime = createStatefulRuntime(dataDirectory, 1);
         IndexNode node = runtime.callAndWait(() -> new IndexNode(runtime, config));
         listen(runtime, node::start);
         finishStart(runtime, node::isReady, () -> runOnLoop(runtime, node::close));
@@ -73,9 +73,9 @@ final class NodeProcess {
         return process.getFailure().join();
     }
 
-    private NettyRuntime createStatefulRuntime(Path dataDirectory) {
+    private NettyRuntime createStatefulRuntime(Path dataDirectory, int loopCount) {
         ProcessMetrics.registerDataDirectory(process.getMeterRegistry(), dataDirectory);
-        return process.createRuntime(config.node().role().toString(), dataDirectory);
+        return process.createRuntime(config.node().role().toString(), dataDirectory, loopCount);
     }
 
     private void listen(NettyRuntime runtime, Runnable start) {

@@ -1,5 +1,6 @@
 package io.stratagraph.server;
 
+import io.stratagraph.model.Slots;
 import io.stratagraph.protocol.cluster.ClusterShape;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -31,16 +32,24 @@ public final class ShapeOptions {
     @Option(
             names = "--partitions",
             paramLabel = "N",
-            description = "Partitions, fixed for the cluster's life (default: 2 per storage node).")
+            description = "Partitions, fixed for the cluster's life (default: 1 per storage loop, at least 2 per storage node).")
     private @Nullable Integer partitionCount;
 
-    /** Throws {@link IllegalArgumentException} for counts that do not fit together. */
-    public ClusterShape toShape() {
+    public int getStorageCount() {
+        return storageCount;
+    }
+
+    public int getIndexCount() {
+        return indexCount;
+    }
+
+    /** Throws {@link IllegalArgumentException} for counts that do not fit together. {@code dataLoopCount} is per storage node. */
+    public ClusterShape toShape(int dataLoopCount) {
         ClusterShape defaults = ClusterShape.of(storageCount, indexCount, replicaCount);
         return new ClusterShape(
                 storageCount,
                 indexCount,
-                Objects.requireNonNullElse(partitionCount, defaults.partitionCount()),
+                Objects.requireNonNullElse(partitionCount, Math.min(Math.max(defaults.partitionCount(), storageCount * dataLoopCount), Slots.SLOT_COUNT)),
                 replicaCount,
                 Objects.requireNonNullElse(indexReplicaCount, defaults.indexReplicaCount()));
     }

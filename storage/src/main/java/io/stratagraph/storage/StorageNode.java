@@ -1,85 +1,109 @@
 package io.stratagraph.storage;
 
-import io.stratagraph.protocol.cluster.ClusterView;
+import io.stratagraph.protocol.backup.BackupMethods;
+import io.stratagraph.protocol.cluster.ClusterMap;
+import java.util.Comparator;
+import java.util.concurrent.CompletableFuture;
+import java.time.Duration;
+import java.util.function.Function;
+import io.stratagraph.runtime.Futures;
 import io.stratagraph.protocol.cluster.IdentityFile;
-import io.stratagraph.protocol.cluster.NodeConfig;
-import io.stratagraph.protocol.cluster.NodeStatus;
-import io.stratagraph.protocol.transaction.TransactionKey;
-import io.stratagraph.protocol.transaction.TransactionStatus;
-import io.stratagraph.raft.RaftHost;
-import io.stratagraph.raft.RaftOptions;
-import io.stratagraph.raft.host.DefaultRaftHost;
-import io.stratagraph.runtime.KeyValueStore;
-import io.stratagraph.runtime.NodeRuntime;
+import io.stratagraph.protocol.index.IndexMethods;
+import java.util.List;
+import io.stratagraph.raft.wal.LogAssignment;
 import io.stratagraph.storage.metadata.MetadataService;
+import io.stratagraph.protocol.cluster.NodeConfig;
+import io.stratagraph.runtime.NodeRuntime;
+import io.stratagraph.protocol.cluster.NodeStatus;
+import org.jspecify.annotations.Nullable;
+import java.util.Optional;
 import io.stratagraph.storage.partition.PartitionHost;
 import io.stratagraph.storage.partition.state.PartitionKeys;
 import io.stratagraph.storage.partition.state.PartitionOptions;
-import io.stratagraph.storage.placement.PlacementAgent;
-import io.stratagraph.storage.placement.WaiverService;
-import java.time.Duration;
-import java.util.concurrent.CompletableFuture;
-import org.jspecify.annotations.Nullable;
+import io.stratagraph.protocol.cluster.PartitionPlacement;
+import io.stratagraph.raft.RaftHost;
+import io.stratagraph.raft.RaftOptions;
+import io.stratagraph.runtime.Rpc;
+import io.stratagraph.runtime.RpcMethod;
+import io.stratagraph.protocol.transaction.TransactionKey;
+import io.stratagraph.protocol.transaction.TransactionStatus;
+import io.stratagraph.protocol.cluster.WaiverProtocol;
+import io.stratagraph.protocol.cluster.MetadataProtocol.Heartbeat;
+import io.stratagraph.protocol.cluster.WaiverProtocol.Inventory;
 
 /**
  * A node of the storage tier: the replicas of data partitions that the cluster map assigns to it and, on some nodes, a
- * replica of the metadata partition. They share one write-ahead log and one state store. Every method but {@link
- * #isReady} runs on the node's event loop.
+ * replica of the metadata partition. Each event loop of the runtime is a {@link StorageLoop}, and all share one state
+ * store. The first loop also runs metadata and placement, and represents the node to the cluster. Every method but
+ * {@link #isReady} runs on that loop.
  */
 public final class StorageNode implements AutoCloseable {
     /** Long enough for a restart or a pause, which then moves no data. */
     public static final Duration DEFAULT_REBUILD_DELAY = Duration.ofSeconds(45);
 
-    private final ClusterView view;
-    private final RaftHost raftHost;
-    private final PartitionHost partitions;
+    private final NodeConfig config;
+    private final LoopAssignment assignment;
+    private final List<LoopHandle> loops;
+    private final StorageLoop firstLoop;
     private final MetadataService metadata;
-    private final PlacementAgent placement;
+
+    private boolean isFirstMap = true;
+
+    private boolean isClosed;
 
     /** As of the last heartbeat. */
     private volatile boolean isReady;
 
-    public StorageNode(NodeRuntime runtime, NodeConfig config) {
-        this(runtime, config, RaftOptions.DEFAULT, PartitionOptions.DEFAULT);
-    }
-
-    public StorageNode(
-            NodeRuntime runtime, NodeConfig config, RaftOptions raftOptions, PartitionOptions partitionOptions) {
+    public StorageNode(NodeRuntime runtime, NodeConfig config, RaftOptions raftOptions, PartitionOptions partitionOptions) {
         this(runtime, config, raftOptions, partitionOptions, DEFAULT_REBUILD_DELAY);
     }
 
+    /** Like {@link #open}, for a directory that is empty or was last used with the same number of loops. */
+    public StorageNode(NodeRuntime runtime, NodeConfig config, RaftOptions raftOptions, PartitionOptions partitionOptions, Duration rebuildDelay) {
+        IdentityFile identity = new IdentityFile(runtime, config.node());
+        int loopCount = runtime.getLoopRuntimes().size();
+        this.config = config;
+        LogAssignment stored = LogAssignment.read(runtime);
+this.assignment = new LoopAssignment(config.name(), loopCount, stored.loopIndexes());
+        if (!assignment.isValid()) {
+            throw new IllegalStateException("The stored loopIndexes=%s do not fit loopCount=%d".formatted(assignment.getLoopIndexes(), loopCount));
+        }
+        this.loops = runtime.getLoopRuntimes().stream()
+                .map(loopRuntime -> new LoopHandle(runtime.getLoop(), loopRuntime, config.node(),
+                        () -> new StorageLoop(loopRuntime, config, raftOptions, partitionOptions)))
+                .toList();
+        this.firstLoop = loops.getFirst().findServices().orElseThrow();
+        UnnamedDirectoryCheck.bindDirectory(runtime, firstLoop.view, identity, stored.nonEmptyGroupIds());
+        firstLoop.view.addListener(this::distributeMap);
+        this.metadata = new MetadataService(
+                runtime, firstLoop.view, firstLoop.raftHost, firstLoop.store, PartitionKeys.getMetadataPrefix(), rebuildDelay);
+        registerHandlers(runtime.getRpc());
+    }
+
     /**
-     * Opens the state store and recovers the write-ahead log.
+     * Opens the state store, divides the write-ahead logs among the runtime's loops, and recovers them.
      *
      * @param rebuildDelay while this node leads the metadata partition, how long another may be silent before its
      *     replicas are rebuilt elsewhere
      */
-    public StorageNode(
-            NodeRuntime runtime,
-            NodeConfig config,
-            RaftOptions raftOptions,
-            PartitionOptions partitionOptions,
-            Duration rebuildDelay) {
-        IdentityFile identity = new IdentityFile(runtime, config.node());
-        KeyValueStore store = runtime.openStore("state", PartitionKeys.getBloomPrefixLength());
-        this.view = new ClusterView(runtime, config);
-        this.raftHost = new DefaultRaftHost(runtime, config.name(), config.address(), view::findAddress, raftOptions);
-        UnnamedDirectoryCheck.bindDirectory(runtime, view, identity, raftHost.getStoredGroupIds());
-        this.partitions = new PartitionHost(runtime, view, raftHost, store, partitionOptions);
-        this.metadata =
-                new MetadataService(runtime, view, raftHost, store, PartitionKeys.getMetadataPrefix(), rebuildDelay);
-        this.placement = new PlacementAgent(runtime.getLoop(), view, raftHost, partitions::getRequestCount);
-        new WaiverService(config.name(), raftHost).registerHandlers(runtime.getRpc());
+    public static CompletableFuture<StorageNode> open(NodeRuntime runtime, NodeConfig config, RaftOptions raftOptions, PartitionOptions partitionOptions, Duration rebuildDelay) {
+        // Refuses another node's directory before anything in it changes.
+        IdentityFile _ = new IdentityFile(runtime, config.node());
+        LogAssignment stored = LogAssignment.read(runtime);
+        LoopAssignment target = new LoopAssignment(config.name(), runtime.getLoopRuntimes().size(), stored.loopIndexes());
+        target.rebalance(MetadataService.readStoredMap(StorageLoop.openStore(runtime), PartitionKeys.getMetadataPrefix(), config.name()));
+        return stored.moveGroups(runtime, target.getLoopIndexes(), raftOptions)
+                .thenApply(_ -> new StorageNode(runtime, config, raftOptions, partitionOptions, rebuildDelay));
     }
 
     /** Joins the cluster. Data partitions open when the first cluster map arrives. */
     public void start() {
-        view.start(this::refreshStatus);
+        firstLoop.view.startHeartbeats(this::collectHeartbeat);
     }
 
     /** Gives this node's leaderships to other replicas, so that a {@link #close} that follows interrupts nothing. */
     public CompletableFuture<Void> handOffLeadership() {
-        return placement.handOffLeadership();
+        return callLoops(loop -> loop.placement.handOffLeadership()).thenRun(() -> {});
     }
 
     /** Returns whether all of the node's replicas are active. Thread-safe. */
@@ -87,26 +111,78 @@ public final class StorageNode implements AutoCloseable {
         return isReady;
     }
 
-    /** Returns what this node's replica has applied about a transaction, or null. Unlike a fence, changes nothing. */
+    /** Returns what this node's replica has applied about a transaction, or null. Reads all loops, so only for simulation. */
     public @Nullable TransactionStatus findAppliedStatus(int partition, TransactionKey key) {
-        return partitions.findAppliedStatus(partition, key);
+        return findOwner(partition).map(loop -> loop.partitions.findAppliedStatus(partition, key)).orElse(null);
     }
 
+    /** Returns the host of the first loop. */
     public RaftHost getRaftHost() {
-        return raftHost;
+        return firstLoop.raftHost;
     }
 
     @Override
     public void close() {
+        isClosed = true;
         isReady = false;
-        view.close();
-        placement.close();
-        raftHost.close();
-        partitions.close();
+        loops.forEach(loop -> loop.execute(StorageLoop::close));
     }
 
-    private NodeStatus refreshStatus() {
-        isReady = metadata.isReady() && partitions.isReady();
-        return new NodeStatus(isReady, placement.describeReplicas(), 0, partitions.describeBackgroundWork());
+    private Optional<StorageLoop> findOwner(int partition) {
+        return loops.get(assignment.getLoopIndexes().getOrDefault(partition, 0)).findServices();
+    }
+
+    /** Serves the requests that concern all loops. */
+    private void registerHandlers(Rpc rpc) {
+        rpc.register(WaiverProtocol.GET_INVENTORY, (_, _) -> collectInventory());
+        for (RpcMethod<Long, Void> method : List.of(IndexMethods.CLOSE_SCAN, BackupMethods.UNPIN)) {
+            rpc.registerOneWay(method, (_, scanId) -> loops.forEach(handle -> handle.execute(loop -> loop.partitions.closeScan(scanId))));
+        }
+    }
+
+    private void distributeMap(ClusterMap map) {
+if (isFirstMap) {
+assignment.dropIdleLoops(map);
+}
+        assignment.addPartitions(map, map.partitions().stream()
+                .filter(placement -> placement.replicas().contains(config.name())
+                        || (isFirstMap && PartitionHost.hasStoredState(firstLoop.store, placement.id())))
+                .map(PartitionPlacement::id)
+                .toList());
+        isFirstMap = false;
+long cacheBytes = config.cacheBytes() / assignment.getDataLoopCount();
+        for (int index = 0; index < loops.size(); index++) {
+            List<Integer> partitions = assignment.listPartitions(index);
+            loops.get(index).execute(loop -> loop.followMap(map, partitions, cacheBytes));
+        }
+    }
+
+    private CompletableFuture<Inventory> collectInventory() {
+        return callLoops(loop -> CompletableFuture.completedFuture(loop.waivers.createInventory()))
+                .thenApply(parts -> new Inventory(
+                        config.name(),
+                        parts.stream().flatMap(part -> part.replicas().stream()).toList(),
+                        parts.stream().flatMap(part -> part.storedPartitions().stream()).sorted().toList()));
+    }
+
+    private CompletableFuture<Heartbeat> collectHeartbeat() {
+        return Futures.collectAll(loops.stream().map(LoopHandle::collectHeartbeat).toList())
+                .thenApply(parts -> new Heartbeat(
+                        config.node(),
+                        combineStatuses(parts.stream().map(Heartbeat::status).toList()),
+                        parts.stream().mapToLong(Heartbeat::mapVersion).min().orElseThrow()));
+    }
+
+    private NodeStatus combineStatuses(List<NodeStatus> parts) {
+        isReady = !isClosed && metadata.isReady() && parts.stream().allMatch(NodeStatus::ready);
+        return new NodeStatus(
+                isReady,
+                parts.stream().flatMap(part -> part.replicas().stream()).sorted(Comparator.comparingInt(NodeStatus.Replica::partition)).toList(),
+                0,
+                parts.stream().flatMap(part -> part.problems().stream()).distinct().toList());
+    }
+
+    private <T> CompletableFuture<List<T>> callLoops(Function<StorageLoop, CompletableFuture<T>> operation) {
+        return Futures.collectAll(loops.stream().map(loop -> loop.call(operation)).toList());
     }
 }

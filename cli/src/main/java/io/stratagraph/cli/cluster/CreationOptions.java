@@ -60,7 +60,7 @@ final class CreationOptions {
                 new CreationOption("--partitions", shape.partitionCount()));
     }
 
-    private static int countNodes(ClusterFile cluster, NodeRole role) {
+    static int countNodes(ClusterFile cluster, NodeRole role) {
         return (int) cluster.nodes().stream().filter(node -> node.hasRole(role)).count();
     }
 }

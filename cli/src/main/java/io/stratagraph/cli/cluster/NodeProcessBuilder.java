@@ -1,5 +1,6 @@
 package io.stratagraph.cli.cluster;
 
+import io.stratagraph.server.StorageLoops;
 import io.stratagraph.protocol.cluster.ClusterShape;
 import io.stratagraph.protocol.cluster.NodeRole;
 import io.stratagraph.server.JvmOptions;
@@ -48,6 +49,12 @@ final class NodeProcessBuilder {
         return directory.resolve("logs").resolve(nodeName + ".log");
     }
 
+    /** Returns the data loops for a storage node's share of the host. An index node counts half as much as another. */
+    static int computeStorageLoopCount(int frontCount, int storageCount, int indexCount) {
+        float nodeCount = Math.max(1, frontCount + storageCount + indexCount / 2f);
+        return StorageLoops.computeDataLoopCount(Math.round(Runtime.getRuntime().availableProcessors() / nodeCount));
+    }
+
     /** Unpacks RocksDB's native library once, so that all nodes share its pages and none leaves a temporary copy. */
     void unpackNativeLibrary() throws IOException {
         String name = Environment.getJniLibraryFileName("rocksdb");
@@ -80,6 +87,10 @@ final class NodeProcessBuilder {
                 .mapToInt(NodeProcessBuilder::getMemoryWeight)
                 .sum();
         return Math.max(MIN_NODE_BYTES, totalBytes / totalWeight * getMemoryWeight(node));
+    }
+
+    private int countNodes(NodeRole role) {
+        return CreationOptions.countNodes(cluster, role);
     }
 
     private static int getMemoryWeight(LocalNode node) {
@@ -126,6 +137,12 @@ final class NodeProcessBuilder {
         arguments.addAll(cluster.nodeArguments());
         if (arguments.stream().noneMatch(argument -> argument.startsWith("--lanes"))) {
             arguments.add("--lanes=" + computeLaneCount());
+        }
+        if (arguments.stream().noneMatch(argument -> argument.startsWith("--storage-loops"))) {
+            int storageCount = Math.max(1, countNodes(NodeRole.STORAGE));
+            int loopCount = computeStorageLoopCount(countNodes(NodeRole.FRONT), storageCount, countNodes(NodeRole.INDEX));
+            // A loop that leads no partition would mostly add syncs.
+            arguments.add("--storage-loops=" + Math.min(loopCount, Math.ceilDiv(shape.partitionCount(), storageCount)));
         }
         return arguments;
     }

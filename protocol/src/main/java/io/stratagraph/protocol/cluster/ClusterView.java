@@ -72,17 +72,23 @@ public final class ClusterView implements AutoCloseable {
 
     /** Registers the node and reports {@code statusSupplier} in heartbeats. One view per process does so. */
     public void start(Supplier<NodeStatus> statusSupplier) {
-        if (closed) {
-            return;
+        startHeartbeats(() -> CompletableFuture.completedFuture(new Heartbeat(config.node(), statusSupplier.get(), map.version())));
+    }
+
+    /** Like {@link #start(Supplier)}, for a status that is collected from several loops. */
+    public void startHeartbeats(Supplier<CompletableFuture<Heartbeat>> heartbeatSupplier) {
+        if (!closed) {
+            heartbeatSupplier.get().thenAccept(heartbeat -> sendHeartbeat(heartbeat, heartbeatSupplier));
         }
-        NodeStatus status = statusSupplier.get();
-        long statusMapVersion = map.version();
+    }
+
+    private void sendHeartbeat(Heartbeat heartbeat, Supplier<CompletableFuture<Heartbeat>> heartbeatSupplier) {
         CompletableFuture<?> leaderKnown =
                 timestamps.getLeaderName() == null ? getTimestamp() : CompletableFuture.completedFuture(null);
         leaderKnown
                 .thenCompose(ignored -> callKnownLeader(
                         MetadataProtocol.HEARTBEAT,
-                        new Heartbeat(config.node(), status, statusMapVersion),
+                        heartbeat,
                         HEARTBEAT_NANOS))
                 .whenComplete((mapVersion, error) -> {
                     if (error != null
@@ -94,8 +100,8 @@ public final class ClusterView implements AutoCloseable {
                     if (error != null || mapVersion > map.version()) {
                         getTimestamp();
                     }
-                    long delayNanos = status.ready() && error == null ? HEARTBEAT_NANOS : STARTING_HEARTBEAT_NANOS;
-                    runtime.getLoop().schedule(delayNanos, () -> start(statusSupplier));
+                    long delayNanos = heartbeat.status().ready() && error == null ? HEARTBEAT_NANOS : STARTING_HEARTBEAT_NANOS;
+                    runtime.getLoop().schedule(delayNanos, () -> startHeartbeats(heartbeatSupplier));
                 });
     }
 

@@ -13,7 +13,7 @@ public final class WaiverProtocol {
 
     /** One-way; the next inventory shows the effect. */
     public static final RpcMethod<Waiver, Void> WAIVE_VOTERS =
-            RpcMethod.of(32, "waiveVoters", Waiver.class, Void.class).withWorkClass(WorkClass.COMMIT);
+            RpcMethod.of(32, "waiveVoters", Waiver.class, Void.class).withWorkClass(WorkClass.COMMIT).withPartition(Waiver::partition);
 
     private WaiverProtocol() {}
 

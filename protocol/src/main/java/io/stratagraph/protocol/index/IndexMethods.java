@@ -7,12 +7,13 @@ import io.stratagraph.runtime.work.WorkClass;
 public final class IndexMethods {
     // Served by storage nodes.
 
-    public static final RpcMethod<PullRequest, PullResponse> PULL =
-            RpcMethod.of(70, "index.pull", PullRequest.class, PullResponse.class);
+    /** Served by the loop of the request's first partition, for which those of other loops are unavailable. */
+public static final RpcMethod<PullRequest, PullResponse> PULL =
+            RpcMethod.of(70, "index.pull", PullRequest.class, PullResponse.class).withPartition(request -> request.partitions().getFirst().partitionId());
 
     public static final RpcMethod<PostingScanRequest, PostingScanResponse> SCAN_POSTINGS = RpcMethod.of(
                     71, "index.scanPostings", PostingScanRequest.class, PostingScanResponse.class)
-            .withWorkClass(WorkClass.BACKGROUND);
+            .withWorkClass(WorkClass.BACKGROUND).withPartition(PostingScanRequest::partitionId);
 
     /** One-way. Releases the snapshot with this {@link PostingScanRequest#scanId}. */
     public static final RpcMethod<Long, Void> CLOSE_SCAN =

@@ -1,5 +1,6 @@
 package io.stratagraph.raft.core;
 
+import java.util.function.Consumer;
 import io.stratagraph.raft.GroupConfiguration;
 import io.stratagraph.raft.GroupStatus;
 import io.stratagraph.raft.core.LogEntry.Activation;
@@ -88,7 +89,7 @@ public final class Leader {
                 awaitedElectors.add(follower);
             }
         }
-        sendEntries();
+        forEachReceiver(this::sendEntries);
     }
 
     public long getTerm() {
@@ -176,28 +177,33 @@ public final class Leader {
         return index;
     }
 
-    public boolean hasEntriesToSend() {
+    /** Passes the name of each follower for which {@link #sendEntries} would send an append to {@code action}. */
+    public void forEachReceiver(Consumer<String> action) {
         for (Progress follower : followers) {
             if (canSendEntries(follower)) {
-                return true;
+                action.accept(follower.name);
             }
         }
-        return false;
     }
 
-    /** Sends at most one append to each follower whose window is open. */
-    public void sendEntries() {
-        for (Progress follower : followers) {
-            if (canSendEntries(follower)) {
-                List<LogEntry> entries = log.getEntries(follower.nextIndex, log.getLastIndex(), MAX_APPEND_BYTES);
-                long byteCount = 0;
-                for (LogEntry entry : entries) {
-                    byteCount += entry.getByteCount();
-                }
-                sendAppend(follower, follower.nextIndex - 1, entries, false);
-                follower.onSent(entries.size(), byteCount);
-            }
+    public boolean hasEntriesToSend(String nodeName) {
+        Progress follower = findFollower(nodeName);
+        return follower != null && canSendEntries(follower);
+    }
+
+    /** Sends one append to {@code nodeName} if it is a follower that lacks entries and whose window is open. */
+    public void sendEntries(String nodeName) {
+        Progress follower = findFollower(nodeName);
+        if (follower == null || !canSendEntries(follower)) {
+            return;
         }
+        List<LogEntry> entries = log.getEntries(follower.nextIndex, log.getLastIndex(), MAX_APPEND_BYTES);
+        long byteCount = 0;
+        for (LogEntry entry : entries) {
+            byteCount += entry.getByteCount();
+        }
+        sendAppend(follower, follower.nextIndex - 1, entries, false);
+        follower.onSent(entries.size(), byteCount);
     }
 
     /** Reports the end of a transfer that {@link ReplicaEffects#sendSnapshot} started. */

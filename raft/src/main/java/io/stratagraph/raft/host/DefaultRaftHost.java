@@ -1,5 +1,7 @@
 package io.stratagraph.raft.host;
 
+import io.stratagraph.raft.wal.LogLayout;
+import io.stratagraph.runtime.work.WorkClass;
 import io.stratagraph.raft.RaftGroup;
 import io.stratagraph.raft.RaftHost;
 import io.stratagraph.raft.RaftOptions;
@@ -7,7 +9,7 @@ import io.stratagraph.raft.StateMachine;
 import io.stratagraph.raft.core.Leader;
 import io.stratagraph.raft.core.Message;
 import io.stratagraph.raft.core.Timing;
-import io.stratagraph.raft.host.RaftMethods.MessageBatch;
+import io.stratagraph.raft.host.RaftMethods.Envelope;
 import io.stratagraph.raft.host.RaftMethods.SnapshotChunk;
 import io.stratagraph.raft.host.RaftMethods.SnapshotOffer;
 import io.stratagraph.raft.wal.GroupLog;
@@ -29,17 +31,15 @@ import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Drives the replicas of a node. Events only mark groups; at the end of the loop iteration {@link #flush} applies
- * committed entries, sends one batch per peer and starts one sync for all groups.
+ * Drives the replicas of one loop. Events only mark groups; at the end of the loop iteration {@link #flush} sends their
+ * responses and starts one sync for all of them. Appends are built when the transport's frame for the follower is due,
+ * so they hold as many entries as possible and wait for no timer of their own.
  *
  * <p>Any exception from a replica, the log or a state machine takes the node out of service: it must not continue with
  * a state that may differ from that of its peers.
  */
 public final class DefaultRaftHost implements RaftHost {
-    /** Under load, syncs and rounds of appends keep these distances; see journal/write-ahead-log.md. */
-    private static final long SYNC_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(2);
-
-    private static final long APPEND_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(2);
+    
     private static final int CHECKPOINT_REQUEST_TICKS = 20;
     private static final int OVERLOAD_TICKS_PER_STALL_TICK = 3;
 
@@ -49,8 +49,7 @@ public final class DefaultRaftHost implements RaftHost {
     private final RaftOptions options;
     private final PeerTransport transport;
     private final StallMonitor stallMonitor;
-    private final Pacer syncPacer;
-    private final Pacer appendPacer;
+    private final SyncPacer syncPacer;
     private final RaftMetrics metrics;
     private final TreeMap<Integer, HostedGroup> groups = new TreeMap<>();
     private final ArrayDeque<HostedGroup> groupsToFlush = new ArrayDeque<>();
@@ -82,18 +81,17 @@ public final class DefaultRaftHost implements RaftHost {
         Rpc rpc = runtime.getRpc();
         this.transport = new PeerTransport(rpc, nodeName, address, addressResolver);
         this.stallMonitor = new StallMonitor(loop.getNanos());
-        this.syncPacer = new Pacer(loop, SYNC_INTERVAL_NANOS, this::scheduleFlush);
-        this.appendPacer = new Pacer(loop, APPEND_INTERVAL_NANOS, this::scheduleFlush);
-        this.metrics = new RaftMetrics(runtime.getMeterRegistry());
+        this.syncPacer = new SyncPacer(loop, rpc::getSendIntervalNanos, this::scheduleFlush);
+        this.metrics = new RaftMetrics(runtime.getMeterRegistry(), runtime.getLoopIndex());
         try {
             this.writeAheadLog = new WriteAheadLog(
-                    runtime.getDisk(), options.maxSegmentBytes(), this::scheduleFlush, this::failNode);
+                    new LogLayout(runtime.getDisk()).getLogFiles(runtime.getLoopIndex()), options.maxSegmentBytes(), this::scheduleFlush, this::failNode);
         } catch (LogDamagedException e) {
             failNode(e);
             throw e;
         }
         this.timer = loop.scheduleRepeating(Timing.TICK_NANOS, () -> runGuarded(this::tick));
-        rpc.registerOneWay(RaftMethods.DELIVER, (peer, batch) -> runGuarded(() -> receiveBatch(peer, batch)));
+        rpc.registerOneWay(RaftMethods.DELIVER, (peer, envelope) -> runGuarded(() -> receiveMessage(peer, envelope)));
         rpc.register(RaftMethods.OFFER_SNAPSHOT, (peer, offer) -> receiveOffer(offer));
         rpc.register(RaftMethods.WRITE_SNAPSHOT, (peer, chunk) -> receiveChunk(chunk));
         rpc.addInboundCloseListener(this::onInboundClosed);
@@ -108,6 +106,7 @@ public final class DefaultRaftHost implements RaftHost {
         HostedGroup group = new HostedGroup(
                 this, runtime, nodeName, writeAheadLog.getGroupLog(groupId), initialVoters, stateMachine);
         groups.put(groupId, group);
+        runtime.getRpc().bindPartition(groupId);
         return group;
     }
 
@@ -131,11 +130,11 @@ public final class DefaultRaftHost implements RaftHost {
 
     @Override
     public void removeGroup(int groupId) {
-        GroupLog log = writeAheadLog.getGroupLog(groupId);
         HostedGroup group = groups.remove(groupId);
         if (group != null) {
             group.close();
         }
+        GroupLog log = writeAheadLog.getGroupLog(groupId);
         log.discard(group == null ? log.getBaseIndex() : group.getReplica().getCommitIndex());
     }
 
@@ -150,9 +149,25 @@ public final class DefaultRaftHost implements RaftHost {
         }
     }
 
-    void enqueueMessage(String receiver, Message message) {
-        transport.enqueue(receiver, message);
-        scheduleFlush();
+    void sendMessage(String receiver, Message message) {
+        if (!isStopped) {
+            transport.send(receiver, message, stallMonitor.getStallTicks());
+        }
+    }
+
+    /** Queues {@code task} behind the commits that have arrived, and ahead of all reads. */
+    void enqueueApplyTask(Runnable task) {
+        loop.execute(WorkClass.COMMIT, () -> runGuarded(task));
+    }
+
+    /** Returns one group's share of the loop's memory. It bounds the group's unapplied entries, and its cached ones. */
+    long getGroupMemoryBytes() {
+        return runtime.getMemoryPool().getLimitBytes() / (2L * Math.max(1, groups.size()));
+    }
+
+    /** Has every leader add an append to the next frame for {@code receiver}. */
+    void requestAppends(String receiver) {
+        transport.runBeforeFrame(receiver, name -> runGuarded(() -> sendEntries(name)));
     }
 
     void enqueueFlush(HostedGroup group) {
@@ -165,9 +180,8 @@ public final class DefaultRaftHost implements RaftHost {
         return transport.getAddress(peerName);
     }
 
-    int getOverloadTicks(String peerName) {
-        return OVERLOAD_TICKS_PER_STALL_TICK
-                * Math.max(stallMonitor.getStallTicks(), transport.getStallTicks(peerName));
+    int getOverloadTicks(int peerStallTicks) {
+        return OVERLOAD_TICKS_PER_STALL_TICK * Math.max(stallMonitor.getStallTicks(), peerStallTicks);
     }
 
     RaftMetrics getMetrics() {
@@ -191,41 +205,26 @@ public final class DefaultRaftHost implements RaftHost {
 
     private void flush() {
         while (!groupsToFlush.isEmpty() && !isStopped) {
-            groupsToFlush.removeFirst().flush(options.cacheBytesPerGroup());
+            groupsToFlush.removeFirst().flush(Math.min(options.cacheBytesPerGroup(), getGroupMemoryBytes()));
         }
         if (isStopped) {
             return;
         }
-        if (hasEntriesToSend() && appendPacer.tryAcquire()) {
-            sendEntries();
-        }
-        transport.flush(stallMonitor.getStallTicks());
-        if (writeAheadLog.canStartSync() && syncPacer.tryAcquire()) {
+        if (writeAheadLog.canStartSync() && syncPacer.tryAcquire(writeAheadLog.hasChanges(this::isSyncUrgent))) {
             metrics.countSync();
             writeAheadLog.startSync();
         }
         isFlushScheduled = false;
     }
 
-    private boolean hasEntriesToSend() {
-        for (HostedGroup group : groups.values()) {
-            Leader leader = group.getReplica().getLeader();
-            if (leader != null && leader.hasEntriesToSend()) {
-                return true;
-            }
-        }
-        return false;
+    private boolean isSyncUrgent(int groupId) {
+        HostedGroup group = groups.get(groupId);
+        return group == null || !group.isLeader() || group.getConfiguration().voters().size() == 1;
     }
 
-    private void sendEntries() {
+    private void sendEntries(String receiver) {
         for (HostedGroup group : groups.values()) {
-            Leader leader = group.getReplica().getLeader();
-            if (leader != null) {
-                leader.sendEntries();
-                if (leader.hasEntriesToSend()) {
-                    loop.schedule(APPEND_INTERVAL_NANOS, this::scheduleFlush);
-                }
-            }
+            group.sendEntries(receiver);
         }
     }
 
@@ -246,14 +245,10 @@ public final class DefaultRaftHost implements RaftHost {
         }
     }
 
-    private void receiveBatch(RpcPeer connection, MessageBatch batch) {
-        if (transport.acceptBatch(connection, batch)) {
-            for (Message message : batch.messages()) {
-                HostedGroup group = groups.get(message.groupId());
-                if (group != null) {
-                    group.receive(batch.sender(), message);
-                }
-            }
+    private void receiveMessage(RpcPeer connection, Envelope envelope) {
+        HostedGroup group = groups.get(envelope.message().groupId());
+        if (transport.acceptEnvelope(connection, envelope) && group != null) {
+            group.receive(envelope.sender(), envelope.stallTicks(), envelope.message());
         }
     }
 

@@ -1,5 +1,7 @@
 package io.stratagraph.raft.host;
 
+import java.util.HashMap;
+import java.util.Map;
 import io.stratagraph.model.StratagraphException;
 import io.stratagraph.raft.GroupConfiguration;
 import io.stratagraph.raft.GroupStatus;
@@ -28,7 +30,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Connects one {@link Replica} to its state machine. Entries are applied only in {@link #flush}, and a step-down is
+ * Connects one {@link Replica} to its state machine. Entries are applied in tasks of their own, and a step-down is
  * reported directly after the event that caused it, so no callback runs inside the protocol code.
  *
  * <p>Invariant: an entry is applied only when it is committed and durable here, so the state machine is never ahead of
@@ -37,8 +39,8 @@ import org.slf4j.LoggerFactory;
 final class HostedGroup implements RaftGroup, ReplicaEffects {
     private static final Logger LOGGER = LoggerFactory.getLogger(HostedGroup.class);
 
-    /** Bounds the work of one loop iteration, so that catching up delays no heartbeat. */
-    private static final int MAX_APPLY_BYTES = 256 << 10;
+    /** Converts the loop's slice size to the bytes that one task applies, so that catching up delays no heartbeat. */
+    private static final int APPLY_BYTES_PER_WORK_UNIT = 32;
 
     private final DefaultRaftHost host;
     private final NodeRuntime runtime;
@@ -47,11 +49,14 @@ final class HostedGroup implements RaftGroup, ReplicaEffects {
     private final Replica replica;
     private final SnapshotReceiver snapshotReceiver;
 
+    /** By node name, the {@link StallMonitor#getStallTicks} of the loop that runs the group there. */
+    private final Map<String, Integer> peerStallTicks = new HashMap<>();
+
     /** Set between {@code onLeaderReady} and {@code onStepDown}. */
     private @Nullable Leadership leadership;
 
     private boolean isFlushRequested;
-    private boolean isApplyPaused;
+    private boolean isApplyQueued;
     private boolean isClosed;
 
     HostedGroup(
@@ -74,7 +79,10 @@ final class HostedGroup implements RaftGroup, ReplicaEffects {
                 log,
                 this);
         this.snapshotReceiver = new SnapshotReceiver(replica, stateMachine);
-        log.setSyncListener(this::requestFlush);
+        log.setSyncListener(() -> {
+            advanceCommitIndex();
+            requestFlush();
+        });
     }
 
     @Override
@@ -198,7 +206,7 @@ final class HostedGroup implements RaftGroup, ReplicaEffects {
     @Override
     public void send(String nodeName, Message message) {
         if (!isClosed) {
-            host.enqueueMessage(nodeName, message);
+            host.sendMessage(nodeName, message);
         }
     }
 
@@ -207,6 +215,10 @@ final class HostedGroup implements RaftGroup, ReplicaEffects {
         if (!isFlushRequested && !isClosed) {
             isFlushRequested = true;
             host.enqueueFlush(this);
+        }
+        if (!isApplyQueued && hasEntriesToApply()) {
+            isApplyQueued = true;
+            host.enqueueApplyTask(this::runApplyTask);
         }
     }
 
@@ -249,7 +261,7 @@ final class HostedGroup implements RaftGroup, ReplicaEffects {
 
     @Override
     public int getOverloadTicks(String nodeName) {
-        return host.getOverloadTicks(nodeName);
+        return host.getOverloadTicks(peerStallTicks.getOrDefault(nodeName, 0));
     }
 
     @Override
@@ -261,9 +273,21 @@ final class HostedGroup implements RaftGroup, ReplicaEffects {
         return replica;
     }
 
-    void receive(String sender, Message message) {
+    void receive(String sender, int senderStallTicks, Message message) {
+        peerStallTicks.put(sender, senderStallTicks);
         replica.receive(sender, message);
         endOutdatedLeadership();
+        advanceCommitIndex();
+    }
+
+    void sendEntries(String receiver) {
+        Leader leader = replica.getLeader();
+        if (leader != null) {
+            leader.sendEntries(receiver);
+            if (leader.hasEntriesToSend(receiver)) {
+                requestFlush();
+            }
+        }
     }
 
     boolean onSnapshotOffer(SnapshotOffer offer) {
@@ -280,26 +304,27 @@ final class HostedGroup implements RaftGroup, ReplicaEffects {
         if (hasEntriesToApply()) {
             requestFlush();
         }
+        Leader leader = replica.getLeader();
+        if (leader != null) {
+            // The address of a follower may have become known.
+            leader.forEachReceiver(host::requestAppends);
+        }
     }
 
-    /** Advances the commit index, applies a bounded run of entries and reports changes of leadership. */
-    void flush(int cacheBytes) {
+    /** Sends responses, requests appends and reports changes of leadership. */
+    void flush(long cacheBytes) {
         isFlushRequested = false;
         if (isClosed) {
             return;
         }
         endOutdatedLeadership();
         replica.flush();
-        if (!isApplyPaused && hasEntriesToApply() && stateMachine.isReadyToApply()) {
-            applyEntries();
-            if (hasEntriesToApply()) {
-                pauseApplying();
-            }
-        }
+        
         Leader leader = replica.getLeader();
         long neededIndex = replica.getAppliedIndex();
         if (leader != null && !isClosed) {
             continueLeadership(leader);
+            leader.forEachReceiver(host::requestAppends);
             neededIndex = Math.min(neededIndex, leader.getRetainedIndex(true));
         }
         log.trimCache(neededIndex, cacheBytes);
@@ -344,9 +369,29 @@ final class HostedGroup implements RaftGroup, ReplicaEffects {
         return !isClosed && replica.getAppliedIndex() < getApplicableIndex() && !replica.isStateMissing();
     }
 
+    /** Runs ahead of {@link #flush}, so that the entries are applied in this loop iteration. */
+    private void advanceCommitIndex() {
+        if (replica.getLeader() != null) {
+            replica.flush();
+        }
+    }
+
+    private void runApplyTask() {
+        boolean canApply = hasEntriesToApply() && stateMachine.isReadyToApply();
+        if (canApply) {
+            endOutdatedLeadership();
+            applyEntries();
+        }
+        isApplyQueued = false;
+        if (canApply) {
+            requestFlush();
+        }
+    }
+
     private void applyEntries() {
+        int maxBytes = runtime.getLoop().getSliceWorkUnits() * APPLY_BYTES_PER_WORK_UNIT;
         long index = replica.getAppliedIndex();
-        for (LogEntry entry : log.getEntries(index + 1, getApplicableIndex(), MAX_APPLY_BYTES)) {
+        for (LogEntry entry : log.getEntries(index + 1, getApplicableIndex(), maxBytes)) {
             stateMachine.apply(++index, entry.term(), entry.command());
             LogEntry.Activation activation = entry.activation();
             if (activation != null && activation.lacksActiveMajority()) {
@@ -365,14 +410,7 @@ final class HostedGroup implements RaftGroup, ReplicaEffects {
         stateMachine.onBatchApplied();
     }
 
-    /** Leaves the rest of a backlog to a later loop iteration. */
-    private void pauseApplying() {
-        isApplyPaused = true;
-        runtime.getLoop().schedule(0, () -> {
-            isApplyPaused = false;
-            requestFlush();
-        });
-    }
+    
 
     private void continueLeadership(Leader leader) {
         leader.continueTransfer();
@@ -381,7 +419,7 @@ final class HostedGroup implements RaftGroup, ReplicaEffects {
         } else if (replica.getAppliedIndex() >= leader.getFirstIndex()) {
             LOGGER.info("Node {} leads group {} in term={}", replica.getName(), getGroupId(), leader.getTerm());
             host.getMetrics().countLeadership();
-            leadership = new Leadership(replica, leader);
+            leadership = new Leadership(replica, leader, host::getGroupMemoryBytes);
             stateMachine.onLeaderReady(leader.getTerm());
         }
     }

@@ -1,5 +1,6 @@
 package io.stratagraph.raft.host;
 
+import java.util.function.LongSupplier;
 import io.stratagraph.model.StratagraphException;
 import io.stratagraph.raft.GroupConfiguration;
 import io.stratagraph.raft.RaftGroup;
@@ -18,12 +19,15 @@ final class Leadership {
 
     private final Replica replica;
     private final Leader leader;
+private final LongSupplier memoryBytes;
     private final ArrayDeque<Waiter> waiters = new ArrayDeque<>();
     private @Nullable CompletableFuture<Void> transfer;
     private long unappliedBytes;
     private long lastProposedIndex;
 
-    Leadership(Replica replica, Leader leader) {
+    /** {@code memoryBytes} returns the group's current share of its loop's memory. */
+Leadership(Replica replica, Leader leader, LongSupplier memoryBytes) {
+this.memoryBytes = memoryBytes;
         this.replica = replica;
         this.leader = leader;
     }
@@ -35,7 +39,7 @@ final class Leadership {
 
     long propose(byte[] command) {
         if (leader.isTransferring()
-                || unappliedBytes > MAX_UNAPPLIED_BYTES
+                || unappliedBytes > Math.min(MAX_UNAPPLIED_BYTES, memoryBytes.getAsLong())
                 || lastProposedIndex - replica.getAppliedIndex() > MAX_UNAPPLIED_ENTRIES) {
             return RaftGroup.NOT_APPENDED;
         }

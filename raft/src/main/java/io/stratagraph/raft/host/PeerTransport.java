@@ -1,7 +1,8 @@
 package io.stratagraph.raft.host;
 
+import java.util.function.Consumer;
 import io.stratagraph.raft.core.Message;
-import io.stratagraph.raft.host.RaftMethods.MessageBatch;
+import io.stratagraph.raft.host.RaftMethods.Envelope;
 import io.stratagraph.runtime.NodeAddress;
 import io.stratagraph.runtime.Rpc;
 import io.stratagraph.runtime.RpcPeer;
@@ -12,11 +13,11 @@ import java.util.Map;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
-/** Collects the messages of all groups into one batch per node, and tracks what is known about each node. */
+/** Sends the messages of all groups of a loop, and tracks what is known about each node. */
 final class PeerTransport {
     private static final class Peer {
         final String name;
-        List<Message> outbox = new ArrayList<>();
+        boolean isAwaitingFrame;
 
         @Nullable
         NodeAddress reportedAddress;
@@ -26,9 +27,8 @@ final class PeerTransport {
         NodeAddress resolvedAddress;
 
         long inboundConnectionId = -1;
-        int stallTicks;
-
-        Peer(String name) {
+        
+Peer(String name) {
             this.name = name;
         }
     }
@@ -38,7 +38,7 @@ final class PeerTransport {
     private final NodeAddress address;
     private final Function<String, @Nullable NodeAddress> addressResolver;
     private final Map<String, Peer> peers = new LinkedHashMap<>();
-    private final List<Peer> peersWithMessages = new ArrayList<>();
+    
 
     PeerTransport(
             Rpc rpc, String nodeName, NodeAddress address, Function<String, @Nullable NodeAddress> addressResolver) {
@@ -48,38 +48,35 @@ final class PeerTransport {
         this.addressResolver = addressResolver;
     }
 
-    void enqueue(String receiver, Message message) {
+    /** Adds {@code message} to the next frame for {@code receiver}, or drops it if no address is known. */
+    void send(String receiver, Message message, int stallTicks) {
+        NodeAddress target = getAddress(receiver);
+        if (target != null) {
+            rpc.send(target, RaftMethods.DELIVER, new Envelope(nodeName, receiver, address, stallTicks, message));
+        }
+    }
+
+    /** Passes {@code receiver} to {@code task} just before its next frame leaves, unless a task waits for that already. */
+    void runBeforeFrame(String receiver, Consumer<String> task) {
         Peer peer = getPeer(receiver);
-        if (peer.outbox.isEmpty()) {
-            peersWithMessages.add(peer);
+        NodeAddress target = peer.isAwaitingFrame ? null : getAddress(receiver);
+        if (target != null) {
+            peer.isAwaitingFrame = true;
+            rpc.runBeforeConsensusSend(target, () -> {
+                peer.isAwaitingFrame = false;
+                task.accept(receiver);
+            });
         }
-        peer.outbox.add(message);
     }
 
-    /** Sends the enqueued messages. Those for a node without a known address are dropped. */
-    void flush(int stallTicks) {
-        for (Peer peer : peersWithMessages) {
-            NodeAddress target = getAddress(peer.name);
-            if (target != null) {
-                rpc.send(
-                        target,
-                        RaftMethods.DELIVER,
-                        new MessageBatch(nodeName, peer.name, address, stallTicks, peer.outbox));
-            }
-            peer.outbox = new ArrayList<>();
-        }
-        peersWithMessages.clear();
-    }
-
-    /** Records what {@code batch} says about its sender, and returns false if it is meant for another node. */
-    boolean acceptBatch(RpcPeer connection, MessageBatch batch) {
-        if (!batch.receiver().equals(nodeName)) {
+    /** Records what {@code envelope} says about its sender, and returns false if it is meant for another node. */
+    boolean acceptEnvelope(RpcPeer connection, Envelope envelope) {
+        if (!envelope.receiver().equals(nodeName)) {
             return false;
         }
-        Peer peer = getPeer(batch.sender());
-        peer.reportedAddress = batch.senderAddress();
+        Peer peer = getPeer(envelope.sender());
+        peer.reportedAddress = envelope.senderAddress();
         peer.inboundConnectionId = connection.getConnectionId();
-        peer.stallTicks = batch.stallTicks();
         return true;
     }
 
@@ -98,11 +95,9 @@ final class PeerTransport {
         return peer.reportedAddress != null ? peer.reportedAddress : resolved;
     }
 
-    int getStallTicks(String name) {
-        return getPeer(name).stallTicks;
-    }
+    
 
-    /** Returns the nodes whose last batch arrived on {@code connectionId}. */
+    /** Returns the nodes whose last message arrived on {@code connectionId}. */
     List<String> findSenders(long connectionId) {
         return peers.values().stream()
                 .filter(peer -> peer.inboundConnectionId == connectionId)

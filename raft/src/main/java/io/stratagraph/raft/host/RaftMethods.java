@@ -9,28 +9,28 @@ import java.util.List;
 
 /** The wire protocol between Raft hosts. */
 final class RaftMethods {
-    static final RpcMethod<MessageBatch, Void> DELIVER =
-            RpcMethod.of(1, "raft.deliver", MessageBatch.class, Void.class).withWorkClass(WorkClass.CONSENSUS);
+    static final RpcMethod<Envelope, Void> DELIVER = RpcMethod.of(1, "raft.deliver", Envelope.class, Void.class)
+            .withWorkClass(WorkClass.CONSENSUS)
+            .withPartition(envelope -> envelope.message().groupId());
 
     /** Returns whether the receiver wants the snapshot. */
     static final RpcMethod<SnapshotOffer, Boolean> OFFER_SNAPSHOT = RpcMethod.of(
                     2, "raft.offerSnapshot", SnapshotOffer.class, Boolean.class)
-            .withWorkClass(WorkClass.BACKGROUND);
+            .withWorkClass(WorkClass.BACKGROUND).withPartition(SnapshotOffer::groupId);
 
     /** Returns whether the chunk was stored; false ends the transfer. */
     static final RpcMethod<SnapshotChunk, Boolean> WRITE_SNAPSHOT = RpcMethod.of(
                     3, "raft.writeSnapshot", SnapshotChunk.class, Boolean.class)
-            .withWorkClass(WorkClass.BACKGROUND);
+            .withWorkClass(WorkClass.BACKGROUND).withPartition(SnapshotChunk::groupId);
 
     /**
-     * All messages of one loop iteration for one node.
+     * One message. Groups share no envelope, because the receiver may run them on different loops.
      *
      * @param receiver guards against another node that now has the receiver's address
      * @param senderAddress lets a node with an empty disk answer a leader that it has never heard of
      * @param stallTicks the sender's {@link StallMonitor#getStallTicks}
      */
-    record MessageBatch(
-            String sender, String receiver, NodeAddress senderAddress, int stallTicks, List<Message> messages) {}
+    record Envelope(String sender, String receiver, NodeAddress senderAddress, int stallTicks, Message message) {}
 
     record SnapshotOffer(
             int groupId, long transferId, String leaderName, long term, long leaderIncarnation, LogBase base) {}

@@ -11,6 +11,9 @@ import java.util.List;
 
 /** One group's view of the shared {@link WriteAheadLog}. Every entry that is not yet durable is cached. */
 public final class GroupLog implements ReplicaLog {
+    /** One read may yield only one frame's entries, and a follower that catches up must get many frames per append. */
+    private static final int MAX_READ_COUNT = 64;
+
     private final int groupId;
     private final WriteAheadLog writeAheadLog;
     private final EntryIndex entries = new EntryIndex();
@@ -83,16 +86,24 @@ public final class GroupLog implements ReplicaLog {
 
     @Override
     public List<LogEntry> getEntries(long firstIndex, long lastIndex, int maxBytes) {
-        if (firstIndex < cache.getFirstIndex()) {
-            return writeAheadLog.readEntries(
-                    groupId, entries, firstIndex, Math.min(lastIndex, cache.getFirstIndex() - 1), maxBytes);
-        }
         List<LogEntry> result = new ArrayList<>();
-        long byteCount = 0;
-        for (long index = firstIndex; index <= lastIndex && byteCount < maxBytes; index++) {
+        long index = firstIndex;
+        int remainingBytes = maxBytes;
+        long lastUncachedIndex = Math.min(lastIndex, cache.getFirstIndex() - 1);
+        for (int readCount = 0; index <= lastUncachedIndex; readCount++) {
+            if (readCount == MAX_READ_COUNT || remainingBytes <= 0) {
+                return result;
+            }
+            for (LogEntry entry : writeAheadLog.readEntries(groupId, entries, index, lastUncachedIndex, remainingBytes)) {
+                result.add(entry);
+                remainingBytes -= entry.getByteCount();
+                index++;
+            }
+        }
+        for (; index <= lastIndex && remainingBytes > 0; index++) {
             LogEntry entry = cache.get(index);
             result.add(entry);
-            byteCount += entry.getByteCount();
+            remainingBytes -= entry.getByteCount();
         }
         return result;
     }

@@ -1,5 +1,8 @@
 package io.stratagraph.raft.wal;
 
+import java.util.function.BiConsumer;
+import java.util.Map;
+import java.util.TreeMap;
 import io.stratagraph.model.codec.ByteReader;
 import io.stratagraph.raft.core.LogEntry;
 import io.stratagraph.raft.wal.Records.GroupState;
@@ -21,7 +24,7 @@ import java.util.function.IntFunction;
 final class LogRecovery {
     private final Disk disk;
     private final IntFunction<GroupLog> groupLogs;
-    private final NavigableSet<Long> sequences = new TreeSet<>();
+    private final NavigableSet<Long> sequences;
     private final List<Segment> segments = new ArrayList<>();
 
     /** The last frame of the newest segment with its padding; empty if the disk has no log. */
@@ -30,7 +33,7 @@ final class LogRecovery {
     LogRecovery(Disk disk, IntFunction<GroupLog> groupLogs) {
         this.disk = disk;
         this.groupLogs = groupLogs;
-        disk.listFiles().forEach(name -> Segment.parseFileName(name).ifPresent(sequences::add));
+        this.sequences = listSequences(disk);
     }
 
     /** Returns a sequence number above that of every file. */
@@ -45,20 +48,35 @@ final class LogRecovery {
         return unused.stream().map(Segment::formatFileName).toList();
     }
 
+    /** Returns the last index of each group of the log on {@code disk}. The newest segment alone shows them all. */
+    static Map<Integer, Long> readLastIndexes(Disk disk) {
+Map<Integer, Long> lastIndexes = new TreeMap<>();
+        Records.Visitor visitor = new Records.Visitor() {
+            @Override
+            public void visitEntry(int groupId, long index, LogEntry entry, int offset, int length) {
+                lastIndexes.put(groupId, index);
+            }
+
+            @Override
+            public void visitState(GroupState state) {
+                lastIndexes.put(state.groupId(), state.lastIndex());
+            }
+        };
+        readNewestSegment(disk, (newest, content) -> {
+            newest.file.close();
+            for (int offset = 0; offset < newest.length; ) {
+                offset = readFrame(content, offset, visitor);
+            }
+        });
+        return lastIndexes;
+    }
+
     /** Fills the group logs and returns the live segments, oldest first. */
     List<Segment> replaySegments() {
-        for (long sequence : sequences.descendingSet()) {
-            Segment newest = openSegment(sequence);
-            byte[] content = readContent(newest);
-            newest.length = measureFrames(newest, content);
-            rejectFramesAfterEnd(newest, content);
-            if (newest.length > 0) {
-                readFirstFrame(content).forEach(this::replaySealedSegment);
-                replayFrames(newest, content, true);
-                break;
-            }
-            newest.file.close();
-        }
+        readNewestSegment(disk, (newest, content) -> {
+            readFirstFrame(content).forEach(this::replaySealedSegment);
+            replayFrames(newest, content, true);
+        });
         return segments;
     }
 
@@ -79,11 +97,32 @@ final class LogRecovery {
         return newest.file.sync();
     }
 
+    private static NavigableSet<Long> listSequences(Disk disk) {
+        NavigableSet<Long> sequences = new TreeSet<>();
+        disk.listFiles().forEach(name -> Segment.parseFileName(name).ifPresent(sequences::add));
+        return sequences;
+    }
+
+    /** Passes the newest segment that has a valid frame, if there is one, and its content to {@code reader}. */
+    private static void readNewestSegment(Disk disk, BiConsumer<Segment, byte[]> reader) {
+        for (long sequence : listSequences(disk).descendingSet()) {
+            Segment newest = openSegment(disk, sequence);
+            byte[] content = readContent(newest);
+            newest.length = measureFrames(newest, content);
+            rejectFramesAfterEnd(newest, content);
+            if (newest.length > 0) {
+                reader.accept(newest, content);
+                return;
+            }
+            newest.file.close();
+        }
+    }
+
     private void replaySealedSegment(SealedSegment sealed) {
         if (!sequences.contains(sealed.sequence())) {
             throw new LogDamagedException(Segment.formatFileName(sealed.sequence()), "is missing");
         }
-        Segment segment = openSegment(sealed.sequence());
+        Segment segment = openSegment(disk, sealed.sequence());
         byte[] content = readContent(segment);
         int validLength = measureFrames(segment, content);
         if (validLength < sealed.length()) {
@@ -187,7 +226,7 @@ final class LogRecovery {
         }
     }
 
-    private Segment openSegment(long sequence) {
+    private static Segment openSegment(Disk disk, long sequence) {
         return new Segment(sequence, disk.open(Segment.formatFileName(sequence)));
     }
 

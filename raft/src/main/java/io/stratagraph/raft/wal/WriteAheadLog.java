@@ -1,5 +1,6 @@
 package io.stratagraph.raft.wal;
 
+import java.util.function.IntPredicate;
 import io.stratagraph.model.codec.ByteWriter;
 import io.stratagraph.raft.core.LogEntry;
 import io.stratagraph.raft.wal.Records.Manifest;
@@ -16,7 +17,7 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The log of all Raft groups of a node. Changes collect in a buffer; {@link #startSync} writes them as one frame (see
+ * The log of all Raft groups of a loop. Changes collect in a buffer; {@link #startSync} writes them as one frame (see
  * {@link Frames} and {@link Records}) and syncs it. One sync is in progress at a time.
  *
  * <p>The first frame of each segment repeats the state of every group and lists the earlier segments that still hold
@@ -114,6 +115,16 @@ public final class WriteAheadLog implements AutoCloseable {
             }
         }
         return 0;
+    }
+
+    /** Returns whether the next frame holds a change of a group that passes {@code groupFilter}. */
+    public boolean hasChanges(IntPredicate groupFilter) {
+        for (GroupLog log : dirtyLogs) {
+            if (groupFilter.test(log.getGroupId())) {
+                return true;
+            }
+        }
+        return false;
     }
 
     public boolean canStartSync() {

@@ -142,7 +142,7 @@ final class ScriptedGroup {
             log.runSyncTasks();
             replica.flush();
             if (replica.getLeader() != null) {
-                replica.getLeader().sendEntries();
+                replica.getLeader().forEachReceiver(replica.getLeader()::sendEntries);
                 assertThat(leaderIncarnationsByTerm.computeIfAbsent(
                                 replica.getTerm(), term -> replica.getIncarnation()))
                         .as("leader of term %d", replica.getTerm())

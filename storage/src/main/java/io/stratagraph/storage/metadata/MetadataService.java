@@ -95,6 +95,11 @@ public final class MetadataService {
         registerHandlers(runtime.getRpc());
     }
 
+    /** Returns the last confirmed map that the service has stored under {@code keyPrefix}, or the empty one. */
+    public static ClusterMap readStoredMap(KeyValueStore store, byte[] keyPrefix, String nodeName) {
+        return new StoredMap(store, appendByte(keyPrefix, STORED_MAP_KEY_SUFFIX), nodeName).getMap();
+    }
+
     /** Returns false while this node's metadata replica, if it has one, is recovering. */
     public boolean isReady() {
         return replica == null || replica.getGroup().isActive();

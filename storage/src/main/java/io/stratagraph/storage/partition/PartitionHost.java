@@ -1,5 +1,6 @@
 package io.stratagraph.storage.partition;
 
+import java.util.Collection;
 import io.micrometer.core.instrument.Gauge;
 import io.stratagraph.model.StratagraphException;
 import io.stratagraph.model.codec.KeyPrefixes;
@@ -38,7 +39,7 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** The data partition replicas of one node. Opens and removes them as the cluster map says, and runs their timers. */
+/** The data partition replicas of one loop. Opens and removes them as the cluster map says, and runs their timers. */
 public final class PartitionHost implements AutoCloseable {
 
     private static final Logger LOG = LoggerFactory.getLogger(PartitionHost.class);
@@ -58,13 +59,19 @@ public final class PartitionHost implements AutoCloseable {
     private final Cancellable maintenanceTimer;
     private final Int2ObjectMap<PartitionReplica> replicas = new Int2ObjectLinkedOpenHashMap<>();
 
+    /** The partitions for which this loop is responsible, whether or not the node has a replica of them. */
+    private final IntSet ownedPartitions = new IntOpenHashSet();
+
     /** The partitions whose data is being deleted, which cannot be opened until that is done. */
     private final IntSet removingPartitions = new IntOpenHashSet();
 
-    private long lastCheckpointNanos;
+    /** Created with the first replica, when the loop's share of the cache is known. */
+private @Nullable GraphEngine engine;
 
-    /** Whether a cluster map has been compared with the state store since this process started. */
-    private boolean isStoreChecked;
+private long cacheBytes;
+private long lastCheckpointNanos;
+
+    
 
     private boolean isCheckpointing;
     private boolean isClosed;
@@ -75,7 +82,7 @@ public final class PartitionHost implements AutoCloseable {
                 runtime,
                 view,
                 store,
-                new GraphEngine(runtime, store, view.getConfig().cacheBytes()),
+                this::getEngine,
                 options,
                 new PartitionMetrics(runtime.getMeterRegistry()));
         this.raftHost = raftHost;
@@ -107,12 +114,25 @@ public final class PartitionHost implements AutoCloseable {
         view.addListener(this::applyMap);
     }
 
-    /** Returns sentences for the operator about background work that affects requests. */
-    public List<String> describeBackgroundWork() {
-        return context.engine().describeMigration();
+    /** Makes this loop responsible for {@code partitions} too, until the process ends. {@code loopCacheBytes} is equal in all calls. */
+    public void addPartitions(Collection<Integer> partitions, long loopCacheBytes) {
+cacheBytes = loopCacheBytes;
+        if (ownedPartitions.addAll(partitions) && context.view().isReady()) {
+            applyMap(context.view().getMap());
+        }
     }
 
-    /** Returns whether every replica that the cluster map assigns to this node is open, active and serving. */
+    /** Releases the snapshots that an index scan or a backup has pinned under {@code scanId}. */
+    public void closeScan(long scanId) {
+        scans.close(scanId);
+    }
+
+    /** Returns sentences for the operator about background work that affects requests. */
+    public List<String> describeBackgroundWork() {
+        return engine == null ? List.of() : engine.describeMigration();
+    }
+
+    /** Returns whether every replica that the cluster map assigns to this loop is open, active and serving. */
     public boolean isReady() {
         ClusterMap map = context.view().getMap();
         return map.isPlaced()
@@ -187,8 +207,15 @@ public final class PartitionHost implements AutoCloseable {
         return replica == null ? null : replica.getGroup().getLeaderName();
     }
 
-    private boolean isAssigned(PartitionPlacement placement) {
-        return placement.replicas().contains(context.view().getConfig().name());
+    private GraphEngine getEngine() {
+if (engine == null) {
+engine = new GraphEngine(context.runtime(), context.store(), cacheBytes);
+}
+return engine;
+}
+
+private boolean isAssigned(PartitionPlacement placement) {
+        return ownedPartitions.contains(placement.id()) && placement.replicas().contains(context.view().getConfig().name());
     }
 
     private void applyMap(ClusterMap map) {
@@ -198,7 +225,7 @@ public final class PartitionHost implements AutoCloseable {
         List<Integer> storedGroupIds = raftHost.getStoredGroupIds();
         for (PartitionPlacement placement : map.partitions()) {
             int partition = placement.id();
-            if (removingPartitions.contains(partition)) {
+            if (!ownedPartitions.contains(partition) || removingPartitions.contains(partition)) {
                 continue;
             }
             if (isAssigned(placement) && !replicas.containsKey(partition)) {
@@ -210,18 +237,18 @@ public final class PartitionHost implements AutoCloseable {
                     && map.recovery().isMapConfirmed()
                     && (replicas.containsKey(partition)
                             || storedGroupIds.contains(partition)
-                            || (!isStoreChecked && hasStoredState(partition)))) {
+                            || hasStoredState(context.store(), partition))) {
                 removeReplica(partition);
             }
         }
-        isStoreChecked |= map.isPlaced() && map.recovery().isMapConfirmed();
+        
         forEachLeader(leader -> leader.term.proposeMapChanges(map));
     }
 
     /** A crash in {@link #removeReplica} can keep the state of a replica whose Raft log is already discarded. */
-    private boolean hasStoredState(int partition) {
+    public static boolean hasStoredState(KeyValueStore store, int partition) {
         byte[] prefix = new PartitionKeys(partition).getPrefix();
-        try (KeyValueIterator iterator = context.store().scan(prefix, KeyPrefixes.getPrefixEnd(prefix))) {
+        try (KeyValueIterator iterator = store.scan(prefix, KeyPrefixes.getPrefixEnd(prefix))) {
             return iterator.next();
         }
     }
@@ -285,7 +312,7 @@ public final class PartitionHost implements AutoCloseable {
     private StateGauge createGauge(String name, String description, ToLongFunction<PartitionState> function) {
         AtomicLong value = new AtomicLong();
         Gauge.builder("stratagraph.storage." + name, value, AtomicLong::get)
-                .description(description)
+                .description(description).tag("loop", Integer.toString(context.runtime().getLoopIndex()))
                 .register(context.runtime().getMeterRegistry());
         return new StateGauge(value, function);
     }

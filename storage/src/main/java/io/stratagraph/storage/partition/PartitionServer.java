@@ -76,7 +76,7 @@ final class PartitionServer {
         rpc.register(RecoveryMethods.ADVANCE, (_, request) -> completedFuture(advanceRecovery(request)));
         rpc.register(IndexMethods.PULL, (_, request) -> completedFuture(pull(request)));
         rpc.register(IndexMethods.SCAN_POSTINGS, (_, request) -> scanPostings(request));
-        rpc.registerOneWay(IndexMethods.CLOSE_SCAN, (_, scanId) -> scans.close(scanId));
+        
     }
 
     private CompletableFuture<ReadResult> read(ReadRequest request) {

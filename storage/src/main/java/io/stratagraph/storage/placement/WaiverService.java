@@ -12,7 +12,7 @@ import io.stratagraph.raft.Survivors;
 import io.stratagraph.runtime.Rpc;
 import java.util.concurrent.CompletableFuture;
 
-/** Serves {@link WaiverProtocol} for the Raft replicas of one node. */
+/** Serves {@link WaiverProtocol} for the Raft replicas of one loop. */
 public final class WaiverService {
     private final String nodeName;
     private final RaftHost host;
@@ -23,11 +23,12 @@ public final class WaiverService {
     }
 
     public void registerHandlers(Rpc rpc) {
-        rpc.register(WaiverProtocol.GET_INVENTORY, (_, _) -> CompletableFuture.completedFuture(createInventory()));
+        
         rpc.registerOneWay(WaiverProtocol.WAIVE_VOTERS, (_, waiver) -> applyWaiver(waiver));
     }
 
-    private Inventory createInventory() {
+    /** Returns this loop's part of the node's inventory. */
+public Inventory createInventory() {
         return new Inventory(
                 nodeName, host.getGroups().stream().map(this::describeReplica).toList(), host.getStoredGroupIds());
     }

@@ -1,5 +1,6 @@
 package io.stratagraph.storage.partition;
 
+import io.stratagraph.raft.host.DefaultRaftHost;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.stratagraph.model.codec.ByteWriter;
@@ -28,7 +29,7 @@ class PartitionReplicaTest {
                 runtime,
                 client.view,
                 store,
-                new GraphEngine(runtime, store, 1 << 20),
+                () -> new GraphEngine(runtime, store, 1 << 20),
                 StorageCluster.OPTIONS,
                 new PartitionMetrics(runtime.getMeterRegistry()));
         RaftHost host = new DefaultRaftHost(

@@ -1,20 +1,25 @@
 package io.stratagraph.storage.partition.state;
 
+import java.util.function.Supplier;
 import io.stratagraph.protocol.cluster.ClusterView;
 import io.stratagraph.runtime.EventLoop;
 import io.stratagraph.runtime.KeyValueStore;
 import io.stratagraph.runtime.NodeRuntime;
 import io.stratagraph.storage.graph.GraphEngine;
 
-/** What the partition replicas of one node share. */
+/** What the partition replicas of one loop share. */
 public record PartitionContext(
         NodeRuntime runtime,
         ClusterView view,
         KeyValueStore store,
-        GraphEngine engine,
+        Supplier<GraphEngine> engineSupplier,
         PartitionOptions options,
         PartitionMetrics metrics) {
-    public EventLoop loop() {
+    public GraphEngine engine() {
+return engineSupplier.get();
+}
+
+public EventLoop loop() {
         return runtime.getLoop();
     }
 }

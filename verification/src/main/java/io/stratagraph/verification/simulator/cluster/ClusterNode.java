@@ -1,5 +1,6 @@
 package io.stratagraph.verification.simulator.cluster;
 
+import java.util.random.RandomGenerator;
 import io.stratagraph.front.transaction.TransactionManager;
 import io.stratagraph.index.IndexNode;
 import io.stratagraph.protocol.cluster.ClusterView;
@@ -15,25 +16,29 @@ import org.jspecify.annotations.Nullable;
 
 /** A simulated machine and the production node that runs on it. */
 public final class ClusterNode {
-    private final SimulatedNode machine;
+    private static final int MAX_STORAGE_LOOP_COUNT = 3;
+
+private final SimulatedNode machine;
     private final NodeConfig config;
     private final SimulatedLayout layout;
+private final RandomGenerator random;
     private BooleanSupplier readiness = () -> false;
     private @Nullable FrontProcess front;
     private @Nullable StorageNode storage;
     private boolean isRetired;
 
-    ClusterNode(SimulatedNode machine, NodeConfig config, SimulatedLayout layout) {
-        this.machine = machine;
+    ClusterNode(SimulatedNode machine, NodeConfig config, SimulatedLayout layout, RandomGenerator random) {
+this.random = random;
+this.machine = machine;
         this.config = config;
         this.layout = layout;
     }
 
     ClusterNode copyTo(SimulatedNode otherMachine) {
-        return new ClusterNode(otherMachine, config, layout);
+        return new ClusterNode(otherMachine, config, layout, random);
     }
 
-    /** Starts a process unless one is running or the node is retired. */
+    /** Starts a process unless one is running or the node is retired. A storage node draws its loop count anew. */
     public void start() {
         if (machine.isRunning() || isRetired) {
             return;
@@ -42,7 +47,7 @@ public final class ClusterNode {
         front = null;
         storage = null;
         machine.setLoopConditions(layout.loopConditions());
-        NodeRuntime runtime = machine.start();
+        NodeRuntime runtime = machine.start(getRole() == NodeRole.STORAGE ? random.nextInt(1, MAX_STORAGE_LOOP_COUNT + 1) : 1);
         runtime.getLoop()
                 .execute(() -> readiness = switch (config.node().role()) {
                     case STORAGE -> startStorage(runtime);
@@ -89,11 +94,16 @@ public final class ClusterNode {
     }
 
     private BooleanSupplier startStorage(NodeRuntime runtime) {
-        StorageNode node = new StorageNode(
-                runtime, config, layout.raftOptions(), layout.partitionOptions(), layout.rebuildDelay());
-        storage = node;
-        node.start();
-        return node::isReady;
+        StorageNode.open(runtime, config, layout.raftOptions(), layout.partitionOptions(), layout.rebuildDelay())
+                .whenComplete((node, error) -> {
+                    if (error != null) {
+                        runtime.failNode("Cannot open the storage node", error);
+                    } else {
+                        storage = node;
+                        node.start();
+                    }
+                });
+        return () -> storage != null && storage.isReady();
     }
 
     private BooleanSupplier startIndex(NodeRuntime runtime) {

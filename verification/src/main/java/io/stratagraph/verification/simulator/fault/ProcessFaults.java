@@ -27,6 +27,7 @@ record ProcessFaults(SimulatedCluster cluster, RandomGenerator random) {
                 ProcessFaults::stopGracefully,
                 "pause",
                 this::pauseNode,
+"pause of one loop", ProcessFaults::pauseLoop,
                 "clock error",
                 this::skewClock);
     }
@@ -63,6 +64,11 @@ record ProcessFaults(SimulatedCluster cluster, RandomGenerator random) {
 
     private Runnable pauseNode(ClusterNode victim) {
         victim.getMachine().pause();
+        return victim.getMachine()::resume;
+    }
+
+    private static Runnable pauseLoop(ClusterNode victim) {
+        victim.getMachine().pauseRandomLoop();
         return victim.getMachine()::resume;
     }
 

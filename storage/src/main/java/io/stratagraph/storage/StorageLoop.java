@@ -1,0 +1,93 @@
+package io.stratagraph.storage;
+
+import io.stratagraph.raft.host.DefaultRaftHost;
+import io.stratagraph.protocol.cluster.ClusterMap;
+import io.stratagraph.protocol.cluster.ClusterView;
+import io.stratagraph.runtime.EventLoop;
+import io.stratagraph.runtime.KeyValueStore;
+import java.util.List;
+import io.stratagraph.protocol.cluster.NodeConfig;
+import io.stratagraph.runtime.NodeRuntime;
+import io.stratagraph.protocol.cluster.NodeStatus;
+import io.stratagraph.storage.partition.PartitionHost;
+import io.stratagraph.storage.partition.state.PartitionKeys;
+import io.stratagraph.storage.partition.state.PartitionOptions;
+import io.stratagraph.storage.placement.PlacementAgent;
+import io.stratagraph.raft.RaftHost;
+import io.stratagraph.raft.RaftOptions;
+import java.util.concurrent.TimeUnit;
+import io.stratagraph.storage.placement.WaiverService;
+import io.stratagraph.protocol.cluster.MetadataProtocol.Heartbeat;
+
+/** What one event loop of a storage node owns: whole partitions, with their log, their cache and a view of the cluster. */
+final class StorageLoop implements AutoCloseable {
+    private static final long MAP_RETRY_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
+
+    final ClusterView view;
+    final KeyValueStore store;
+    final RaftHost raftHost;
+    final PartitionHost partitions;
+    final PlacementAgent placement;
+    final WaiverService waivers;
+    private final EventLoop loop;
+
+    /** The version of the first loop's map, which this loop's view must reach. */
+    private long requiredMapVersion;
+
+    private boolean isFetchingMap;
+
+    StorageLoop(NodeRuntime runtime, NodeConfig config, RaftOptions raftOptions, PartitionOptions partitionOptions) {
+        
+        this.loop = runtime.getLoop();
+        this.store = openStore(runtime);
+        this.view = new ClusterView(runtime, config);
+        this.raftHost = new DefaultRaftHost(runtime, config.name(), config.address(), view::findAddress, raftOptions);
+        this.partitions = new PartitionHost(runtime, view, raftHost, store, partitionOptions);
+        this.placement = new PlacementAgent(loop, view, raftHost, partitions::getRequestCount);
+        this.waivers = new WaiverService(config.name(), raftHost);
+        waivers.registerHandlers(runtime.getRpc());
+    }
+
+    /** Returns the loop's handle of the state store, which all loops share. */
+    static KeyValueStore openStore(NodeRuntime runtime) {
+        return runtime.openStore("state", PartitionKeys.getBloomPrefixLength());
+    }
+
+    /** Takes over {@code ownedPartitions}, and fetches a map that is at least as new as the first loop's {@code map}. */
+    void followMap(ClusterMap map, List<Integer> ownedPartitions, long cacheBytes) {
+        partitions.addPartitions(ownedPartitions, cacheBytes);
+        requiredMapVersion = map.version();
+        if (view.getMap().version() < requiredMapVersion) {
+            view.addReplicaHints(map.nodes().stream().filter(node -> map.metadata().replicas().contains(node.name())).toList());
+            fetchMap();
+        }
+    }
+
+    /** Returns this loop's part of the node's heartbeat. */
+    Heartbeat createHeartbeat() {
+        return new Heartbeat(
+                view.getConfig().node(),
+                new NodeStatus(partitions.isReady(), placement.describeReplicas(), 0, partitions.describeBackgroundWork()),
+                view.getMap().version());
+    }
+
+    @Override
+    public void close() {
+        requiredMapVersion = 0;
+        view.close();
+        placement.close();
+        raftHost.close();
+        partitions.close();
+    }
+
+    /** A view accepts a map only together with a timestamp of its own. */
+    private void fetchMap() {
+        if (!isFetchingMap && view.getMap().version() < requiredMapVersion) {
+            isFetchingMap = true;
+            view.getTimestamp().whenComplete((_, _) -> {
+                isFetchingMap = false;
+                loop.schedule(MAP_RETRY_NANOS, this::fetchMap);
+            });
+        }
+    }
+}
