@@ -48,8 +48,9 @@ final class NodeProcess {
 
     void startStorage(Path dataDirectory, int dataLoopCount, Duration rebuildDelay) {
         NettyRuntime runtime = createStatefulRuntime(dataDirectory, StorageLoops.computeTotalLoopCount(dataLoopCount));
-        StorageNode node = runtime.callAndWait(
-                () -> StorageNode.open(runtime, config, RaftOptions.DEFAULT, PartitionOptions.DEFAULT, rebuildDelay)).join();
+        StorageNode node = runtime.callAndWait(() ->
+                        StorageNode.open(runtime, config, RaftOptions.DEFAULT, PartitionOptions.DEFAULT, rebuildDelay))
+                .join();
         listen(runtime, node::start);
         finishStart(runtime, node::isReady, () -> {
             Futures.callOnLoop(runtime.getLoop(), node::handOffLeadership).join();

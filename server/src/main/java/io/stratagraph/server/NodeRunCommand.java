@@ -82,8 +82,10 @@ public final class NodeRunCommand implements Callable<Integer> {
     @Option(
             names = "--storage-loops",
             paramLabel = "N",
-            description = "Event loops among which a storage node divides its partitions (default: 3 per 4 cores, at most 12).")
-    private int storageLoopCount = StorageLoops.computeDataLoopCount(Runtime.getRuntime().availableProcessors());
+            description =
+                    "Event loops among which a storage node divides its partitions (default: 3 per 4 cores, at most 12).")
+    private int storageLoopCount =
+            StorageLoops.computeDataLoopCount(Runtime.getRuntime().availableProcessors());
 
     @Option(
             names = "--io-threads",
@@ -150,7 +152,8 @@ public final class NodeRunCommand implements Callable<Integer> {
             throw new IllegalArgumentException("--lanes=%d must be at least 1".formatted(laneCount));
         }
         if (storageLoopCount < 1 || storageLoopCount > StorageLoops.MAX_DATA_LOOP_COUNT) {
-            throw new IllegalArgumentException("--storage-loops=%d must be from 1 to %d".formatted(storageLoopCount, StorageLoops.MAX_DATA_LOOP_COUNT));
+            throw new IllegalArgumentException("--storage-loops=%d must be from 1 to %d"
+                    .formatted(storageLoopCount, StorageLoops.MAX_DATA_LOOP_COUNT));
         }
         if (ioThreadCount < 0) {
             throw new IllegalArgumentException("--io-threads=%d must not be negative".formatted(ioThreadCount));
@@ -161,7 +164,8 @@ public final class NodeRunCommand implements Callable<Integer> {
                 .toList();
         long heapBytes = Runtime.getRuntime().maxMemory();
         NodeInfo node = new NodeInfo(name, role, new NodeAddress(host, port), new NodeAddress(host, adminPort), zone);
-        NodeConfig config = new NodeConfig(node, metadataVoters, shape.toShape(storageLoopCount), (long) (heapBytes * CACHE_SHARE));
+        NodeConfig config =
+                new NodeConfig(node, metadataVoters, shape.toShape(storageLoopCount), (long) (heapBytes * CACHE_SHARE));
         RuntimeOptions options = new RuntimeOptions(
                 security.readSecret(),
                 security.getNodeTls(hosts),
@@ -175,7 +179,9 @@ public final class NodeRunCommand implements Callable<Integer> {
             switch (role) {
                 case FRONT ->
                     process.startFront(laneCount, front.toServerOptions(listenHost, port, security.getClientAccess()));
-                case STORAGE -> process.startStorage(requireDataDirectory(), storageLoopCount, Duration.ofSeconds(rebuildDelaySeconds));
+                case STORAGE ->
+                    process.startStorage(
+                            requireDataDirectory(), storageLoopCount, Duration.ofSeconds(rebuildDelaySeconds));
                 case INDEX -> process.startIndex(requireDataDirectory());
             }
         } catch (RuntimeException e) {

@@ -32,7 +32,8 @@ public final class ShapeOptions {
     @Option(
             names = "--partitions",
             paramLabel = "N",
-            description = "Partitions, fixed for the cluster's life (default: 1 per storage loop, at least 2 per storage node).")
+            description =
+                    "Partitions, fixed for the cluster's life (default: 1 per storage loop, at least 2 per storage node).")
     private @Nullable Integer partitionCount;
 
     public int getStorageCount() {
@@ -49,7 +50,9 @@ public final class ShapeOptions {
         return new ClusterShape(
                 storageCount,
                 indexCount,
-                Objects.requireNonNullElse(partitionCount, Math.min(Math.max(defaults.partitionCount(), storageCount * dataLoopCount), Slots.SLOT_COUNT)),
+                Objects.requireNonNullElse(
+                        partitionCount,
+                        Math.min(Math.max(defaults.partitionCount(), storageCount * dataLoopCount), Slots.SLOT_COUNT)),
                 replicaCount,
                 Objects.requireNonNullElse(indexReplicaCount, defaults.indexReplicaCount()));
     }

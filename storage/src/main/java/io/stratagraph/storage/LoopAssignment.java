@@ -3,15 +3,15 @@ package io.stratagraph.storage;
 import io.stratagraph.protocol.cluster.ClusterMap;
 import java.util.Collections;
 import java.util.Comparator;
-import java.util.function.IntPredicate;
-import java.util.stream.IntStream;
 import java.util.Iterator;
 import java.util.List;
-import java.util.Map;
-import java.util.Set;
-import java.util.NavigableMap;
-import java.util.TreeMap;
 import java.util.LongSummaryStatistics;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
 
 /**
  * Which loop of a storage node owns each partition. The metadata partition has loop 0, and shares it with data
@@ -26,8 +26,9 @@ final class LoopAssignment {
     /** {@code storedLoopIndexes} holds the loop of each partition that has a log, by partition id. */
     LoopAssignment(String nodeName, int loopCount, Map<Integer, Integer> storedLoopIndexes) {
         this.nodeName = nodeName;
-        this.dataLoopIndexes = IntStream.range(loopCount == 1 ? 0 : 1, loopCount).boxed().toList();
-this.loopIndexes = new TreeMap<>(storedLoopIndexes);
+        this.dataLoopIndexes =
+                IntStream.range(loopCount == 1 ? 0 : 1, loopCount).boxed().toList();
+        this.loopIndexes = new TreeMap<>(storedLoopIndexes);
     }
 
     int getDataLoopCount() {
@@ -36,9 +37,15 @@ this.loopIndexes = new TreeMap<>(storedLoopIndexes);
 
     /** Gives up the loops beyond this node's replica count, or the mean one, because they would waste their share of the cache. */
     void dropIdleLoops(ClusterMap map) {
-        List<String> holders = map.partitions().stream().flatMap(placement -> placement.replicas().stream()).toList();
-        int replicaCount = Math.max(Collections.frequency(holders, nodeName), Math.ceilDiv(holders.size(), Set.copyOf(holders).size()));
-        dataLoopIndexes = dataLoopIndexes.stream().filter(index -> index <= replicaCount || loopIndexes.containsValue(index)).toList();
+        List<String> holders = map.partitions().stream()
+                .flatMap(placement -> placement.replicas().stream())
+                .toList();
+        int replicaCount = Math.max(
+                Collections.frequency(holders, nodeName),
+                Math.ceilDiv(holders.size(), Set.copyOf(holders).size()));
+        dataLoopIndexes = dataLoopIndexes.stream()
+                .filter(index -> index <= replicaCount || loopIndexes.containsValue(index))
+                .toList();
     }
 
     NavigableMap<Integer, Integer> getLoopIndexes() {
@@ -73,24 +80,33 @@ this.loopIndexes = new TreeMap<>(storedLoopIndexes);
 
     /** Chooses a loop for each of {@code partitions} that has none. */
     void addPartitions(ClusterMap map, List<Integer> partitions) {
-        Comparator<Integer> byLedCount = Comparator.comparingLong(index -> countPartitions(index, partition -> isLed(map, partition)));
-        Comparator<Integer> byHeldCount = Comparator.comparingLong(index -> countPartitions(index, partition -> isHeld(map, partition)));
+        Comparator<Integer> byLedCount =
+                Comparator.comparingLong(index -> countPartitions(index, partition -> isLed(map, partition)));
+        Comparator<Integer> byHeldCount =
+                Comparator.comparingLong(index -> countPartitions(index, partition -> isHeld(map, partition)));
         for (int partition : partitions) {
             if (isLed(map, partition) && !loopIndexes.containsKey(partition)) {
                 loopIndexes.put(partition, Collections.min(dataLoopIndexes, byLedCount.thenComparing(byHeldCount)));
             }
         }
-        List<Integer> others = partitions.stream().filter(partition -> !loopIndexes.containsKey(partition)).toList();
+        List<Integer> others = partitions.stream()
+                .filter(partition -> !loopIndexes.containsKey(partition))
+                .toList();
         others.forEach(partition -> loopIndexes.put(partition, Collections.min(dataLoopIndexes, byHeldCount)));
 
-        // Release 0.1.0 stored no map. The ids of the partitions that it led are far apart, so consecutive ids share a loop.
-        List<Integer> held = others.stream().filter(partition -> isHeld(map, partition)).toList();
-        Iterator<Integer> sortedIndexes = held.stream().map(loopIndexes::get).sorted().toList().iterator();
+        // Release 0.1.0 stored no map. The ids of the partitions that it led are far apart, so consecutive ids share a
+        // loop.
+        List<Integer> held =
+                others.stream().filter(partition -> isHeld(map, partition)).toList();
+        Iterator<Integer> sortedIndexes =
+                held.stream().map(loopIndexes::get).sorted().toList().iterator();
         held.forEach(partition -> loopIndexes.put(partition, sortedIndexes.next()));
     }
 
     private boolean isEven(IntPredicate filter) {
-        LongSummaryStatistics counts = dataLoopIndexes.stream().mapToLong(index -> countPartitions(index, filter)).summaryStatistics();
+        LongSummaryStatistics counts = dataLoopIndexes.stream()
+                .mapToLong(index -> countPartitions(index, filter))
+                .summaryStatistics();
         return counts.getMax() - counts.getMin() <= 1;
     }
 

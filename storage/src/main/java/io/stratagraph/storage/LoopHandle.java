@@ -1,20 +1,20 @@
 package io.stratagraph.storage;
 
-import java.util.concurrent.CompletableFuture;
-import java.util.function.Consumer;
+import io.stratagraph.protocol.cluster.MetadataProtocol.Heartbeat;
+import io.stratagraph.protocol.cluster.NodeInfo;
+import io.stratagraph.protocol.cluster.NodeStatus;
 import io.stratagraph.runtime.EventLoop;
-import java.util.function.Function;
 import io.stratagraph.runtime.Futures;
+import io.stratagraph.runtime.NodeRuntime;
 import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import io.stratagraph.protocol.cluster.NodeInfo;
-import io.stratagraph.runtime.NodeRuntime;
-import io.stratagraph.protocol.cluster.NodeStatus;
-import java.util.Optional;
-import java.util.function.Supplier;
-import java.util.concurrent.TimeUnit;
-import io.stratagraph.protocol.cluster.MetadataProtocol.Heartbeat;
 
 /** The first loop's access to one {@link StorageLoop}, its own included. */
 final class LoopHandle {
@@ -70,15 +70,24 @@ final class LoopHandle {
 
     private Heartbeat getHeartbeat() {
         boolean wasStalled = isStalled;
-        isStalled = services.isDone() && !heartbeatRequest.isDone() && firstLoop.getNanos() - heartbeatRequestNanos > STALL_TIMEOUT_NANOS;
+        isStalled = services.isDone()
+                && !heartbeatRequest.isDone()
+                && firstLoop.getNanos() - heartbeatRequestNanos > STALL_TIMEOUT_NANOS;
         if (isStalled != wasStalled) {
-            LOG.warn("Storage loop={} {}", runtime.getLoopIndex(), isStalled ? "has stopped running tasks" : "runs tasks again");
+            LOG.warn(
+                    "Storage loop={} {}",
+                    runtime.getLoopIndex(),
+                    isStalled ? "has stopped running tasks" : "runs tasks again");
         }
         if (!isStalled) {
             return lastHeartbeat;
         }
-        String problem = "Storage loop=%d runs no tasks. Check the node's disk, and restart the node if this lasts.".formatted(runtime.getLoopIndex());
-        return new Heartbeat(lastHeartbeat.node(), new NodeStatus(false, List.of(), 0, List.of(problem)), lastHeartbeat.mapVersion());
+        String problem = "Storage loop=%d runs no tasks. Check the node's disk, and restart the node if this lasts."
+                .formatted(runtime.getLoopIndex());
+        return new Heartbeat(
+                lastHeartbeat.node(),
+                new NodeStatus(false, List.of(), 0, List.of(problem)),
+                lastHeartbeat.mapVersion());
     }
 
     private void runOnLoop(Runnable task) {

@@ -1,23 +1,23 @@
 package io.stratagraph.storage;
 
-import io.stratagraph.raft.host.DefaultRaftHost;
 import io.stratagraph.protocol.cluster.ClusterMap;
 import io.stratagraph.protocol.cluster.ClusterView;
+import io.stratagraph.protocol.cluster.MetadataProtocol.Heartbeat;
+import io.stratagraph.protocol.cluster.NodeConfig;
+import io.stratagraph.protocol.cluster.NodeStatus;
+import io.stratagraph.raft.RaftHost;
+import io.stratagraph.raft.RaftOptions;
+import io.stratagraph.raft.host.DefaultRaftHost;
 import io.stratagraph.runtime.EventLoop;
 import io.stratagraph.runtime.KeyValueStore;
-import java.util.List;
-import io.stratagraph.protocol.cluster.NodeConfig;
 import io.stratagraph.runtime.NodeRuntime;
-import io.stratagraph.protocol.cluster.NodeStatus;
 import io.stratagraph.storage.partition.PartitionHost;
 import io.stratagraph.storage.partition.state.PartitionKeys;
 import io.stratagraph.storage.partition.state.PartitionOptions;
 import io.stratagraph.storage.placement.PlacementAgent;
-import io.stratagraph.raft.RaftHost;
-import io.stratagraph.raft.RaftOptions;
-import java.util.concurrent.TimeUnit;
 import io.stratagraph.storage.placement.WaiverService;
-import io.stratagraph.protocol.cluster.MetadataProtocol.Heartbeat;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
 
 /** What one event loop of a storage node owns: whole partitions, with their log, their cache and a view of the cluster. */
 final class StorageLoop implements AutoCloseable {
@@ -37,7 +37,7 @@ final class StorageLoop implements AutoCloseable {
     private boolean isFetchingMap;
 
     StorageLoop(NodeRuntime runtime, NodeConfig config, RaftOptions raftOptions, PartitionOptions partitionOptions) {
-        
+
         this.loop = runtime.getLoop();
         this.store = openStore(runtime);
         this.view = new ClusterView(runtime, config);
@@ -58,7 +58,9 @@ final class StorageLoop implements AutoCloseable {
         partitions.addPartitions(ownedPartitions, cacheBytes);
         requiredMapVersion = map.version();
         if (view.getMap().version() < requiredMapVersion) {
-            view.addReplicaHints(map.nodes().stream().filter(node -> map.metadata().replicas().contains(node.name())).toList());
+            view.addReplicaHints(map.nodes().stream()
+                    .filter(node -> map.metadata().replicas().contains(node.name()))
+                    .toList());
             fetchMap();
         }
     }
@@ -67,7 +69,8 @@ final class StorageLoop implements AutoCloseable {
     Heartbeat createHeartbeat() {
         return new Heartbeat(
                 view.getConfig().node(),
-                new NodeStatus(partitions.isReady(), placement.describeReplicas(), 0, partitions.describeBackgroundWork()),
+                new NodeStatus(
+                        partitions.isReady(), placement.describeReplicas(), 0, partitions.describeBackgroundWork()),
                 view.getMap().version());
     }
 

@@ -2,34 +2,34 @@ package io.stratagraph.storage;
 
 import io.stratagraph.protocol.backup.BackupMethods;
 import io.stratagraph.protocol.cluster.ClusterMap;
-import java.util.Comparator;
-import java.util.concurrent.CompletableFuture;
-import java.time.Duration;
-import java.util.function.Function;
-import io.stratagraph.runtime.Futures;
 import io.stratagraph.protocol.cluster.IdentityFile;
-import io.stratagraph.protocol.index.IndexMethods;
-import java.util.List;
-import io.stratagraph.raft.wal.LogAssignment;
-import io.stratagraph.storage.metadata.MetadataService;
+import io.stratagraph.protocol.cluster.MetadataProtocol.Heartbeat;
 import io.stratagraph.protocol.cluster.NodeConfig;
-import io.stratagraph.runtime.NodeRuntime;
 import io.stratagraph.protocol.cluster.NodeStatus;
-import org.jspecify.annotations.Nullable;
-import java.util.Optional;
+import io.stratagraph.protocol.cluster.PartitionPlacement;
+import io.stratagraph.protocol.cluster.WaiverProtocol;
+import io.stratagraph.protocol.cluster.WaiverProtocol.Inventory;
+import io.stratagraph.protocol.index.IndexMethods;
+import io.stratagraph.protocol.transaction.TransactionKey;
+import io.stratagraph.protocol.transaction.TransactionStatus;
+import io.stratagraph.raft.RaftHost;
+import io.stratagraph.raft.RaftOptions;
+import io.stratagraph.raft.wal.LogAssignment;
+import io.stratagraph.runtime.Futures;
+import io.stratagraph.runtime.NodeRuntime;
+import io.stratagraph.runtime.Rpc;
+import io.stratagraph.runtime.RpcMethod;
+import io.stratagraph.storage.metadata.MetadataService;
 import io.stratagraph.storage.partition.PartitionHost;
 import io.stratagraph.storage.partition.state.PartitionKeys;
 import io.stratagraph.storage.partition.state.PartitionOptions;
-import io.stratagraph.protocol.cluster.PartitionPlacement;
-import io.stratagraph.raft.RaftHost;
-import io.stratagraph.raft.RaftOptions;
-import io.stratagraph.runtime.Rpc;
-import io.stratagraph.runtime.RpcMethod;
-import io.stratagraph.protocol.transaction.TransactionKey;
-import io.stratagraph.protocol.transaction.TransactionStatus;
-import io.stratagraph.protocol.cluster.WaiverProtocol;
-import io.stratagraph.protocol.cluster.MetadataProtocol.Heartbeat;
-import io.stratagraph.protocol.cluster.WaiverProtocol.Inventory;
+import java.time.Duration;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A node of the storage tier: the replicas of data partitions that the cluster map assigns to it and, on some nodes, a
@@ -54,29 +54,44 @@ public final class StorageNode implements AutoCloseable {
     /** As of the last heartbeat. */
     private volatile boolean isReady;
 
-    public StorageNode(NodeRuntime runtime, NodeConfig config, RaftOptions raftOptions, PartitionOptions partitionOptions) {
+    public StorageNode(
+            NodeRuntime runtime, NodeConfig config, RaftOptions raftOptions, PartitionOptions partitionOptions) {
         this(runtime, config, raftOptions, partitionOptions, DEFAULT_REBUILD_DELAY);
     }
 
     /** Like {@link #open}, for a directory that is empty or was last used with the same number of loops. */
-    public StorageNode(NodeRuntime runtime, NodeConfig config, RaftOptions raftOptions, PartitionOptions partitionOptions, Duration rebuildDelay) {
+    public StorageNode(
+            NodeRuntime runtime,
+            NodeConfig config,
+            RaftOptions raftOptions,
+            PartitionOptions partitionOptions,
+            Duration rebuildDelay) {
         IdentityFile identity = new IdentityFile(runtime, config.node());
         int loopCount = runtime.getLoopRuntimes().size();
         this.config = config;
         LogAssignment stored = LogAssignment.read(runtime);
-this.assignment = new LoopAssignment(config.name(), loopCount, stored.loopIndexes());
+        this.assignment = new LoopAssignment(config.name(), loopCount, stored.loopIndexes());
         if (!assignment.isValid()) {
-            throw new IllegalStateException("The stored loopIndexes=%s do not fit loopCount=%d".formatted(assignment.getLoopIndexes(), loopCount));
+            throw new IllegalStateException("The stored loopIndexes=%s do not fit loopCount=%d"
+                    .formatted(assignment.getLoopIndexes(), loopCount));
         }
         this.loops = runtime.getLoopRuntimes().stream()
-                .map(loopRuntime -> new LoopHandle(runtime.getLoop(), loopRuntime, config.node(),
+                .map(loopRuntime -> new LoopHandle(
+                        runtime.getLoop(),
+                        loopRuntime,
+                        config.node(),
                         () -> new StorageLoop(loopRuntime, config, raftOptions, partitionOptions)))
                 .toList();
         this.firstLoop = loops.getFirst().findServices().orElseThrow();
         UnnamedDirectoryCheck.bindDirectory(runtime, firstLoop.view, identity, stored.nonEmptyGroupIds());
         firstLoop.view.addListener(this::distributeMap);
         this.metadata = new MetadataService(
-                runtime, firstLoop.view, firstLoop.raftHost, firstLoop.store, PartitionKeys.getMetadataPrefix(), rebuildDelay);
+                runtime,
+                firstLoop.view,
+                firstLoop.raftHost,
+                firstLoop.store,
+                PartitionKeys.getMetadataPrefix(),
+                rebuildDelay);
         registerHandlers(runtime.getRpc());
     }
 
@@ -86,12 +101,19 @@ this.assignment = new LoopAssignment(config.name(), loopCount, stored.loopIndexe
      * @param rebuildDelay while this node leads the metadata partition, how long another may be silent before its
      *     replicas are rebuilt elsewhere
      */
-    public static CompletableFuture<StorageNode> open(NodeRuntime runtime, NodeConfig config, RaftOptions raftOptions, PartitionOptions partitionOptions, Duration rebuildDelay) {
+    public static CompletableFuture<StorageNode> open(
+            NodeRuntime runtime,
+            NodeConfig config,
+            RaftOptions raftOptions,
+            PartitionOptions partitionOptions,
+            Duration rebuildDelay) {
         // Refuses another node's directory before anything in it changes.
         IdentityFile _ = new IdentityFile(runtime, config.node());
         LogAssignment stored = LogAssignment.read(runtime);
-        LoopAssignment target = new LoopAssignment(config.name(), runtime.getLoopRuntimes().size(), stored.loopIndexes());
-        target.rebalance(MetadataService.readStoredMap(StorageLoop.openStore(runtime), PartitionKeys.getMetadataPrefix(), config.name()));
+        LoopAssignment target =
+                new LoopAssignment(config.name(), runtime.getLoopRuntimes().size(), stored.loopIndexes());
+        target.rebalance(MetadataService.readStoredMap(
+                StorageLoop.openStore(runtime), PartitionKeys.getMetadataPrefix(), config.name()));
         return stored.moveGroups(runtime, target.getLoopIndexes(), raftOptions)
                 .thenApply(_ -> new StorageNode(runtime, config, raftOptions, partitionOptions, rebuildDelay));
     }
@@ -113,7 +135,9 @@ this.assignment = new LoopAssignment(config.name(), loopCount, stored.loopIndexe
 
     /** Returns what this node's replica has applied about a transaction, or null. Reads all loops, so only for simulation. */
     public @Nullable TransactionStatus findAppliedStatus(int partition, TransactionKey key) {
-        return findOwner(partition).map(loop -> loop.partitions.findAppliedStatus(partition, key)).orElse(null);
+        return findOwner(partition)
+                .map(loop -> loop.partitions.findAppliedStatus(partition, key))
+                .orElse(null);
     }
 
     /** Returns the host of the first loop. */
@@ -136,21 +160,25 @@ this.assignment = new LoopAssignment(config.name(), loopCount, stored.loopIndexe
     private void registerHandlers(Rpc rpc) {
         rpc.register(WaiverProtocol.GET_INVENTORY, (_, _) -> collectInventory());
         for (RpcMethod<Long, Void> method : List.of(IndexMethods.CLOSE_SCAN, BackupMethods.UNPIN)) {
-            rpc.registerOneWay(method, (_, scanId) -> loops.forEach(handle -> handle.execute(loop -> loop.partitions.closeScan(scanId))));
+            rpc.registerOneWay(
+                    method,
+                    (_, scanId) -> loops.forEach(handle -> handle.execute(loop -> loop.partitions.closeScan(scanId))));
         }
     }
 
     private void distributeMap(ClusterMap map) {
-if (isFirstMap) {
-assignment.dropIdleLoops(map);
-}
-        assignment.addPartitions(map, map.partitions().stream()
-                .filter(placement -> placement.replicas().contains(config.name())
-                        || (isFirstMap && PartitionHost.hasStoredState(firstLoop.store, placement.id())))
-                .map(PartitionPlacement::id)
-                .toList());
+        if (isFirstMap) {
+            assignment.dropIdleLoops(map);
+        }
+        assignment.addPartitions(
+                map,
+                map.partitions().stream()
+                        .filter(placement -> placement.replicas().contains(config.name())
+                                || (isFirstMap && PartitionHost.hasStoredState(firstLoop.store, placement.id())))
+                        .map(PartitionPlacement::id)
+                        .toList());
         isFirstMap = false;
-long cacheBytes = config.cacheBytes() / assignment.getDataLoopCount();
+        long cacheBytes = config.cacheBytes() / assignment.getDataLoopCount();
         for (int index = 0; index < loops.size(); index++) {
             List<Integer> partitions = assignment.listPartitions(index);
             loops.get(index).execute(loop -> loop.followMap(map, partitions, cacheBytes));
@@ -162,11 +190,15 @@ long cacheBytes = config.cacheBytes() / assignment.getDataLoopCount();
                 .thenApply(parts -> new Inventory(
                         config.name(),
                         parts.stream().flatMap(part -> part.replicas().stream()).toList(),
-                        parts.stream().flatMap(part -> part.storedPartitions().stream()).sorted().toList()));
+                        parts.stream()
+                                .flatMap(part -> part.storedPartitions().stream())
+                                .sorted()
+                                .toList()));
     }
 
     private CompletableFuture<Heartbeat> collectHeartbeat() {
-        return Futures.collectAll(loops.stream().map(LoopHandle::collectHeartbeat).toList())
+        return Futures.collectAll(
+                        loops.stream().map(LoopHandle::collectHeartbeat).toList())
                 .thenApply(parts -> new Heartbeat(
                         config.node(),
                         combineStatuses(parts.stream().map(Heartbeat::status).toList()),
@@ -177,12 +209,19 @@ long cacheBytes = config.cacheBytes() / assignment.getDataLoopCount();
         isReady = !isClosed && metadata.isReady() && parts.stream().allMatch(NodeStatus::ready);
         return new NodeStatus(
                 isReady,
-                parts.stream().flatMap(part -> part.replicas().stream()).sorted(Comparator.comparingInt(NodeStatus.Replica::partition)).toList(),
+                parts.stream()
+                        .flatMap(part -> part.replicas().stream())
+                        .sorted(Comparator.comparingInt(NodeStatus.Replica::partition))
+                        .toList(),
                 0,
-                parts.stream().flatMap(part -> part.problems().stream()).distinct().toList());
+                parts.stream()
+                        .flatMap(part -> part.problems().stream())
+                        .distinct()
+                        .toList());
     }
 
     private <T> CompletableFuture<List<T>> callLoops(Function<StorageLoop, CompletableFuture<T>> operation) {
-        return Futures.collectAll(loops.stream().map(loop -> loop.call(operation)).toList());
+        return Futures.collectAll(
+                loops.stream().map(loop -> loop.call(operation)).toList());
     }
 }

@@ -1,16 +1,17 @@
 package io.stratagraph.storage;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import io.stratagraph.protocol.cluster.ClusterMap;
-import java.util.stream.Collectors;
-import net.jqwik.api.ForAll;
-import java.util.stream.IntStream;
+import io.stratagraph.protocol.cluster.PartitionPlacement;
 import java.util.List;
 import java.util.Map;
-import io.stratagraph.protocol.cluster.PartitionPlacement;
-import org.junit.jupiter.api.Test;
-import static org.assertj.core.api.Assertions.assertThat;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import net.jqwik.api.constraints.IntRange;
+import org.junit.jupiter.api.Test;
 
 class LoopAssignmentTest {
     private static final String NODE_NAME = "storage2";
@@ -21,7 +22,8 @@ class LoopAssignmentTest {
             @ForAll @IntRange(min = 2, max = 6) int dataLoopCount,
             @ForAll @IntRange(min = 1, max = 8) int earlierLoopCount) {
         ClusterMap map = createMap(nodeCount, nodeCount * dataLoopCount);
-        LoopAssignment earlier = new LoopAssignment(NODE_NAME, earlierLoopCount, Map.of(ClusterMap.METADATA_PARTITION, 0));
+        LoopAssignment earlier =
+                new LoopAssignment(NODE_NAME, earlierLoopCount, Map.of(ClusterMap.METADATA_PARTITION, 0));
         earlier.addPartitions(map, listHeldPartitions(map));
 
         LoopAssignment current = new LoopAssignment(NODE_NAME, dataLoopCount + 1, earlier.getLoopIndexes());
@@ -31,19 +33,27 @@ class LoopAssignmentTest {
 
         assertThat(current.listPartitions(0)).isEmpty();
         for (int index = 1; index <= dataLoopCount; index++) {
-            assertThat(current.listPartitions(index)).hasSize(3).filteredOn(partition -> isLed(map, partition)).hasSize(1);
+            assertThat(current.listPartitions(index))
+                    .hasSize(3)
+                    .filteredOn(partition -> isLed(map, partition))
+                    .hasSize(1);
         }
-        assertThat(next.getLoopIndexes()).isEqualTo(current.getLoopIndexes()).containsEntry(ClusterMap.METADATA_PARTITION, 0);
+        assertThat(next.getLoopIndexes())
+                .isEqualTo(current.getLoopIndexes())
+                .containsEntry(ClusterMap.METADATA_PARTITION, 0);
     }
 
     @Test
     void separatesTheLedPartitionsOfOneSharedLogWithoutAMap() {
         ClusterMap map = createMap(60, 120);
-        LoopAssignment assignment = new LoopAssignment(NODE_NAME, 4, listHeldPartitions(map).stream().collect(Collectors.toMap(id -> id, _ -> 0)));
+        LoopAssignment assignment = new LoopAssignment(
+                NODE_NAME, 4, listHeldPartitions(map).stream().collect(Collectors.toMap(id -> id, _ -> 0)));
 
         assignment.rebalance(ClusterMap.EMPTY);
 
-        assertThat(listHeldPartitions(map).stream().filter(partition -> isLed(map, partition)).map(assignment.getLoopIndexes()::get))
+        assertThat(listHeldPartitions(map).stream()
+                        .filter(partition -> isLed(map, partition))
+                        .map(assignment.getLoopIndexes()::get))
                 .hasSize(2)
                 .doesNotHaveDuplicates();
     }
@@ -56,7 +66,8 @@ class LoopAssignmentTest {
         assignment.dropIdleLoops(map);
         assignment.addPartitions(map, List.of(0, 1, 2, 3));
 
-        assertThat(assignment.getDataLoopCount()).isEqualTo(listHeldPartitions(map).size());
+        assertThat(assignment.getDataLoopCount())
+                .isEqualTo(listHeldPartitions(map).size());
         assertThat(assignment.getLoopIndexes().values()).allMatch(index -> index <= assignment.getDataLoopCount());
     }
 
@@ -65,14 +76,25 @@ class LoopAssignmentTest {
     }
 
     private static List<Integer> listHeldPartitions(ClusterMap map) {
-        return map.partitions().stream().filter(placement -> placement.replicas().contains(NODE_NAME)).map(PartitionPlacement::id).toList();
+        return map.partitions().stream()
+                .filter(placement -> placement.replicas().contains(NODE_NAME))
+                .map(PartitionPlacement::id)
+                .toList();
     }
 
     /** Places each partition on three consecutive nodes, as a new cluster does. */
     private static ClusterMap createMap(int nodeCount, int partitionCount) {
         List<PartitionPlacement> partitions = IntStream.range(0, partitionCount)
-                .mapToObj(id -> new PartitionPlacement(id, List.of(), IntStream.range(id, id + 3).mapToObj(index -> "storage" + index % nodeCount).toList(), List.of()))
+                .mapToObj(id -> new PartitionPlacement(
+                        id,
+                        List.of(),
+                        IntStream.range(id, id + 3)
+                                .mapToObj(index -> "storage" + index % nodeCount)
+                                .toList(),
+                        List.of()))
                 .toList();
-        return ClusterMap.EMPTY.withReplicaCounts(3, 1).withPlacements(ClusterMap.EMPTY.metadata(), partitions, List.of());
+        return ClusterMap.EMPTY
+                .withReplicaCounts(3, 1)
+                .withPlacements(ClusterMap.EMPTY.metadata(), partitions, List.of());
     }
 }

@@ -152,8 +152,10 @@ final class ClusterStartCommand implements Callable<Integer> {
     private LocalCluster startNewCluster() throws IOException, InterruptedException {
         ClusterLayout layout;
         try {
-            int loopCount = NodeProcessBuilder.computeStorageLoopCount(frontCount, shape.getStorageCount(), shape.getIndexCount());
-layout = new ClusterLayout(frontCount, shape.toShape(loopCount), basePort, memoryMebibytes << 20, nodeArguments);
+            int loopCount = NodeProcessBuilder.computeStorageLoopCount(
+                    frontCount, shape.getStorageCount(), shape.getIndexCount());
+            layout = new ClusterLayout(
+                    frontCount, shape.toShape(loopCount), basePort, memoryMebibytes << 20, nodeArguments);
         } catch (IllegalArgumentException e) {
             throw new ParameterException(command.commandLine(), e.getMessage(), e);
         }

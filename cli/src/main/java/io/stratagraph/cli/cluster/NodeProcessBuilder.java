@@ -1,10 +1,10 @@
 package io.stratagraph.cli.cluster;
 
-import io.stratagraph.server.StorageLoops;
 import io.stratagraph.protocol.cluster.ClusterShape;
 import io.stratagraph.protocol.cluster.NodeRole;
 import io.stratagraph.server.JvmOptions;
 import io.stratagraph.server.NodeMain;
+import io.stratagraph.server.StorageLoops;
 import io.stratagraph.server.local.ClusterFile;
 import io.stratagraph.server.local.LocalNode;
 import java.io.File;
@@ -140,7 +140,8 @@ final class NodeProcessBuilder {
         }
         if (arguments.stream().noneMatch(argument -> argument.startsWith("--storage-loops"))) {
             int storageCount = Math.max(1, countNodes(NodeRole.STORAGE));
-            int loopCount = computeStorageLoopCount(countNodes(NodeRole.FRONT), storageCount, countNodes(NodeRole.INDEX));
+            int loopCount =
+                    computeStorageLoopCount(countNodes(NodeRole.FRONT), storageCount, countNodes(NodeRole.INDEX));
             // A loop that leads no partition would mostly add syncs.
             arguments.add("--storage-loops=" + Math.min(loopCount, Math.ceilDiv(shape.partitionCount(), storageCount)));
         }

@@ -18,8 +18,9 @@ import org.jspecify.annotations.Nullable;
 
 /** The reads of an audit, which a storage node serves from a snapshot that {@link BackupMethods#PIN} keeps. */
 public final class GraphAuditMethods {
-    public static final RpcMethod<Request, Records> READ =
-            RpcMethod.of(62, "audit.read", Request.class, Records.class).withWorkClass(WorkClass.BACKGROUND).withPartition(Request::partition);
+    public static final RpcMethod<Request, Records> READ = RpcMethod.of(62, "audit.read", Request.class, Records.class)
+            .withWorkClass(WorkClass.BACKGROUND)
+            .withPartition(Request::partition);
 
     public static final int BUCKET_COUNT = 1 << 16;
 

@@ -72,7 +72,8 @@ public final class ClusterView implements AutoCloseable {
 
     /** Registers the node and reports {@code statusSupplier} in heartbeats. One view per process does so. */
     public void start(Supplier<NodeStatus> statusSupplier) {
-        startHeartbeats(() -> CompletableFuture.completedFuture(new Heartbeat(config.node(), statusSupplier.get(), map.version())));
+        startHeartbeats(() ->
+                CompletableFuture.completedFuture(new Heartbeat(config.node(), statusSupplier.get(), map.version())));
     }
 
     /** Like {@link #start(Supplier)}, for a status that is collected from several loops. */
@@ -86,10 +87,7 @@ public final class ClusterView implements AutoCloseable {
         CompletableFuture<?> leaderKnown =
                 timestamps.getLeaderName() == null ? getTimestamp() : CompletableFuture.completedFuture(null);
         leaderKnown
-                .thenCompose(ignored -> callKnownLeader(
-                        MetadataProtocol.HEARTBEAT,
-                        heartbeat,
-                        HEARTBEAT_NANOS))
+                .thenCompose(ignored -> callKnownLeader(MetadataProtocol.HEARTBEAT, heartbeat, HEARTBEAT_NANOS))
                 .whenComplete((mapVersion, error) -> {
                     if (error != null
                             && Futures.unwrap(error) instanceof StratagraphException refusal
@@ -100,7 +98,8 @@ public final class ClusterView implements AutoCloseable {
                     if (error != null || mapVersion > map.version()) {
                         getTimestamp();
                     }
-                    long delayNanos = heartbeat.status().ready() && error == null ? HEARTBEAT_NANOS : STARTING_HEARTBEAT_NANOS;
+                    long delayNanos =
+                            heartbeat.status().ready() && error == null ? HEARTBEAT_NANOS : STARTING_HEARTBEAT_NANOS;
                     runtime.getLoop().schedule(delayNanos, () -> startHeartbeats(heartbeatSupplier));
                 });
     }

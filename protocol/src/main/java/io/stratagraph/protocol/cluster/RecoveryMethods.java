@@ -21,7 +21,8 @@ public final class RecoveryMethods {
     /** Proposes a step unless it would have no effect, and reports the applied state without waiting for it. */
     public static final RpcMethod<StepRequest, StepResponse> ADVANCE = RpcMethod.of(
                     63, "recovery.advance", StepRequest.class, StepResponse.class)
-            .withWorkClass(WorkClass.COMMIT).withPartition(StepRequest::partition);
+            .withWorkClass(WorkClass.COMMIT)
+            .withPartition(StepRequest::partition);
 
     private RecoveryMethods() {}
 

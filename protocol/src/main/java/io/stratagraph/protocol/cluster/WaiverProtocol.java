@@ -12,8 +12,9 @@ public final class WaiverProtocol {
             RpcMethod.of(31, "getReplicaInventory", Void.class, Inventory.class).withWorkClass(WorkClass.COMMIT);
 
     /** One-way; the next inventory shows the effect. */
-    public static final RpcMethod<Waiver, Void> WAIVE_VOTERS =
-            RpcMethod.of(32, "waiveVoters", Waiver.class, Void.class).withWorkClass(WorkClass.COMMIT).withPartition(Waiver::partition);
+    public static final RpcMethod<Waiver, Void> WAIVE_VOTERS = RpcMethod.of(32, "waiveVoters", Waiver.class, Void.class)
+            .withWorkClass(WorkClass.COMMIT)
+            .withPartition(Waiver::partition);
 
     private WaiverProtocol() {}
 

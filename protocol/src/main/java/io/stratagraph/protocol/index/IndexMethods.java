@@ -8,12 +8,14 @@ public final class IndexMethods {
     // Served by storage nodes.
 
     /** Served by the loop of the request's first partition, for which those of other loops are unavailable. */
-public static final RpcMethod<PullRequest, PullResponse> PULL =
-            RpcMethod.of(70, "index.pull", PullRequest.class, PullResponse.class).withPartition(request -> request.partitions().getFirst().partitionId());
+    public static final RpcMethod<PullRequest, PullResponse> PULL = RpcMethod.of(
+                    70, "index.pull", PullRequest.class, PullResponse.class)
+            .withPartition(request -> request.partitions().getFirst().partitionId());
 
     public static final RpcMethod<PostingScanRequest, PostingScanResponse> SCAN_POSTINGS = RpcMethod.of(
                     71, "index.scanPostings", PostingScanRequest.class, PostingScanResponse.class)
-            .withWorkClass(WorkClass.BACKGROUND).withPartition(PostingScanRequest::partitionId);
+            .withWorkClass(WorkClass.BACKGROUND)
+            .withPartition(PostingScanRequest::partitionId);
 
     /** One-way. Releases the snapshot with this {@link PostingScanRequest#scanId}. */
     public static final RpcMethod<Long, Void> CLOSE_SCAN =

@@ -38,7 +38,8 @@ public final class TransactionMethods {
      */
     public static final RpcMethod<Integer, Long> GET_RESOLVED_TIMESTAMP = RpcMethod.of(
                     45, "transaction.getResolvedTimestamp", Integer.class, Long.class)
-            .withWorkClass(WorkClass.COMMIT).withPartition(partition -> partition);
+            .withWorkClass(WorkClass.COMMIT)
+            .withPartition(partition -> partition);
 
     /** Answers when the lock is granted, in arrival order. The caller goes on without it after any failure. */
     public static final RpcMethod<AdvisoryLock, Void> ACQUIRE_ADVISORY_LOCK = RpcMethod.of(

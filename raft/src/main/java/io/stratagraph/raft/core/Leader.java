@@ -1,6 +1,5 @@
 package io.stratagraph.raft.core;
 
-import java.util.function.Consumer;
 import io.stratagraph.raft.GroupConfiguration;
 import io.stratagraph.raft.GroupStatus;
 import io.stratagraph.raft.core.LogEntry.Activation;
@@ -13,6 +12,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 

@@ -1,12 +1,9 @@
 package io.stratagraph.raft.host;
 
-import io.stratagraph.raft.wal.LogLayout;
-import io.stratagraph.runtime.work.WorkClass;
 import io.stratagraph.raft.RaftGroup;
 import io.stratagraph.raft.RaftHost;
 import io.stratagraph.raft.RaftOptions;
 import io.stratagraph.raft.StateMachine;
-import io.stratagraph.raft.core.Leader;
 import io.stratagraph.raft.core.Message;
 import io.stratagraph.raft.core.Timing;
 import io.stratagraph.raft.host.RaftMethods.Envelope;
@@ -14,6 +11,7 @@ import io.stratagraph.raft.host.RaftMethods.SnapshotChunk;
 import io.stratagraph.raft.host.RaftMethods.SnapshotOffer;
 import io.stratagraph.raft.wal.GroupLog;
 import io.stratagraph.raft.wal.LogDamagedException;
+import io.stratagraph.raft.wal.LogLayout;
 import io.stratagraph.raft.wal.WriteAheadLog;
 import io.stratagraph.runtime.Cancellable;
 import io.stratagraph.runtime.EventLoop;
@@ -22,11 +20,11 @@ import io.stratagraph.runtime.NodeAddress;
 import io.stratagraph.runtime.NodeRuntime;
 import io.stratagraph.runtime.Rpc;
 import io.stratagraph.runtime.RpcPeer;
+import io.stratagraph.runtime.work.WorkClass;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -39,7 +37,7 @@ import org.jspecify.annotations.Nullable;
  * a state that may differ from that of its peers.
  */
 public final class DefaultRaftHost implements RaftHost {
-    
+
     private static final int CHECKPOINT_REQUEST_TICKS = 20;
     private static final int OVERLOAD_TICKS_PER_STALL_TICK = 3;
 
@@ -85,7 +83,10 @@ public final class DefaultRaftHost implements RaftHost {
         this.metrics = new RaftMetrics(runtime.getMeterRegistry(), runtime.getLoopIndex());
         try {
             this.writeAheadLog = new WriteAheadLog(
-                    new LogLayout(runtime.getDisk()).getLogFiles(runtime.getLoopIndex()), options.maxSegmentBytes(), this::scheduleFlush, this::failNode);
+                    new LogLayout(runtime.getDisk()).getLogFiles(runtime.getLoopIndex()),
+                    options.maxSegmentBytes(),
+                    this::scheduleFlush,
+                    this::failNode);
         } catch (LogDamagedException e) {
             failNode(e);
             throw e;
@@ -219,7 +220,9 @@ public final class DefaultRaftHost implements RaftHost {
 
     private boolean isSyncUrgent(int groupId) {
         HostedGroup group = groups.get(groupId);
-        return group == null || !group.isLeader() || group.getConfiguration().voters().size() == 1;
+        return group == null
+                || !group.isLeader()
+                || group.getConfiguration().voters().size() == 1;
     }
 
     private void sendEntries(String receiver) {

@@ -1,7 +1,5 @@
 package io.stratagraph.raft.host;
 
-import java.util.HashMap;
-import java.util.Map;
 import io.stratagraph.model.StratagraphException;
 import io.stratagraph.raft.GroupConfiguration;
 import io.stratagraph.raft.GroupStatus;
@@ -22,7 +20,9 @@ import io.stratagraph.raft.host.RaftMethods.SnapshotOffer;
 import io.stratagraph.raft.wal.GroupLog;
 import io.stratagraph.runtime.NodeAddress;
 import io.stratagraph.runtime.NodeRuntime;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -319,7 +319,7 @@ final class HostedGroup implements RaftGroup, ReplicaEffects {
         }
         endOutdatedLeadership();
         replica.flush();
-        
+
         Leader leader = replica.getLeader();
         long neededIndex = replica.getAppliedIndex();
         if (leader != null && !isClosed) {
@@ -409,8 +409,6 @@ final class HostedGroup implements RaftGroup, ReplicaEffects {
         }
         stateMachine.onBatchApplied();
     }
-
-    
 
     private void continueLeadership(Leader leader) {
         leader.continueTransfer();

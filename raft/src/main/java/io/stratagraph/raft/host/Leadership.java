@@ -1,6 +1,5 @@
 package io.stratagraph.raft.host;
 
-import java.util.function.LongSupplier;
 import io.stratagraph.model.StratagraphException;
 import io.stratagraph.raft.GroupConfiguration;
 import io.stratagraph.raft.RaftGroup;
@@ -8,6 +7,7 @@ import io.stratagraph.raft.core.Leader;
 import io.stratagraph.raft.core.Replica;
 import java.util.ArrayDeque;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** The requests that a ready leader has accepted in one term: proposals, membership changes and a transfer. */
@@ -19,15 +19,15 @@ final class Leadership {
 
     private final Replica replica;
     private final Leader leader;
-private final LongSupplier memoryBytes;
+    private final LongSupplier memoryBytes;
     private final ArrayDeque<Waiter> waiters = new ArrayDeque<>();
     private @Nullable CompletableFuture<Void> transfer;
     private long unappliedBytes;
     private long lastProposedIndex;
 
     /** {@code memoryBytes} returns the group's current share of its loop's memory. */
-Leadership(Replica replica, Leader leader, LongSupplier memoryBytes) {
-this.memoryBytes = memoryBytes;
+    Leadership(Replica replica, Leader leader, LongSupplier memoryBytes) {
+        this.memoryBytes = memoryBytes;
         this.replica = replica;
         this.leader = leader;
     }

@@ -1,15 +1,14 @@
 package io.stratagraph.raft.host;
 
-import java.util.function.Consumer;
 import io.stratagraph.raft.core.Message;
 import io.stratagraph.raft.host.RaftMethods.Envelope;
 import io.stratagraph.runtime.NodeAddress;
 import io.stratagraph.runtime.Rpc;
 import io.stratagraph.runtime.RpcPeer;
-import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -27,8 +26,8 @@ final class PeerTransport {
         NodeAddress resolvedAddress;
 
         long inboundConnectionId = -1;
-        
-Peer(String name) {
+
+        Peer(String name) {
             this.name = name;
         }
     }
@@ -38,7 +37,6 @@ Peer(String name) {
     private final NodeAddress address;
     private final Function<String, @Nullable NodeAddress> addressResolver;
     private final Map<String, Peer> peers = new LinkedHashMap<>();
-    
 
     PeerTransport(
             Rpc rpc, String nodeName, NodeAddress address, Function<String, @Nullable NodeAddress> addressResolver) {
@@ -94,8 +92,6 @@ Peer(String name) {
         peer.resolvedAddress = resolved;
         return peer.reportedAddress != null ? peer.reportedAddress : resolved;
     }
-
-    
 
     /** Returns the nodes whose last message arrived on {@code connectionId}. */
     List<String> findSenders(long connectionId) {

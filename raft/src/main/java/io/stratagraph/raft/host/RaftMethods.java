@@ -5,7 +5,6 @@ import io.stratagraph.raft.core.Message;
 import io.stratagraph.runtime.NodeAddress;
 import io.stratagraph.runtime.RpcMethod;
 import io.stratagraph.runtime.work.WorkClass;
-import java.util.List;
 
 /** The wire protocol between Raft hosts. */
 final class RaftMethods {
@@ -16,12 +15,14 @@ final class RaftMethods {
     /** Returns whether the receiver wants the snapshot. */
     static final RpcMethod<SnapshotOffer, Boolean> OFFER_SNAPSHOT = RpcMethod.of(
                     2, "raft.offerSnapshot", SnapshotOffer.class, Boolean.class)
-            .withWorkClass(WorkClass.BACKGROUND).withPartition(SnapshotOffer::groupId);
+            .withWorkClass(WorkClass.BACKGROUND)
+            .withPartition(SnapshotOffer::groupId);
 
     /** Returns whether the chunk was stored; false ends the transfer. */
     static final RpcMethod<SnapshotChunk, Boolean> WRITE_SNAPSHOT = RpcMethod.of(
                     3, "raft.writeSnapshot", SnapshotChunk.class, Boolean.class)
-            .withWorkClass(WorkClass.BACKGROUND).withPartition(SnapshotChunk::groupId);
+            .withWorkClass(WorkClass.BACKGROUND)
+            .withPartition(SnapshotChunk::groupId);
 
     /**
      * One message. Groups share no envelope, because the receiver may run them on different loops.

@@ -11,14 +11,14 @@ import java.util.function.ToLongFunction;
 /** The host's meters. Gauges read a copy that the loop refreshes once a second, because scrapes run on other threads. */
 final class RaftMetrics {
     private final MeterRegistry registry;
-private final String loopTag;
+    private final String loopTag;
     private final Counter syncCounter;
     private final Counter leadershipCounter;
     private volatile List<GroupStatus> statuses = List.of();
     private volatile long logBytes;
 
     RaftMetrics(MeterRegistry registry, int loopIndex) {
-this.loopTag = Integer.toString(loopIndex);
+        this.loopTag = Integer.toString(loopIndex);
         this.registry = registry;
         syncCounter = Counter.builder("stratagraph.raft.log.syncs")
                 .description("Syncs of the write-ahead log")
@@ -27,7 +27,8 @@ this.loopTag = Integer.toString(loopIndex);
                 .description("Terms in which a replica of this node became a ready leader")
                 .register(registry);
         Gauge.builder("stratagraph.raft.log.bytes", () -> logBytes)
-                .description("Bytes in the live segments of the write-ahead log").tag("loop", loopTag)
+                .description("Bytes in the live segments of the write-ahead log")
+                .tag("loop", loopTag)
                 .register(registry);
         registerSum("replicas", "Replicas on this node", status -> 1);
         registerSum("leaders", "Replicas that lead", status -> status.isLeader() ? 1 : 0);
@@ -68,7 +69,8 @@ this.loopTag = Integer.toString(loopIndex);
         Gauge.builder(
                         "stratagraph.raft." + name,
                         () -> statuses.stream().mapToLong(value).sum())
-                .description(description).tag("loop", loopTag)
+                .description(description)
+                .tag("loop", loopTag)
                 .register(registry);
     }
 }

@@ -2,9 +2,10 @@ package io.stratagraph.raft.host;
 
 import io.stratagraph.runtime.Cancellable;
 import io.stratagraph.runtime.EventLoop;
+import java.util.concurrent.TimeUnit;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
-import java.util.concurrent.TimeUnit;
+
 /**
  * Decides when a log syncs. A sync has a high fixed cost, so under load syncs keep a distance that follows the transport's
  * send interval. After an idle period, a burst of them is not delayed. See journal/storage-loops.md.

@@ -94,7 +94,8 @@ public final class GroupLog implements ReplicaLog {
             if (readCount == MAX_READ_COUNT || remainingBytes <= 0) {
                 return result;
             }
-            for (LogEntry entry : writeAheadLog.readEntries(groupId, entries, index, lastUncachedIndex, remainingBytes)) {
+            for (LogEntry entry :
+                    writeAheadLog.readEntries(groupId, entries, index, lastUncachedIndex, remainingBytes)) {
                 result.add(entry);
                 remainingBytes -= entry.getByteCount();
                 index++;

@@ -1,16 +1,15 @@
 package io.stratagraph.raft.wal;
 
 import io.stratagraph.raft.RaftOptions;
-import java.util.concurrent.CompletableFuture;
 import io.stratagraph.runtime.Futures;
-import java.util.List;
-import io.stratagraph.raft.wal.LogDamagedException;
-
-import java.util.Map;
 import io.stratagraph.runtime.NodeRuntime;
+import java.util.List;
+import java.util.Map;
 import java.util.SortedMap;
 import java.util.SortedSet;
 import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
+
 /**
  * Which loop's write-ahead log holds each group of a node. It is read and changed before any {@link RaftHost} is opened.
  *
@@ -22,8 +21,8 @@ public record LogAssignment(SortedMap<Integer, Integer> loopIndexes, List<Intege
     public static LogAssignment read(NodeRuntime runtime) {
         try {
             SortedSet<Integer> nonEmptyGroupIds = new TreeSet<>();
-SortedMap<Integer, Integer> loopIndexes = new LogLayout(runtime.getDisk()).readAssignment(nonEmptyGroupIds);
-return new LogAssignment(loopIndexes, List.copyOf(nonEmptyGroupIds));
+            SortedMap<Integer, Integer> loopIndexes = new LogLayout(runtime.getDisk()).readAssignment(nonEmptyGroupIds);
+            return new LogAssignment(loopIndexes, List.copyOf(nonEmptyGroupIds));
         } catch (LogDamagedException e) {
             failNode(runtime, e);
             throw e;

@@ -1,14 +1,15 @@
 package io.stratagraph.raft.wal;
 
-import java.util.ArrayDeque;
-import java.util.concurrent.CompletableFuture;
+import io.stratagraph.raft.core.LogEntry;
 import io.stratagraph.runtime.EventLoop;
-import java.util.function.IntFunction;
+import java.util.ArrayDeque;
 import java.util.LinkedHashMap;
 import java.util.List;
-import io.stratagraph.raft.core.LogEntry;
 import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.IntFunction;
+
 /** Copies the state and the entries of every group from existing logs to empty ones, a few megabytes per sync. */
 final class LogCopier {
     private static final int MAX_FRAME_BYTES = 4 << 20;

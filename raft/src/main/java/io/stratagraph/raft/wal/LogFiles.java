@@ -1,12 +1,13 @@
 package io.stratagraph.raft.wal;
 
-import java.util.concurrent.CompletableFuture;
 import io.stratagraph.runtime.Disk;
 import io.stratagraph.runtime.DiskFile;
 import java.util.List;
-import java.util.regex.Matcher;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+
 /**
  * The files of one log, as a disk of their own. On the node's disk their names end in {@code .GENERATION.INDEX}. Log 0 of
  * generation 0 has no suffix, and is thus the only log of release 0.1.0.
@@ -20,9 +21,10 @@ record LogFiles(Disk disk, int generation, int logIndex) implements Disk {
         if (!parts.matches() || Segment.parseFileName(parts.group(1)).isEmpty()) {
             return Optional.empty();
         }
-        return Optional.of(parts.group(2) == null
-                ? new LogFiles(disk, 0, 0)
-                : new LogFiles(disk, Integer.parseInt(parts.group(2)), Integer.parseInt(parts.group(3))));
+        return Optional.of(
+                parts.group(2) == null
+                        ? new LogFiles(disk, 0, 0)
+                        : new LogFiles(disk, Integer.parseInt(parts.group(2)), Integer.parseInt(parts.group(3))));
     }
 
     @Override

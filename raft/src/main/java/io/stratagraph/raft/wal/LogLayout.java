@@ -1,17 +1,18 @@
 package io.stratagraph.raft.wal;
 
-import java.util.concurrent.CompletableFuture;
 import io.stratagraph.runtime.Disk;
 import io.stratagraph.runtime.DiskFile;
 import io.stratagraph.runtime.EventLoop;
 import java.util.List;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
 /**
  * The write-ahead logs of a node, one per event loop. A group belongs to the log that holds its state, also after its
  * replica was removed, so the logs themselves store the assignment.
@@ -49,16 +50,17 @@ public final class LogLayout {
         SortedMap<Integer, Integer> assignment = new TreeMap<>();
         for (LogFiles files : listLogs()) {
             LogRecovery.readLastIndexes(files).forEach((groupId, lastIndex) -> {
-if (lastIndex > 0) {
-nonEmptyGroupIds.add(groupId);
-}
+                if (lastIndex > 0) {
+                    nonEmptyGroupIds.add(groupId);
+                }
                 Integer otherIndex = assignment.put(groupId, files.logIndex());
                 if (otherIndex != null) {
                     throw new LogDamagedException(
                             files.listFiles().getLast(),
-                            "of log %d holds group %d, and so does log %d".formatted(files.logIndex(), groupId, otherIndex));
-}
-});
+                            "of log %d holds group %d, and so does log %d"
+                                    .formatted(files.logIndex(), groupId, otherIndex));
+                }
+            });
         }
         return assignment;
     }
@@ -69,7 +71,8 @@ nonEmptyGroupIds.add(groupId);
      * @param assignment has the keys of {@link #readAssignment}
      */
     public CompletableFuture<Void> migrate(EventLoop loop, Map<Integer, Integer> assignment, int maxSegmentBytes) {
-        LOG.info("Copying the write-ahead logs to generation={}, with logIndexesByGroup={}", generation + 1, assignment);
+        LOG.info(
+                "Copying the write-ahead logs to generation={}, with logIndexesByGroup={}", generation + 1, assignment);
         LogCopier copier = new LogCopier(loop, maxSegmentBytes);
         return deleteOtherGenerations()
                 .thenCompose(_ -> copier.copyGroups(
@@ -81,19 +84,23 @@ nonEmptyGroupIds.add(groupId);
 
     /** Deletes what an interrupted migration left. The future is complete at once if there is nothing. */
     public CompletableFuture<Void> deleteOtherGenerations() {
-        List<String> names = disk.listFiles().stream().filter(this::isOfOtherGeneration).toList();
+        List<String> names =
+                disk.listFiles().stream().filter(this::isOfOtherGeneration).toList();
         if (names.isEmpty()) {
             return CompletableFuture.completedFuture(null);
         }
         // A killed process may have left the marker in the page cache only.
         return syncMarker(generation)
-                .thenCompose(_ -> CompletableFuture.allOf(names.stream().map(disk::delete).toArray(CompletableFuture<?>[]::new)));
+                .thenCompose(_ ->
+                        CompletableFuture.allOf(names.stream().map(disk::delete).toArray(CompletableFuture<?>[]::new)));
     }
 
     private boolean isOfOtherGeneration(String name) {
         return name.startsWith(MARKER_PREFIX)
                 ? !name.equals(MARKER_PREFIX + generation)
-                : LogFiles.findOwner(disk, name).filter(files -> files.generation() != generation).isPresent();
+                : LogFiles.findOwner(disk, name)
+                        .filter(files -> files.generation() != generation)
+                        .isPresent();
     }
 
     private List<LogFiles> listLogs() {

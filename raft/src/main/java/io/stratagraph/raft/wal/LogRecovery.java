@@ -1,8 +1,5 @@
 package io.stratagraph.raft.wal;
 
-import java.util.function.BiConsumer;
-import java.util.Map;
-import java.util.TreeMap;
 import io.stratagraph.model.codec.ByteReader;
 import io.stratagraph.raft.core.LogEntry;
 import io.stratagraph.raft.wal.Records.GroupState;
@@ -12,9 +9,12 @@ import io.stratagraph.runtime.Disk;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableSet;
+import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiConsumer;
 import java.util.function.IntFunction;
 
 /**
@@ -50,7 +50,7 @@ final class LogRecovery {
 
     /** Returns the last index of each group of the log on {@code disk}. The newest segment alone shows them all. */
     static Map<Integer, Long> readLastIndexes(Disk disk) {
-Map<Integer, Long> lastIndexes = new TreeMap<>();
+        Map<Integer, Long> lastIndexes = new TreeMap<>();
         Records.Visitor visitor = new Records.Visitor() {
             @Override
             public void visitEntry(int groupId, long index, LogEntry entry, int offset, int length) {

@@ -1,6 +1,5 @@
 package io.stratagraph.raft.wal;
 
-import java.util.function.IntPredicate;
 import io.stratagraph.model.codec.ByteWriter;
 import io.stratagraph.raft.core.LogEntry;
 import io.stratagraph.raft.wal.Records.Manifest;
@@ -14,6 +13,7 @@ import java.util.Objects;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**

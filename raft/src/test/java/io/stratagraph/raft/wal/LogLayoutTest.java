@@ -1,26 +1,27 @@
 package io.stratagraph.raft.wal;
 
-import java.util.concurrent.CompletableFuture;
-import io.stratagraph.runtime.Disk;
-import java.time.Duration;
-import net.jqwik.api.ForAll;
-import io.stratagraph.raft.core.HardState;
-import java.util.List;
+import static org.assertj.core.api.Assertions.assertThat;
 
+import io.stratagraph.raft.RaftOptions;
+import io.stratagraph.raft.core.HardState;
 import io.stratagraph.raft.core.LogBase;
 import io.stratagraph.raft.core.LogEntry;
 import io.stratagraph.raft.core.LogPosition;
-import java.util.stream.LongStream;
-import java.util.Map;
+import io.stratagraph.runtime.Disk;
 import io.stratagraph.runtime.NodeRuntime;
-import io.stratagraph.raft.RaftOptions;
-import java.util.random.RandomGenerator;
 import io.stratagraph.simulation.SimulatedNode;
 import io.stratagraph.simulation.Simulation;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
 import java.util.TreeMap;
 import java.util.TreeSet;
-import static org.assertj.core.api.Assertions.assertThat;
+import java.util.concurrent.CompletableFuture;
+import java.util.random.RandomGenerator;
+import java.util.stream.LongStream;
+import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
+
 class LogLayoutTest {
     private static final int SEGMENT_BYTES = 4096;
     private static final int GROUP_COUNT = 5;
@@ -84,13 +85,17 @@ class LogLayoutTest {
     private Map<Integer, Content> readContents() {
         restartNode(true);
         Map<Integer, Content> contents = new TreeMap<>();
-        for (int logIndex : new TreeSet<>(LogAssignment.read(runtime).loopIndexes().values())) {
+        for (int logIndex :
+                new TreeSet<>(LogAssignment.read(runtime).loopIndexes().values())) {
             try (WriteAheadLog log = openLog(new LogLayout(runtime.getDisk()).getLogFiles(logIndex))) {
                 for (GroupLog group : log.getGroupLogs()) {
                     List<Long> terms = LongStream.rangeClosed(group.getBaseIndex() + 1, group.getLastIndex())
-                            .mapToObj(index -> group.getEntries(index, index, 1).getFirst().term())
+                            .mapToObj(index ->
+                                    group.getEntries(index, index, 1).getFirst().term())
                             .toList();
-                    contents.put(group.getGroupId(), new Content(group.getHardState(), group.describePrefix(group.getBaseIndex()), terms));
+                    contents.put(
+                            group.getGroupId(),
+                            new Content(group.getHardState(), group.describePrefix(group.getBaseIndex()), terms));
                 }
             }
         }
@@ -98,7 +103,8 @@ class LogLayoutTest {
     }
 
     private WriteAheadLog openLog(Disk files) {
-        return new WriteAheadLog(files, SEGMENT_BYTES, () -> {}, error -> simulation.reportFailure("Sync failed", error));
+        return new WriteAheadLog(
+                files, SEGMENT_BYTES, () -> {}, error -> simulation.reportFailure("Sync failed", error));
     }
 
     private void restartNode(boolean losesPower) {

@@ -89,7 +89,8 @@ public final class NettyRpc implements Rpc {
     @Override
     public void runBeforeConsensusSend(NodeAddress address, Runnable task) {
         loop.checkOnLoop();
-        frameTimer.runBeforeSend(transport.getConnection(address, ConnectionKind.CONSENSUS).getOpenFrame(), task);
+        frameTimer.runBeforeSend(
+                transport.getConnection(address, ConnectionKind.CONSENSUS).getOpenFrame(), task);
     }
 
     @Override

@@ -35,7 +35,6 @@ final class BackupServer {
         rpc.register(BackupMethods.PIN, (_, request) -> pin(request));
         rpc.register(BackupMethods.READ_PAGE, (_, request) -> readPage(request));
         rpc.register(GraphAuditMethods.READ, (_, request) -> readForAudit(request));
-        
     }
 
     private CompletableFuture<PinResponse> pin(PinRequest request) {

@@ -1,6 +1,5 @@
 package io.stratagraph.storage.partition;
 
-import java.util.Collection;
 import io.micrometer.core.instrument.Gauge;
 import io.stratagraph.model.StratagraphException;
 import io.stratagraph.model.codec.KeyPrefixes;
@@ -28,6 +27,7 @@ import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
+import java.util.Collection;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
@@ -66,12 +66,10 @@ public final class PartitionHost implements AutoCloseable {
     private final IntSet removingPartitions = new IntOpenHashSet();
 
     /** Created with the first replica, when the loop's share of the cache is known. */
-private @Nullable GraphEngine engine;
+    private @Nullable GraphEngine engine;
 
-private long cacheBytes;
-private long lastCheckpointNanos;
-
-    
+    private long cacheBytes;
+    private long lastCheckpointNanos;
 
     private boolean isCheckpointing;
     private boolean isClosed;
@@ -79,12 +77,7 @@ private long lastCheckpointNanos;
     public PartitionHost(
             NodeRuntime runtime, ClusterView view, RaftHost raftHost, KeyValueStore store, PartitionOptions options) {
         this.context = new PartitionContext(
-                runtime,
-                view,
-                store,
-                this::getEngine,
-                options,
-                new PartitionMetrics(runtime.getMeterRegistry()));
+                runtime, view, store, this::getEngine, options, new PartitionMetrics(runtime.getMeterRegistry()));
         this.raftHost = raftHost;
         this.scans = new SnapshotScans(runtime.getLoop());
         this.resolvedTimestamps = new ResolvedTimestamps(context);
@@ -116,7 +109,7 @@ private long lastCheckpointNanos;
 
     /** Makes this loop responsible for {@code partitions} too, until the process ends. {@code loopCacheBytes} is equal in all calls. */
     public void addPartitions(Collection<Integer> partitions, long loopCacheBytes) {
-cacheBytes = loopCacheBytes;
+        cacheBytes = loopCacheBytes;
         if (ownedPartitions.addAll(partitions) && context.view().isReady()) {
             applyMap(context.view().getMap());
         }
@@ -208,14 +201,15 @@ cacheBytes = loopCacheBytes;
     }
 
     private GraphEngine getEngine() {
-if (engine == null) {
-engine = new GraphEngine(context.runtime(), context.store(), cacheBytes);
-}
-return engine;
-}
+        if (engine == null) {
+            engine = new GraphEngine(context.runtime(), context.store(), cacheBytes);
+        }
+        return engine;
+    }
 
-private boolean isAssigned(PartitionPlacement placement) {
-        return ownedPartitions.contains(placement.id()) && placement.replicas().contains(context.view().getConfig().name());
+    private boolean isAssigned(PartitionPlacement placement) {
+        return ownedPartitions.contains(placement.id())
+                && placement.replicas().contains(context.view().getConfig().name());
     }
 
     private void applyMap(ClusterMap map) {
@@ -241,7 +235,7 @@ private boolean isAssigned(PartitionPlacement placement) {
                 removeReplica(partition);
             }
         }
-        
+
         forEachLeader(leader -> leader.term.proposeMapChanges(map));
     }
 
@@ -312,7 +306,8 @@ private boolean isAssigned(PartitionPlacement placement) {
     private StateGauge createGauge(String name, String description, ToLongFunction<PartitionState> function) {
         AtomicLong value = new AtomicLong();
         Gauge.builder("stratagraph.storage." + name, value, AtomicLong::get)
-                .description(description).tag("loop", Integer.toString(context.runtime().getLoopIndex()))
+                .description(description)
+                .tag("loop", Integer.toString(context.runtime().getLoopIndex()))
                 .register(context.runtime().getMeterRegistry());
         return new StateGauge(value, function);
     }

@@ -76,7 +76,6 @@ final class PartitionServer {
         rpc.register(RecoveryMethods.ADVANCE, (_, request) -> completedFuture(advanceRecovery(request)));
         rpc.register(IndexMethods.PULL, (_, request) -> completedFuture(pull(request)));
         rpc.register(IndexMethods.SCAN_POSTINGS, (_, request) -> scanPostings(request));
-        
     }
 
     private CompletableFuture<ReadResult> read(ReadRequest request) {

@@ -10,7 +10,6 @@ import io.stratagraph.raft.RaftHost;
 import io.stratagraph.raft.ReplicaCondition;
 import io.stratagraph.raft.Survivors;
 import io.stratagraph.runtime.Rpc;
-import java.util.concurrent.CompletableFuture;
 
 /** Serves {@link WaiverProtocol} for the Raft replicas of one loop. */
 public final class WaiverService {
@@ -23,12 +22,12 @@ public final class WaiverService {
     }
 
     public void registerHandlers(Rpc rpc) {
-        
+
         rpc.registerOneWay(WaiverProtocol.WAIVE_VOTERS, (_, waiver) -> applyWaiver(waiver));
     }
 
     /** Returns this loop's part of the node's inventory. */
-public Inventory createInventory() {
+    public Inventory createInventory() {
         return new Inventory(
                 nodeName, host.getGroups().stream().map(this::describeReplica).toList(), host.getStoredGroupIds());
     }

@@ -1,6 +1,5 @@
 package io.stratagraph.storage.partition;
 
-import io.stratagraph.raft.host.DefaultRaftHost;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.stratagraph.model.codec.ByteWriter;

@@ -3,6 +3,7 @@ package io.stratagraph.verification.simulator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.stratagraph.protocol.cluster.MetadataProtocol;
+import io.stratagraph.runtime.Cancellable;
 import io.stratagraph.simulation.SimulatedNode;
 import io.stratagraph.simulation.Simulation;
 import io.stratagraph.verification.simulator.cluster.ClusterNode;
@@ -31,6 +32,11 @@ class TimestampTraceTest {
         FrontProcess misledFront = cluster.getReadyFronts().get(1);
         SimulatedNode.DiskImage oldDisk = restored.captureDisk();
 
+        // A failed heartbeat must not make the second front server fetch a timestamp from the successor.
+        Cancellable silence = simulation
+                .getNetwork()
+                .addInterceptor(message -> message.getSource().getName().equals("front2"));
+
         // With its clock almost stopped, the leader never notices that it has lost its followers.
         deposed.adjustClock(Duration.ZERO, 1e-6);
         simulation
@@ -48,6 +54,7 @@ class TimestampTraceTest {
                         List.of(current),
                         List.of(restored, cluster.getNode("front2").getMachine()));
         cluster.getNode("storage2").start();
+        silence.cancel();
         Map<String, MetadataProtocol.TimestampResponse> answers = recordAnswersTo("front2");
         CompletableFuture<Long> timestamp =
                 misledFront.call(front -> front.view().getTimestamp());

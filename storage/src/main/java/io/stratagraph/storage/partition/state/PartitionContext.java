@@ -1,11 +1,11 @@
 package io.stratagraph.storage.partition.state;
 
-import java.util.function.Supplier;
 import io.stratagraph.protocol.cluster.ClusterView;
 import io.stratagraph.runtime.EventLoop;
 import io.stratagraph.runtime.KeyValueStore;
 import io.stratagraph.runtime.NodeRuntime;
 import io.stratagraph.storage.graph.GraphEngine;
+import java.util.function.Supplier;
 
 /** What the partition replicas of one loop share. */
 public record PartitionContext(
@@ -16,10 +16,10 @@ public record PartitionContext(
         PartitionOptions options,
         PartitionMetrics metrics) {
     public GraphEngine engine() {
-return engineSupplier.get();
-}
+        return engineSupplier.get();
+    }
 
-public EventLoop loop() {
+    public EventLoop loop() {
         return runtime.getLoop();
     }
 }

@@ -1,6 +1,5 @@
 package io.stratagraph.verification.simulator.cluster;
 
-import java.util.random.RandomGenerator;
 import io.stratagraph.front.transaction.TransactionManager;
 import io.stratagraph.index.IndexNode;
 import io.stratagraph.protocol.cluster.ClusterView;
@@ -12,24 +11,25 @@ import io.stratagraph.simulation.SimulatedNode;
 import io.stratagraph.storage.StorageNode;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
 /** A simulated machine and the production node that runs on it. */
 public final class ClusterNode {
     private static final int MAX_STORAGE_LOOP_COUNT = 3;
 
-private final SimulatedNode machine;
+    private final SimulatedNode machine;
     private final NodeConfig config;
     private final SimulatedLayout layout;
-private final RandomGenerator random;
+    private final RandomGenerator random;
     private BooleanSupplier readiness = () -> false;
     private @Nullable FrontProcess front;
     private @Nullable StorageNode storage;
     private boolean isRetired;
 
     ClusterNode(SimulatedNode machine, NodeConfig config, SimulatedLayout layout, RandomGenerator random) {
-this.random = random;
-this.machine = machine;
+        this.random = random;
+        this.machine = machine;
         this.config = config;
         this.layout = layout;
     }
@@ -47,7 +47,8 @@ this.machine = machine;
         front = null;
         storage = null;
         machine.setLoopConditions(layout.loopConditions());
-        NodeRuntime runtime = machine.start(getRole() == NodeRole.STORAGE ? random.nextInt(1, MAX_STORAGE_LOOP_COUNT + 1) : 1);
+        NodeRuntime runtime =
+                machine.start(getRole() == NodeRole.STORAGE ? random.nextInt(1, MAX_STORAGE_LOOP_COUNT + 1) : 1);
         runtime.getLoop()
                 .execute(() -> readiness = switch (config.node().role()) {
                     case STORAGE -> startStorage(runtime);

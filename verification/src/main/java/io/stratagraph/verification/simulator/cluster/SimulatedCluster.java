@@ -51,7 +51,10 @@ public final class SimulatedCluster {
         SimulatedNode machine = simulation.addNode(role.toString() + number);
         NodeInfo info = new NodeInfo(machine.getName(), role, machine.getAddress(), machine.getAddress(), "");
         ClusterNode node = new ClusterNode(
-                machine, new NodeConfig(info, metadataVoters, layout.shape(), layout.cacheBytes()), layout, simulation.getRandom());
+                machine,
+                new NodeConfig(info, metadataVoters, layout.shape(), layout.cacheBytes()),
+                layout,
+                simulation.getRandom());
         nodesEverAdded.put(machine.getName(), node);
         nodes.add(node);
         node.start();

@@ -27,7 +27,8 @@ record ProcessFaults(SimulatedCluster cluster, RandomGenerator random) {
                 ProcessFaults::stopGracefully,
                 "pause",
                 this::pauseNode,
-"pause of one loop", ProcessFaults::pauseLoop,
+                "pause of one loop",
+                ProcessFaults::pauseLoop,
                 "clock error",
                 this::skewClock);
     }
