@@ -6,7 +6,6 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.function.Supplier;
 import org.apache.tinkerpop.gremlin.driver.Channelizer;
 import org.apache.tinkerpop.gremlin.driver.Client;
@@ -90,8 +89,10 @@ public final class ShapeBenchmark implements AutoCloseable {
     }
 
     private double measureBytecode(QueryShape shape, ShapeGraph graph) {
-        Bytecode bytecode = Objects.requireNonNull(
-                Query.fromScript(shape.script(), graph.getBindings()).getPlainTraversal());
+        Bytecode bytecode = Query.fromScript(shape.script(), graph.getBindings())
+                .getStatements()
+                .getFirst()
+                .bytecode();
         return measureMedianMillis(() -> webSocket.submit(bytecode));
     }
 

@@ -30,12 +30,14 @@ final class StatementRunner implements StatementEvaluator {
     private static final int RESULT_BATCH_SIZE = 1_024;
 
     private final TransactionGraph graph;
+    private final String fallbackCause;
     private final ResultConsumer consumer;
     private final GraphTraversalSource source;
     private final List<@Nullable Object> batch = new ArrayList<>();
     private boolean withProperties;
 
-    StatementRunner(TransactionGraph graph, ResultConsumer consumer) {
+    StatementRunner(TransactionGraph graph, String fallbackCause, ResultConsumer consumer) {
+        this.fallbackCause = fallbackCause;
         this.graph = graph;
         this.consumer = consumer;
         this.source = new GraphTraversalSource(graph, StorageStrategy.QUERY_STRATEGIES);
@@ -96,7 +98,7 @@ final class StatementRunner implements StatementEvaluator {
             case TO_LIST -> collectResults(traversal, Integer.MAX_VALUE);
             case TO_SET -> EquivalenceMap.createSet(traversal.toBulkSet());
             case TO_BULK_SET -> traversal.toBulkSet();
-            case EXPLAIN -> traversal.explain().prettyPrint(Integer.MAX_VALUE);
+            case EXPLAIN -> fallbackCause + "\n" + traversal.explain().prettyPrint(Integer.MAX_VALUE);
         };
         return statement.asString() ? String.valueOf(value) : value;
     }
@@ -139,6 +141,7 @@ final class StatementRunner implements StatementEvaluator {
         MutableMetrics storage = new MutableMetrics("storage", "Storage");
         storage.setAnnotation("roundTrips", (long) graph.getBridge().getReadCount());
         storage.setAnnotation("workUnits", graph.getBudget().getUsedUnits());
+        rows.add(new MutableMetrics("fallback", fallbackCause));
         rows.add(storage);
         return new DefaultTraversalMetrics(profile.getDuration(TimeUnit.NANOSECONDS), rows);
     }

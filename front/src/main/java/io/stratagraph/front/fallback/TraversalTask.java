@@ -24,18 +24,20 @@ public final class TraversalTask {
     private final Thread thread;
     private final CompletableFuture<Void> completion = new CompletableFuture<>();
 
-    private TraversalTask(EventLoop loop, GraphTransaction transaction, Query query, ResultConsumer consumer) {
+    private TraversalTask(
+            EventLoop loop, GraphTransaction transaction, Query query, String cause, ResultConsumer consumer) {
         this.bridge = new TransactionBridge(loop, transaction);
         long seed = loop.getRandom().nextLong();
         this.thread = Thread.ofVirtual().unstarted(() -> {
-            Throwable failure = runQuery(query, consumer, seed);
+            Throwable failure = runQuery(query, cause, consumer, seed);
             loop.execute(() -> completeTask(failure));
         });
     }
 
+    /** Starts {@code query}. {@code explain()} and {@code profile()} report {@code cause} as the reason for the fallback. */
     public static TraversalTask start(
-            EventLoop loop, GraphTransaction transaction, Query query, ResultConsumer consumer) {
-        TraversalTask task = new TraversalTask(loop, transaction, query, consumer);
+            EventLoop loop, GraphTransaction transaction, Query query, String cause, ResultConsumer consumer) {
+        TraversalTask task = new TraversalTask(loop, transaction, query, cause, consumer);
         task.thread.start();
         return task;
     }
@@ -54,11 +56,11 @@ public final class TraversalTask {
         }
     }
 
-    private @Nullable Throwable runQuery(Query query, ResultConsumer consumer, long seed) {
+    private @Nullable Throwable runQuery(Query query, String cause, ResultConsumer consumer, long seed) {
         try {
             TransactionGraph graph = new TransactionGraph(
                     bridge, new SplittableRandom(seed), StorageStrategy.LOOKUP_STRATEGIES, query.isMutating());
-            StatementRunner runner = new StatementRunner(graph, consumer);
+            StatementRunner runner = new StatementRunner(graph, cause, consumer);
             query.evaluate(runner);
             runner.finish();
             return null;

@@ -1,184 +1,156 @@
 package io.stratagraph.front.plan;
 
-import static io.stratagraph.front.plan.DeclinedException.castOrDecline;
-import static io.stratagraph.front.plan.DeclinedException.declineUnless;
-
-import io.stratagraph.front.query.PropertyFilters;
+import io.stratagraph.front.plan.value.EvaluationException;
 import io.stratagraph.model.graph.EdgeRecord;
 import io.stratagraph.model.graph.PropertyValue;
 import io.stratagraph.model.graph.VertexRecord;
-import io.stratagraph.model.query.Operator;
 import io.stratagraph.model.query.PropertyFilter;
-import java.util.ArrayList;
-import java.util.Arrays;
-import java.util.Collection;
+import java.util.LinkedHashSet;
 import java.util.List;
-import org.apache.tinkerpop.gremlin.process.traversal.Bytecode.Instruction;
+import java.util.Set;
+import java.util.stream.Stream;
 import org.apache.tinkerpop.gremlin.process.traversal.P;
-import org.apache.tinkerpop.gremlin.structure.T;
+import org.apache.tinkerpop.gremlin.structure.Element;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A run of {@code has}, {@code hasLabel}, {@code hasId} and {@code hasNot} steps, split into the part that storage
- * evaluates ({@link #labels}, {@link #filters}) and a residual that the front server evaluates.
+ * A conjunction of {@code has}, {@code hasLabel}, {@code hasId} and {@code hasNot} steps. Storage evaluates the labels
+ * and the filters, and the front server the rest, which is called the residual.
+ *
+ * @param labels the accepted labels; empty accepts all
+ * @param ids the accepted ids as strings and longs; null accepts all
  */
-final class ElementFilter {
+public record ElementFilter(
+        List<String> labels,
+        List<PropertyFilter> filters,
+        @Nullable Set<Object> ids,
+        List<P<Object>> idTests,
+        List<KeyTest> keyTests) {
+    public static final ElementFilter ALL = ofPushdown(List.of(), List.of());
+    public static final ElementFilter NONE = ALL.withIds(Set.of());
+
     /** Some value of {@code key} satisfies {@code predicate}; with a null predicate, the key has no value. */
-    private record KeyTest(String key, @Nullable P<Object> predicate) {}
-
-    /** The accepted labels; empty accepts all. */
-    final List<String> labels = new ArrayList<>();
-
-    final List<PropertyFilter> filters = new ArrayList<>();
-    final List<P<Object>> idTests = new ArrayList<>();
-    private final List<KeyTest> keyTests = new ArrayList<>();
-
-    /** Consumes the run at the position of {@code steps}, which may be empty. */
-    static ElementFilter parse(StepCursor steps) {
-        ElementFilter filter = new ElementFilter();
-        while (isFilterStep(steps.peekName())) {
-            filter.addStep(steps.next());
+    public record KeyTest(String key, @Nullable P<Object> predicate) {
+        boolean testValues(Stream<Object> values) {
+            return predicate == null
+                    ? values.findAny().isEmpty()
+                    : values.anyMatch(value -> testSafely(predicate, value));
         }
-        return filter;
     }
 
-    static boolean isFilterStep(String name) {
-        return name.equals("has") || name.equals("hasLabel") || name.equals("hasId") || name.equals("hasNot");
+    public static ElementFilter ofPushdown(List<String> labels, List<PropertyFilter> filters) {
+        return new ElementFilter(labels, filters, null, List.of(), List.of());
     }
 
-    boolean hasResidual() {
-        return !idTests.isEmpty() || !keyTests.isEmpty();
+    public ElementFilter withIds(@Nullable Set<Object> newIds) {
+        return new ElementFilter(labels, filters, newIds, idTests, keyTests);
+    }
+
+    public ElementFilter getResidual() {
+        return new ElementFilter(List.of(), List.of(), ids, idTests, keyTests);
+    }
+
+    /** Returns the filter that passes what both this one and {@code other} pass. */
+    public ElementFilter intersect(ElementFilter other) {
+        if (isEmpty()) {
+            return other;
+        }
+        List<String> commonLabels = labels.isEmpty() ? other.labels : labels;
+        if (!labels.isEmpty() && !other.labels.isEmpty()) {
+            commonLabels =
+                    labels.stream().filter(Set.copyOf(other.labels)::contains).toList();
+            if (commonLabels.isEmpty()) {
+                return NONE;
+            }
+        }
+        Set<Object> commonIds = ids == null ? other.ids : ids;
+        if (ids != null && other.ids != null) {
+            commonIds = new LinkedHashSet<>(ids);
+            commonIds.retainAll(other.ids);
+        }
+        return new ElementFilter(
+                commonLabels,
+                Plans.concatenate(filters, other.filters),
+                commonIds,
+                Plans.concatenate(idTests, other.idTests),
+                Plans.concatenate(keyTests, other.keyTests));
+    }
+
+    /** Returns the accepted ids if the filter tests nothing else. */
+    public @Nullable Set<Object> findExactIds() {
+        return needsRecord() || !idTests.isEmpty() ? null : ids;
+    }
+
+    public boolean testsIds() {
+        return ids != null || !idTests.isEmpty();
     }
 
     /** Returns whether testing a vertex takes its record. */
-    boolean needsRecord() {
+    public boolean needsRecord() {
         return !labels.isEmpty() || !filters.isEmpty() || !keyTests.isEmpty();
     }
 
-    boolean isEmpty() {
-        return !needsRecord() && idTests.isEmpty();
+    public boolean isEmpty() {
+        return !needsRecord() && !testsIds();
     }
 
-    /** Returns what to read for the residual and for later steps that need {@code laterKeys}. */
-    KeyDemand addResidualKeys(KeyDemand laterKeys) {
-        return keyTests.isEmpty()
-                ? laterKeys
-                : laterKeys.addKeys(keyTests.stream().map(KeyTest::key).toList());
+    /** Returns the property keys that the filter tests. */
+    public KeyDemand getTestedKeys() {
+        if (filters.isEmpty() && keyTests.isEmpty()) {
+            return KeyDemand.NONE;
+        }
+        Set<String> keys = new LinkedHashSet<>();
+        filters.forEach(filter -> keys.add(filter.key()));
+        keyTests.forEach(test -> keys.add(test.key));
+        return new KeyDemand(true, List.copyOf(keys));
     }
 
-    boolean testId(Object id) {
+    public boolean testId(Element element) {
+        if (!testsIds()) {
+            return true;
+        }
+        Object id = element.id();
         for (P<Object> predicate : idTests) {
-            if (!ValueSteps.testPredicate(predicate, id)) {
+            if (!testSafely(predicate, id)) {
                 return false;
             }
         }
-        return true;
+        return ids == null || ids.contains(id);
     }
 
-    /** Evaluates the residual key tests on {@code vertex}. */
-    boolean testKeys(VertexRecord vertex) {
+    /** Evaluates the {@code keyTests} on {@code vertex}. */
+    public boolean testKeys(VertexRecord vertex) {
         for (KeyTest test : keyTests) {
-            if (!testValues(
-                    test,
-                    vertex.getValues(test.key).stream()
-                            .map(PropertyValue::value)
-                            .toList())) {
+            if (!test.testValues(vertex.getValues(test.key).stream().map(PropertyValue::value))) {
                 return false;
             }
         }
         return true;
     }
 
-    /** Evaluates the whole run on {@code edge}. */
-    boolean testEdge(EdgeRecord edge) {
-        if ((!labels.isEmpty() && !labels.contains(edge.key().label()))
-                || !filters.stream().allMatch(filter -> filter.test(edge))
-                || !(idTests.isEmpty() || testId(edge.key().toClientId()))) {
+    /** Evaluates everything but the id on {@code edge}. */
+    public boolean testEdge(EdgeRecord edge) {
+        for (PropertyFilter filter : filters) {
+            if (!filter.test(edge)) {
+                return false;
+            }
+        }
+        if (!labels.isEmpty() && !labels.contains(edge.key().label())) {
             return false;
         }
         for (KeyTest test : keyTests) {
-            Object value = edge.properties().get(test.key);
-            if (!testValues(test, value == null ? List.of() : List.of(value))) {
+            if (!test.testValues(Stream.ofNullable(edge.properties().get(test.key)))) {
                 return false;
             }
         }
         return true;
     }
 
-    /** Restricts the labels to {@code accepted}, unless that is empty. */
-    void restrictLabels(List<String> accepted) {
-        if (labels.isEmpty()) {
-            labels.addAll(accepted);
-        } else if (!accepted.isEmpty()) {
-            labels.retainAll(accepted);
-            declineUnless(!labels.isEmpty(), "No label satisfies all label filters");
+    private static boolean testSafely(P<Object> predicate, Object value) {
+        try {
+            return predicate.test(value);
+        } catch (RuntimeException e) {
+            throw EvaluationException.convert(e);
         }
-    }
-
-    private static boolean testValues(KeyTest test, List<Object> values) {
-        P<Object> predicate = test.predicate;
-        return predicate == null
-                ? values.isEmpty()
-                : values.stream().anyMatch(value -> ValueSteps.testPredicate(predicate, value));
-    }
-
-    private void addStep(Instruction step) {
-        Object[] arguments = step.getArguments();
-        declineUnless(arguments.length > 0, "A filter step has no argument");
-        switch (step.getOperator()) {
-            case "hasLabel" -> addLabelTest(arguments);
-            case "hasId" -> addIdTest(arguments);
-            case "hasNot" -> keyTests.add(new KeyTest(StepCursor.toKey(StepCursor.getOnlyArgument(step)), null));
-            default -> addHas(arguments);
-        }
-    }
-
-    private void addHas(Object[] arguments) {
-        declineUnless(arguments.length <= 3, "has() has too many arguments");
-        if (arguments.length == 1) {
-            filters.add(PropertyFilter.of(StepCursor.toKey(arguments[0]), Operator.EXISTS, true));
-            return;
-        }
-        if (arguments.length == 3) {
-            restrictLabels(List.of(castOrDecline(arguments[0], String.class)));
-        }
-        Object subject = arguments[arguments.length - 2];
-        Object test = arguments[arguments.length - 1];
-        if (arguments.length == 2 && subject == T.label) {
-            addLabelTest(new Object[] {test});
-        } else if (arguments.length == 2 && subject == T.id) {
-            declineUnless(!(test instanceof Collection), "has(T.id) has a collection operand");
-            addIdTest(new Object[] {test});
-        } else {
-            String key = StepCursor.toKey(subject);
-            PropertyFilter filter = PropertyFilters.tryTranslate(key, test);
-            if (filter == null) {
-                keyTests.add(new KeyTest(key, ValueSteps.toPredicate(test)));
-            } else {
-                filters.add(filter);
-            }
-        }
-    }
-
-    private void addLabelTest(Object[] arguments) {
-        List<?> accepted = arguments.length == 1 && arguments[0] instanceof P<?> predicate
-                ? castOrDecline(PropertyFilters.tryEnumerate(predicate), List.class)
-                : Arrays.asList(arguments);
-        declineUnless(!accepted.isEmpty(), "A label filter accepts no label");
-        restrictLabels(StepCursor.toKeys(accepted.toArray()));
-    }
-
-    private void addIdTest(Object[] arguments) {
-        if (arguments.length == 1 && arguments[0] instanceof P<?> predicate) {
-            idTests.add(ValueSteps.toPredicate(predicate));
-            return;
-        }
-        List<Object> ids = new ArrayList<>();
-        for (Object id : StepCursor.unrollArguments(arguments)) {
-            declineUnless(id instanceof String || id instanceof Number, "An id is neither a string nor a number");
-            ids.add(id);
-        }
-        declineUnless(!ids.isEmpty(), "hasId() has no id");
-        idTests.add(ids.size() == 1 ? P.eq(ids.getFirst()) : P.within(ids));
     }
 }

@@ -11,22 +11,24 @@ import org.jspecify.annotations.Nullable;
  * @param needsRecord false if they need neither the label nor a property
  * @param keys the property keys; null for all
  */
-record KeyDemand(boolean needsRecord, @Nullable List<String> keys) {
-    static final KeyDemand NONE = new KeyDemand(false, List.of());
-    static final KeyDemand LABEL = new KeyDemand(true, List.of());
-    static final KeyDemand ALL = new KeyDemand(true, null);
+public record KeyDemand(boolean needsRecord, @Nullable List<String> keys) {
+    public static final KeyDemand NONE = new KeyDemand(false, List.of());
+    public static final KeyDemand LABEL = new KeyDemand(true, List.of());
+    public static final KeyDemand ALL = new KeyDemand(true, null);
 
-    /** Returns the demand of a step such as {@code values}, for which no key means all keys. */
-    static KeyDemand ofArguments(List<String> keys) {
-        return keys.isEmpty() ? ALL : new KeyDemand(true, keys);
+    public boolean includesKey(String key) {
+        return keys == null || keys.contains(key);
     }
 
-    KeyDemand addKeys(List<String> additions) {
-        if (keys == null) {
+    public KeyDemand addDemand(KeyDemand other) {
+        if (!needsRecord || other.keys == null) {
+            return other;
+        }
+        if (keys == null || !other.needsRecord) {
             return this;
         }
         Set<String> union = new LinkedHashSet<>(keys);
-        union.addAll(additions);
+        union.addAll(other.keys);
         return new KeyDemand(true, List.copyOf(union));
     }
 }

@@ -1,6 +1,5 @@
 /**
- * The fast path: compiles Gremlin bytecode into frontier operators that run on the lane's event loop and push work down
- * to storage. It covers steps, not queries, and declines whatever it cannot run with exactly TinkerPop's meaning. {@link
- * io.stratagraph.front.plan.QueryPlan} is the entry point.
+ * The logical plan of a query: a tree of immutable {@link io.stratagraph.front.plan.PlanNode}s. {@code build} creates it
+ * from bytecode, {@code rewrite} optimizes it, and {@code front.execution} runs it.
  */
 package io.stratagraph.front.plan;

@@ -68,13 +68,18 @@ public final class Query {
         }
     }
 
-    /** Returns the only traversal if the query is exactly that and is safe to run on an event loop, or else null. */
-    public @Nullable Bytecode getPlainTraversal() {
-        boolean plain = statements.size() == 1
-                && !hasArgumentStatements
-                && !normalizer.hasRegex()
-                && statements.getFirst().returnsAllResults();
-        return plain ? statements.getFirst().bytecode() : null;
+    /** Returns the statements. If the query {@link #hasArgumentStatements}, they hold placeholders for those values. */
+    public List<Statement> getStatements() {
+        return statements;
+    }
+
+    /** Returns whether the result of a traversal is the argument of a step, as in {@code to(g.V(1).next())}. */
+    public boolean hasArgumentStatements() {
+        return hasArgumentStatements;
+    }
+
+    public boolean hasRegex() {
+        return normalizer.hasRegex();
     }
 
     public boolean hasStatements() {

@@ -1,7 +1,9 @@
 package io.stratagraph.front.server;
 
+import io.stratagraph.front.execution.QueryDriver;
 import io.stratagraph.front.fallback.TraversalTask;
 import io.stratagraph.front.plan.QueryPlan;
+import io.stratagraph.front.plan.build.Compilation;
 import io.stratagraph.front.query.Query;
 import io.stratagraph.front.query.TransactionControl;
 import io.stratagraph.front.server.wire.ResultListCodec;
@@ -11,11 +13,13 @@ import io.stratagraph.front.transaction.TransactionManager;
 import io.stratagraph.model.StratagraphException;
 import io.stratagraph.runtime.Cancellable;
 import io.stratagraph.runtime.EventLoop;
-import java.util.Collections;
+import io.stratagraph.runtime.work.MemoryPool;
+import io.stratagraph.runtime.work.RequestContext;
+import io.stratagraph.runtime.work.WorkClass;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
-import org.apache.tinkerpop.gremlin.process.traversal.Bytecode;
+import java.util.function.Consumer;
 
 /**
  * Runs admitted requests and sends their results. A returned future fails if the caller has yet to send an error.
@@ -27,8 +31,10 @@ final class QueryExecutor {
     private final TransactionManager transactions;
     private final EventLoop loop;
     private final RequestMetrics metrics;
+    private final MemoryPool memory;
 
-    QueryExecutor(TransactionManager transactions, RequestMetrics metrics) {
+    QueryExecutor(TransactionManager transactions, RequestMetrics metrics, MemoryPool memory) {
+        this.memory = memory;
         this.transactions = transactions;
         this.loop = transactions.getLoop();
         this.metrics = metrics;
@@ -47,35 +53,6 @@ final class QueryExecutor {
             sendResults(request, query.getTransactionEnd() == null ? List.of("") : List.of());
             return CompletableFuture.completedFuture(null);
         }
-        Bytecode bytecode = query.getPlainTraversal();
-        QueryPlan plan = bytecode == null
-                ? null
-                : QueryPlan.tryCompile(bytecode, request.options().materializesProperties());
-        if (plan == null) {
-            return runGeneralPath(request);
-        }
-        return runFastPath(request, plan)
-                .exceptionallyCompose(error ->
-                        QueryPlan.isDeclined(error) ? runGeneralPath(request) : CompletableFuture.failedFuture(error));
-    }
-
-    /** Sends nothing before {@code plan} has all results, so that a declined plan leaves no trace. */
-    private CompletableFuture<Void> runFastPath(QueryRequest request, QueryPlan plan) {
-        if (!request.query().isMutating()) {
-            return transactions
-                    .runRead(request.deadlineNanos(), transaction -> plan.execute(transaction, loop.getRandom()))
-                    .thenAccept(results -> sendResults(request, results));
-        }
-        return runWrite(
-                request,
-                (transaction, stream) -> plan.execute(transaction, loop.getRandom())
-                        .thenApply(results -> {
-                            stream.acceptResults(Collections.unmodifiableList(results), true);
-                            return stream;
-                        }));
-    }
-
-    private CompletableFuture<Void> runGeneralPath(QueryRequest request) {
         if (request.query().isMutating()) {
             return runWrite(request, (transaction, stream) -> runTask(request, transaction, stream));
         }
@@ -122,18 +99,33 @@ final class QueryExecutor {
 
     private CompletableFuture<ResultStream> runTask(
             QueryRequest request, GraphTransaction transaction, ResultStream stream) {
-        metrics.recordGeneralPath();
-        TraversalTask task = TraversalTask.start(loop, transaction, request.query(), stream);
+        if (request.compilation() instanceof Compilation.Planned(QueryPlan plan)) {
+            RequestContext context = new RequestContext(memory, WorkClass.SHORT_READ, request.deadlineNanos());
+            CompletableFuture<Void> completion = QueryDriver.start(plan, transaction, loop, context, stream);
+            return superviseTask(request, stream, completion.whenComplete((_, _) -> context.close()), context::cancel);
+        }
+        Compilation.Fallback fallback = (Compilation.Fallback) request.compilation();
+        metrics.recordFallback(fallback.step());
+        TraversalTask task = TraversalTask.start(loop, transaction, request.query(), fallback.describeCause(), stream);
+        return superviseTask(request, stream, task.getCompletion(), task::cancel);
+    }
+
+    /** Calls {@code canceller} at the deadline or when the connection closes, unless {@code completion} is done by then. */
+    private CompletableFuture<ResultStream> superviseTask(
+            QueryRequest request,
+            ResultStream stream,
+            CompletableFuture<Void> completion,
+            Consumer<StratagraphException> canceller) {
         Cancellable timeout = loop.schedule(
                 Math.max(0, request.deadlineNanos() - loop.getNanos()),
-                () -> task.cancel(
+                () -> canceller.accept(
                         StratagraphException.retryable("the request did not finish within evaluationTimeout=%d ms"
                                 .formatted(request.options().timeoutMillis()))));
         request.cancellations()
                 .register(
-                        () -> task.cancel(StratagraphException.retryable("the connection was closed")),
-                        task.getCompletion());
-        return task.getCompletion()
+                        () -> canceller.accept(StratagraphException.retryable("the connection was closed")),
+                        completion);
+        return completion
                 .whenComplete((_, _) -> {
                     timeout.cancel();
                     stream.stopStreaming();

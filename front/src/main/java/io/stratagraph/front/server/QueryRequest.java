@@ -1,5 +1,6 @@
 package io.stratagraph.front.server;
 
+import io.stratagraph.front.plan.build.Compilation;
 import io.stratagraph.front.query.Query;
 import io.stratagraph.runtime.EventLoop;
 
@@ -11,6 +12,7 @@ import io.stratagraph.runtime.EventLoop;
  */
 record QueryRequest(
         Query query,
+        Compilation compilation,
         RequestOptions options,
         long deadlineNanos,
         EventLoop loop,
@@ -20,6 +22,12 @@ record QueryRequest(
     /** Returns this request for another lane to run. All lanes have the same clock. */
     QueryRequest moveToLoop(EventLoop newLoop, CancellationScope newCancellations) {
         return new QueryRequest(
-                query, options, deadlineNanos, newLoop, newCancellations, new ForwardingResponder(responder, loop));
+                query,
+                compilation,
+                options,
+                deadlineNanos,
+                newLoop,
+                newCancellations,
+                new ForwardingResponder(responder, loop));
     }
 }

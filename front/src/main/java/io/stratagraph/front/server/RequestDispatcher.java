@@ -1,5 +1,7 @@
 package io.stratagraph.front.server;
 
+import io.stratagraph.front.plan.build.Compilation;
+import io.stratagraph.front.plan.build.QueryCompiler;
 import io.stratagraph.front.query.Query;
 import io.stratagraph.front.query.QueryLimits;
 import io.stratagraph.front.server.access.Login;
@@ -45,7 +47,7 @@ public final class RequestDispatcher {
         this.admission = new AdmissionControl(transactions::getSlowReadCount);
         this.defaultTimeoutMillis = options.defaultTimeout().toMillis();
         this.metrics = new RequestMetrics(runtime.getMeterRegistry(), options.slowQueryThreshold());
-        this.executor = new QueryExecutor(transactions, metrics);
+        this.executor = new QueryExecutor(transactions, metrics, runtime.getMemoryPool());
         this.sessions = new SessionTable(transactions, executor);
     }
 
@@ -91,7 +93,7 @@ public final class RequestDispatcher {
                         connection.getCommitGuard().recordResponse(message, null);
                     }
                     metrics.recordCompletion(
-                            request.query(),
+                            request,
                             startNanos,
                             loop.getNanos(),
                             error == null ? "OK" : error.code().name());
@@ -137,7 +139,9 @@ public final class RequestDispatcher {
             RequestOptions options = RequestOptions.parse(
                     message.arguments(), query.getOptions(), query.allowsCustomOptions(), defaultTimeoutMillis);
             long deadlineNanos = startNanos + TimeUnit.MILLISECONDS.toNanos(options.timeoutMillis());
-            return new QueryRequest(query, options, deadlineNanos, loop, connection.getCancellations(), responder);
+            Compilation compilation = QueryCompiler.compileQuery(query, options.materializesProperties());
+            return new QueryRequest(
+                    query, compilation, options, deadlineNanos, loop, connection.getCancellations(), responder);
         } catch (StratagraphException e) {
             errorSender.accept(ClientError.of(e));
         } catch (RuntimeException | OutOfMemoryError | StackOverflowError e) {

@@ -3,6 +3,7 @@ package io.stratagraph.front.server;
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.Timer;
+import io.stratagraph.front.plan.build.Compilation;
 import io.stratagraph.front.query.Query;
 import io.stratagraph.model.ErrorCode;
 import java.time.Duration;
@@ -28,12 +29,14 @@ final class RequestMetrics {
     private final Map<ErrorCode, Counter> errorCounters = new EnumMap<>(ErrorCode.class);
     private final Counter overloadCounter;
     private final Counter generalPathCounter;
+    private final MeterRegistry registry;
     private final long slowQueryNanos;
     private boolean hasLogged;
     private long lastLogNanos;
     private long unloggedCount;
 
     RequestMetrics(MeterRegistry registry, Duration slowQueryThreshold) {
+        this.registry = registry;
         this.readTimer = createTimer(registry, "read");
         this.writeTimer = createTimer(registry, "write");
         for (ErrorCode code : ErrorCode.values()) {
@@ -69,11 +72,18 @@ final class RequestMetrics {
         overloadCounter.increment();
     }
 
-    void recordGeneralPath() {
+    /** {@code step} is a name from Gremlin's fixed vocabulary, which bounds the number of series. */
+    void recordFallback(String step) {
+        Counter.builder("stratagraph.front.fallbacks")
+                .description("Requests that ran on TinkerPop's steps, by the step that the executor lacks")
+                .tag("step", step)
+                .register(registry)
+                .increment();
         generalPathCounter.increment();
     }
 
-    void recordCompletion(Query query, long startNanos, long endNanos, String outcome) {
+    void recordCompletion(QueryRequest request, long startNanos, long endNanos, String outcome) {
+        Query query = request.query();
         long durationNanos = endNanos - startNanos;
         (query.isMutating() ? writeTimer : readTimer).record(durationNanos, TimeUnit.NANOSECONDS);
         if (durationNanos < slowQueryNanos) {
@@ -85,10 +95,11 @@ final class RequestMetrics {
             return;
         }
         SLOW_QUERY_LOG.warn(
-                "Slow query: durationMillis={} outcome={} unloggedBefore={} query={}",
+                "Slow query: durationMillis={} outcome={} unloggedBefore={} fallbackStep={} query={}",
                 TimeUnit.NANOSECONDS.toMillis(durationNanos),
                 outcome,
                 unloggedCount,
+                request.compilation() instanceof Compilation.Fallback fallback ? fallback.step() : "none",
                 query.describeShape());
         hasLogged = true;
         lastLogNanos = endNanos;

@@ -1,6 +1,7 @@
 package io.stratagraph.front.server;
 
 import io.netty.buffer.ByteBuf;
+import io.stratagraph.front.execution.ResultSink;
 import io.stratagraph.front.fallback.ResultConsumer;
 import io.stratagraph.front.fallback.structure.TransactionBridge;
 import io.stratagraph.front.query.QueryLimits;
@@ -16,7 +17,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>While streaming, one batch is on its way to the socket and the query computes the next, then waits.
  */
-final class ResultStream implements ResultConsumer {
+final class ResultStream implements ResultConsumer, ResultSink {
     /** Bounds the encoded results of a write. */
     static final int MAX_HELD_BYTES = 64 << 20;
     /** Bounds the results of an HTTP request, which form one message. */
@@ -71,11 +72,28 @@ final class ResultStream implements ResultConsumer {
         holdResults(results, last);
         if (mode == Mode.STREAMING && !last) {
             TransactionBridge.await(previousBatchWritten);
-            List<ByteBuf> messages = heldMessages;
-            heldMessages = new ArrayList<>();
-            heldByteCount = 0;
+            List<ByteBuf> messages = takeHeldMessages();
             previousBatchWritten = Futures.callOnLoop(request.loop(), () -> sendPartials(messages));
         }
+    }
+
+    @Override
+    public CompletableFuture<Void> offerResults(List<@Nullable Object> results, boolean last) {
+        if (mode != Mode.STREAMING || last || !responder.isStreaming()) {
+            acceptResults(results, last);
+            return CompletableFuture.completedFuture(null);
+        }
+        holdResults(results, false);
+        CompletableFuture<Void> earlierBatchWritten = previousBatchWritten;
+        previousBatchWritten = sendPartials(takeHeldMessages());
+        return earlierBatchWritten;
+    }
+
+    private List<ByteBuf> takeHeldMessages() {
+        List<ByteBuf> messages = heldMessages;
+        heldMessages = new ArrayList<>();
+        heldByteCount = 0;
+        return messages;
     }
 
     private void holdResults(List<?> results, boolean last) {

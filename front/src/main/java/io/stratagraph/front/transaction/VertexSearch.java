@@ -3,9 +3,11 @@ package io.stratagraph.front.transaction;
 import io.stratagraph.front.search.SearchPlan;
 import io.stratagraph.model.graph.ClaimKey;
 import io.stratagraph.model.graph.VertexRecord;
+import io.stratagraph.model.query.Operator;
 import io.stratagraph.model.query.PropertyOrder;
 import io.stratagraph.model.query.VertexQuery;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -41,6 +43,18 @@ public final class VertexSearch {
         this.claims = null;
         this.indexPlan = null;
         this.parts = parts;
+    }
+
+    /**
+     * Returns whether {@code query} may be the look-up of an upsert although its request only reads: it asks for several
+     * values, or has some condition and finds nothing.
+     */
+    public static boolean mayPrecedeCreation(VertexQuery query, BooleanSupplier hasHit) {
+        boolean listsValues = query.filters().stream()
+                .flatMap(filter -> filter.predicates().stream())
+                .anyMatch(predicate -> predicate.operator() == Operator.WITHIN);
+        boolean hasCondition = !query.labels().isEmpty() || !query.filters().isEmpty();
+        return listsValues || (hasCondition && !hasHit.getAsBoolean());
     }
 
     public boolean usesClaims() {

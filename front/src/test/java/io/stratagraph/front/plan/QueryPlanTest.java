@@ -2,12 +2,15 @@ package io.stratagraph.front.plan;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.stratagraph.front.plan.build.Compilation;
+import io.stratagraph.front.plan.build.QueryCompiler;
 import io.stratagraph.front.query.Query;
 import java.util.Map;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** Checks which queries the fast path takes. The differential test checks their results. */
+/** Checks which queries the executor takes, and their plans. The differential test checks their results. */
 class QueryPlanTest {
     @ParameterizedTest
     @ValueSource(
@@ -30,32 +33,50 @@ class QueryPlanTest {
                 "g.V(1).as('a').out().in().where(neq('a')).groupCount().by('name')"
             })
     void compilesCommonShapes(String script) {
-        assertThat(compileScript(script)).isNotNull();
+        assertThat(compileScript(script)).isInstanceOf(Compilation.Planned.class);
     }
 
     @ParameterizedTest
-    @ValueSource(
-            strings = {
-                "g.withSack(1).V(1).out()",
-                "g.V(1).out().dedup().by('name')",
-                "g.V(1).valueMap().by(unfold())",
-                "g.V(1).out().fold().limit(local, 2)",
-                "g.V(1).repeat(out().limit(2)).times(2)",
-                "g.V(1).repeat(union(out().dedup(), __.in())).times(2)",
-                "g.V(1).as('a').out().where(__.as('a').out())",
-                "g.V(1).outE().as('e').inV().select('e').otherV()",
-                "g.V(1).where(addV('x'))",
-                "g.V(1).property(list, 'tag', 'x')",
-                "g.addV('x').property('tag', 'a').property('tag', 'b')",
-                "g.V(1).out().order().by(shuffle)",
-                "g.V(1).out().range(3, 1)",
-                "g.V(1).has('~label', 'x')"
-            })
-    void declinesWhatItCannotRunExactly(String script) {
-        assertThat(compileScript(script)).isNull();
+    @CsvSource(delimiter = '|', quoteCharacter = '"', textBlock = """
+            g.withSideEffect('x', 1).V(1).out()                     | withSideEffect
+            g.V(1).local(out().match(__.as('a').out().as('b')))     | match
+            g.V(1).valueMap().by(unfold())                          | by
+            g.V(1).repeat(out().fold().unfold()).times(2)           | repeat
+            g.V(1).outE().as('e').inV().select('e').otherV()        | otherV
+            g.V(1).where(addV('x'))                                 | where
+            g.V(1).property(list, 'tag', 'x')                       | property
+            g.addV('x').property('tag', 'a').property('tag', 'b')   | addV
+            g.V(1).out().range(3, 1)                                | range
+            g.V(1).has('~label', 'x')                               | has
+            g.V(1).has('name', regex('a+'))                         | regex
+            """)
+    void namesTheStepThatCausesAFallback(String script, String expectedStep) {
+        assertThat(((Compilation.Fallback) compileScript(script)).step()).isEqualTo(expectedStep);
     }
 
-    private static QueryPlan compileScript(String script) {
-        return QueryPlan.tryCompile(Query.fromScript(script, Map.of()).getPlainTraversal(), true);
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '"', textBlock = """
+            outE('t').order().by('at', desc).limit(5)                             | order at desc, limit 5]
+            outE('t').as('e').order().by(values('at'), desc).limit(5)             | order at desc, limit 5]
+            outE('t').order().by('at', desc).has('n', 1).inV().limit(5)           | n eq, order at desc, limit 5]
+            outE('t').order().by('at', desc).by(id).limit(5)                      | order at desc, limit 6] with ties
+            outE('t').order().by('at', desc).next()                               | order at desc, limit 1]
+            outE().as('e').inV().outE().where(gt('e')).by('at').order().by('at').limit(5) | limit 5] per vertex at gt
+            outE().filter(has('at', gt(1))).and(has('n'), hasLabel('t')).count()  | count,pushdown[label t, at gt, n exists]
+            out().has(T.id, 2)                                                    | neighbors of one pair
+            outE().inV().hasId(2)                                                 | neighbors of one pair
+            inE().as('e').filter(outV().has(id, eq(2)))                           | edges of one pair
+            repeat(outE().has('n').inV().dedup()).until(hasId(2)).path()          | ShortestPath
+            repeat(both().simplePath()).until(has(id, 2)).path().limit(1)         | ShortestPath
+            repeat(both()).times(4).count()                                       | MergeRows
+            """)
+    void plansAlikeWhateverTheSpelling(String steps, String expectedText) {
+        QueryPlan plan = ((Compilation.Planned) compileScript("g.V(1)." + steps)).plan();
+        assertThat(new PlanPrinter(_ -> "").describePlan(plan.statements().getFirst()))
+                .contains(expectedText);
+    }
+
+    private static Compilation compileScript(String script) {
+        return QueryCompiler.compileQuery(Query.fromScript(script, Map.of()), true);
     }
 }

@@ -117,7 +117,9 @@ class ScriptParserTest {
         assertThat(Query.fromScript(
                                 "g.V(id).has(label, key, value).property(key, value).group().by(T.id).by(label())",
                                 bindings)
-                        .getPlainTraversal())
+                        .getStatements()
+                        .getFirst()
+                        .bytecode())
                 .isEqualTo(parseScript(
                         "g.V('a1').has('account', 'risk', 1).property('risk', 1).group().by(id).by(label())"));
         for (String script : List.of(
@@ -174,6 +176,6 @@ class ScriptParserTest {
     }
 
     private static Bytecode parseScript(String script) {
-        return Query.fromScript(script, Map.of()).getPlainTraversal();
+        return Query.fromScript(script, Map.of()).getStatements().getFirst().bytecode();
     }
 }

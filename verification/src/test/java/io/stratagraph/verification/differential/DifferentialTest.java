@@ -177,7 +177,9 @@ class DifferentialTest {
     }
 
     private static GraphTraversal<?, ?> generateRead(RandomData data, GraphTraversalSource g) {
-        return switch (data.nextInt(10)) {
+        return switch (data.nextInt(16)) {
+            case 10, 11, 12, 13 -> new FlowGenerator(data).generateRead(g);
+            case 14, 15 -> new ValueGenerator(data).generateRead(g);
             case 0, 1, 2 -> new SequenceGenerator(data).generateRead(g);
             case 3 -> new PatternGenerator(data).generateRead(g);
             default -> new ReadGenerator(data).generateRead(g);

@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.Map;
 import org.apache.tinkerpop.gremlin.process.traversal.Merge;
 import org.apache.tinkerpop.gremlin.process.traversal.P;
+import org.apache.tinkerpop.gremlin.process.traversal.Scope;
 import org.apache.tinkerpop.gremlin.process.traversal.dsl.graph.GraphTraversal;
 import org.apache.tinkerpop.gremlin.process.traversal.dsl.graph.GraphTraversalSource;
 import org.apache.tinkerpop.gremlin.process.traversal.dsl.graph.__;
@@ -26,6 +27,9 @@ final class WriteGenerator {
     GraphTraversal<?, ?> generateWrite(GraphTraversalSource g) {
         if (data.nextChance(15)) {
             return writeRepeatedly(g);
+        }
+        if (data.nextChance(12)) {
+            return writeManyRows(g);
         }
         int choice = data.nextInt(100);
         if (choice < 15) {
@@ -89,6 +93,68 @@ final class WriteGenerator {
                         .hasLabel("temporary")
                         .barrier()
                         .sideEffect(__.drop());
+        }
+        return traversal.count();
+    }
+
+    /** Writes for several vertices in a defined order. The write for one can change what is read for a later one. */
+    private GraphTraversal<?, ?> writeManyRows(GraphTraversalSource g) {
+        Object target = data.nextVertexId();
+        String label = data.nextEdgeLabel();
+        Object time = data.nextValue("time");
+        GraphTraversal<?, ?> traversal = g.V(data.nextVertexId(), data.nextVertexId(), target)
+                .union(__.identity(), __.both())
+                .order()
+                .by(T.id)
+                .limit(5);
+        switch (data.nextInt(8)) {
+            case 0 ->
+                traversal
+                        .coalesce(
+                                __.outE(label).where(__.inV().hasId(target)),
+                                __.addE(label).to(__.V(target)))
+                        .property("time", time);
+            case 1 ->
+                traversal
+                        .where(__.V(target).inE(label).count().is(P.lt(4)))
+                        .addE(label)
+                        .to(__.V(target))
+                        .property("time", time)
+                        .property("amount", __.bothE().count());
+            case 2 -> traversal.not(__.both().has("age", time)).property("age", time);
+            case 3 ->
+                traversal.choose(
+                        __.values("flagged").is(true), __.property("flagged", false), __.property("flagged", true));
+            case 4 ->
+                traversal
+                        .addE(label)
+                        .to(__.V(target))
+                        .property("time", time)
+                        .choose(__.inV().inE(label).count().is(P.gt(3)), __.sideEffect(__.drop()));
+            case 5 ->
+                traversal
+                        .where(__.bothE().count().is(P.gt(6)))
+                        .sideEffect(__.bothE(label)
+                                .has("time", P.lte(time))
+                                .fold()
+                                .unfold()
+                                .drop());
+            case 6 ->
+                traversal
+                        .flatMap(__.bothE(label).has("amount", P.lt(4)))
+                        .property(
+                                "amount",
+                                __.union(__.values("amount"), __.constant(1)).sum());
+            default ->
+                traversal
+                        .limit(3)
+                        .property(
+                                "score",
+                                __.both()
+                                        .values("score")
+                                        .fold()
+                                        .count(Scope.local)
+                                        .math("_ / 2"));
         }
         return traversal.count();
     }

@@ -75,9 +75,11 @@ class QuerySemanticsTest {
     @ParameterizedTest
     @CsvFileSource(resources = "query-pushdowns.txt", delimiter = '|')
     void pushesDown(String steps, String expectedStep) {
-        String explanation = runScript(client, "g." + steps + ".explain()");
+        assertThat(runScript(client, "g." + steps + ".explain()")).containsPattern(expectedStep);
 
-        assertThat(explanation.lines().toList().getLast()).containsPattern(expectedStep);
+        String fallback = runScript(client, "g.withSideEffect('unused',0)." + steps + ".explain()");
+        assertThat(fallback).startsWith("[Fallback at withSideEffect()");
+        assertThat(fallback.lines().toList().getLast()).containsPattern(expectedStep);
     }
 
     private static String runScript(Client target, String script) {

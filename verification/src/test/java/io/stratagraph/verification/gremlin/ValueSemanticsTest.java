@@ -228,11 +228,11 @@ class ValueSemanticsTest {
             g.V('k1').repeat(both()).times(6).count() | paths through one step
             g.V('k1').repeat(both()).until(loops().is(9)).groupCount() | paths through one step
             g.V('k1').repeat(both()).times(5).both().groupCount('m').cap('m') | paths through one step
-            g.V('k1').repeat(both()).times(5).both().order().by(id).tail(1) | paths through one step
+            g.withSideEffect('x', 0).V('k1').repeat(both()).times(5).both().order().by(id).tail(1) | paths through one step
             g.V('k1').repeat(both()).times(5).both().aggregate('x').limit(1) | paths through one step
             g.V('k1').repeat(both()).times(5).constant(10000).sum() | long overflow
             g.V(1, 2).constant(9223372036854775807L).sum() | long overflow
-            g.inject(0).repeat(math('_ + 1')).until(is(33000)).emit(loops().is(lt(0))) | iterations
+            g.withSideEffect('x', 0).inject(0).repeat(math('_ + 1')).until(is(33000)).emit(loops().is(lt(0))) | iterations
             g.V(1).as('a', 'b').where(within('a', 'b')) | one step label
             g.V(1).values('i').where(gt(0)) | use is()
             g.V(1).subgraph('s') | takes edges

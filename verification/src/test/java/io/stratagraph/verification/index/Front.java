@@ -32,6 +32,7 @@ import io.stratagraph.protocol.audit.GraphAudit;
 import io.stratagraph.protocol.cluster.ClusterView;
 import io.stratagraph.protocol.cluster.MetadataProtocol;
 import io.stratagraph.protocol.cluster.NodeConfig;
+import io.stratagraph.runtime.EventLoop;
 import io.stratagraph.runtime.Futures;
 import io.stratagraph.runtime.NodeRuntime;
 import io.stratagraph.runtime.RpcMethod;
@@ -43,7 +44,6 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.LongFunction;
@@ -245,7 +245,7 @@ public final class Front {
         return startOperation(() -> runtime.getRpc().call(target.getAddress(), method, request, TIMEOUT.toNanos()));
     }
 
-    Executor getLoop() {
+    public EventLoop getLoop() {
         return runtime.getLoop();
     }
 

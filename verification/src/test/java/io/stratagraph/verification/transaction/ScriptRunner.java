@@ -1,26 +1,38 @@
 package io.stratagraph.verification.transaction;
 
-import io.stratagraph.front.plan.QueryPlan;
+import io.stratagraph.front.execution.QueryDriver;
+import io.stratagraph.front.execution.ResultSink;
+import io.stratagraph.front.plan.build.Compilation;
+import io.stratagraph.front.plan.build.QueryCompiler;
 import io.stratagraph.front.query.Query;
 import io.stratagraph.front.transaction.GraphTransaction;
 import io.stratagraph.model.ElementId;
 import io.stratagraph.model.graph.EdgeKey;
 import io.stratagraph.model.graph.EdgeRecord;
 import io.stratagraph.model.schema.IndexType;
+import io.stratagraph.runtime.work.MemoryPool;
+import io.stratagraph.runtime.work.RequestContext;
+import io.stratagraph.runtime.work.WorkClass;
 import io.stratagraph.simulation.Simulation;
 import io.stratagraph.verification.index.Front;
 import io.stratagraph.verification.index.IndexCluster;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 
-/** Runs Gremlin scripts on the fast path of a simulated cluster, in which {@code card.value} is a unique long. */
+/** Runs Gremlin scripts on the executor, in a simulated cluster, in which {@code card.value} is a unique long. */
 final class ScriptRunner {
     record Outcome(List<Object> results, long roundTripCount, long keyReadCount) {}
 
     final Simulation simulation;
     final Front front;
+    final MemoryPool memory = new MemoryPool(32 << 20);
+    /** Completes when the client has read a chunk of results. */
+    CompletableFuture<Void> clientReady = CompletableFuture.completedFuture(null);
+    /** That of the last script. */
+    RequestContext request;
 
     /** Adds cards whose ids and values are 0 to {@code vertexCount - 1}. */
     ScriptRunner(int vertexCount) {
@@ -44,9 +56,29 @@ final class ScriptRunner {
     }
 
     CompletableFuture<Outcome> startScript(GraphTransaction transaction, String script) {
-        return QueryPlan.tryCompile(Query.fromScript(script, Map.of()).getPlainTraversal(), true)
-                .execute(transaction, simulation.getRandom())
-                .thenApply(results -> new Outcome(
+        Compilation compilation = QueryCompiler.compileQuery(Query.fromScript(script, Map.of()), true);
+        List<Object> results = new ArrayList<>();
+        ResultSink sink = new ResultSink() {
+            @Override
+            public boolean acceptsBulk() {
+                return false;
+            }
+
+            @Override
+            public boolean materializesProperties() {
+                return true;
+            }
+
+            @Override
+            public CompletableFuture<Void> offerResults(List<Object> chunk, boolean last) {
+                results.addAll(chunk);
+                return clientReady;
+            }
+        };
+        request = new RequestContext(memory, WorkClass.SHORT_READ, Long.MAX_VALUE);
+        return QueryDriver.start(
+                        ((Compilation.Planned) compilation).plan(), transaction, front.getLoop(), request, sink)
+                .thenApply(_ -> new Outcome(
                         results,
                         transaction.getCounters().getRoundTripCount(),
                         transaction.getCounters().getKeyReadCount()));

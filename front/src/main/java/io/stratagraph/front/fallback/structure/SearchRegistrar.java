@@ -1,7 +1,7 @@
 package io.stratagraph.front.fallback.structure;
 
 import io.stratagraph.front.transaction.GraphReader;
-import io.stratagraph.model.query.Operator;
+import io.stratagraph.front.transaction.VertexSearch;
 import io.stratagraph.model.query.VertexQuery;
 import java.util.HashSet;
 import java.util.Iterator;
@@ -44,16 +44,6 @@ final class SearchRegistrar {
     }
 
     private boolean mayPrecedeCreation(VertexQuery query, Iterator<?> hits) {
-        if (bridge.isReadOnly()) {
-            return false;
-        }
-        boolean hasCondition = !query.labels().isEmpty() || !query.filters().isEmpty();
-        return isMutating || listsValues(query) || (hasCondition && !hits.hasNext());
-    }
-
-    private static boolean listsValues(VertexQuery query) {
-        return query.filters().stream()
-                .flatMap(filter -> filter.predicates().stream())
-                .anyMatch(predicate -> predicate.operator() == Operator.WITHIN);
+        return !bridge.isReadOnly() && (isMutating || VertexSearch.mayPrecedeCreation(query, hits::hasNext));
     }
 }

@@ -1,0 +1,86 @@
+package io.stratagraph.front.execution;
+
+import io.stratagraph.front.execution.batch.TraverserBatch;
+import io.stratagraph.front.plan.PlanNode.Apply;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * {@code local}, {@code flatMap}, {@code optional} and {@code coalesce}. Results stream if there is one child or one row.
+ * Otherwise those of a window are collected, because a later child's results may precede an earlier one's.
+ */
+final class ApplyStep implements WindowOperator.Step {
+    private final Scope scope;
+    private final Apply node;
+
+    ApplyStep(Scope scope, Apply node) {
+        this.scope = scope;
+        this.node = node;
+    }
+
+    @Override
+    public int getMaxWindowSize(boolean isDemandBounded) {
+        return ChildRun.getMaxWindowSize(node.children(), isDemandBounded);
+    }
+
+    @Override
+    public Operator openWindow(TraverserBatch window) {
+        Scope sortScope = scope.openChild(window.size());
+        Operator unordered = new Alternatives(window.splitIntoGroups());
+        Operator results = window.size() == 1 || node.children().size() == 1
+                ? unordered
+                : SortOperator.sortByGroup(sortScope, unordered);
+        return demand -> {
+            TraverserBatch rows = results.poll(index -> demand.getRowCount(window.getGroup(index)));
+            if (rows != null && rows.isEmpty()) {
+                sortScope.close();
+            }
+            return rows == null || rows.isEmpty() ? rows : ChildRun.restoreGroups(rows, window, node.keepsHistory());
+        };
+    }
+
+    /** Emits the results of one child after another, each for the inputs that have had no result. */
+    private final class Alternatives implements Operator {
+        private final TraverserBatch inputs;
+        /** Per input, 1 plus the index of the child that has results for it, or 0. */
+        private final int[] owners;
+
+        private int childIndex;
+        private @Nullable ChildRun run;
+
+        Alternatives(TraverserBatch inputs) {
+            this.inputs = inputs;
+            this.owners = new int[inputs.size()];
+        }
+
+        @Override
+        public @Nullable TraverserBatch poll(Demand demand) {
+            while (childIndex < node.children().size()) {
+                if (run == null) {
+                    TraverserBatch remaining = inputs.retainRows(index -> owners[index] == 0);
+                    if (remaining.isEmpty()) {
+                        break;
+                    }
+                    run = ChildRun.startOrdered(scope, node.children().get(childIndex), remaining, inputs.size());
+                }
+                TraverserBatch rows = run.poll(demand);
+                if (rows == null) {
+                    return null;
+                }
+                if (rows.isEmpty()) {
+                    run = null;
+                    childIndex++;
+                }
+                TraverserBatch results = rows.retainRows(index -> claimInput(rows.getGroup(index)));
+                if (!results.isEmpty()) {
+                    return results;
+                }
+            }
+            return END;
+        }
+
+        private boolean claimInput(int index) {
+            owners[index] = owners[index] == 0 ? childIndex + 1 : owners[index];
+            return owners[index] == childIndex + 1;
+        }
+    }
+}

@@ -1,0 +1,107 @@
+package io.stratagraph.front.execution;
+
+import io.stratagraph.front.execution.batch.Row;
+import io.stratagraph.front.execution.batch.TraverserBatch;
+import io.stratagraph.front.plan.PlanNode;
+import io.stratagraph.front.plan.value.EvaluationException;
+import io.stratagraph.front.plan.value.Values;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.IntFunction;
+import org.jspecify.annotations.Nullable;
+
+/** Consumes its whole input, with the operands of each row, before it has any output. */
+abstract class BarrierOperator implements Operator {
+    final Scope scope;
+    private final Operator input;
+    private final List<List<PlanNode>> operandPlans;
+    private TraverserBatch batch = END;
+    private @Nullable Operands operands;
+    private int position;
+    private @Nullable Operator output;
+
+    BarrierOperator(Scope scope, List<List<PlanNode>> operandPlans, Operator input) {
+        this.scope = scope;
+        this.operandPlans = operandPlans;
+        this.input = input;
+    }
+
+    /** Consumes row {@code index} of {@code rows}. It must not keep {@code operands}. */
+    abstract void addRow(TraverserBatch rows, int index, @Nullable Object[] operands);
+
+    /** Returns the output, after the last row. */
+    abstract Operator finishInput();
+
+    @Override
+    public final @Nullable TraverserBatch poll(Demand demand) {
+        QueryContext context = scope.context;
+        while (output == null) {
+            if (position == batch.size()) {
+                TraverserBatch rows = input.poll(Demand.ALL);
+                if (rows == null) {
+                    return null;
+                }
+                batch = rows;
+                position = 0;
+                if (rows.isEmpty()) {
+                    operands = null;
+                    output = finishInput();
+                    break;
+                }
+                operands = new Operands(scope, operandPlans, rows);
+                context.recordWork(rows.size());
+            }
+            if (!consumeBatch(Objects.requireNonNull(operands))) {
+                return null;
+            }
+        }
+        TraverserBatch rows = context.mustYield() ? null : output.poll(demand);
+        context.recordWork(rows == null ? 0 : rows.size());
+        return rows;
+    }
+
+    private boolean consumeBatch(Operands batchOperands) {
+        if (!batchOperands.poll()) {
+            return false;
+        }
+        for (; position < batch.size() && !scope.context.mustYield(); position++) {
+            try {
+                addRow(batch, position, batchOperands.getRow(position));
+            } catch (ArithmeticException | ClassCastException | IllegalArgumentException e) {
+                throw EvaluationException.convert(e);
+            }
+        }
+        return position == batch.size();
+    }
+
+    /** Returns the operator that emits {@code resultOf(group)}, unless that is absent, as a new traverser of each group. */
+    final Operator emitPerGroup(IntFunction<@Nullable Object> resultOf) {
+        return new Operator() {
+            private int group;
+
+            @Override
+            public TraverserBatch poll(Demand demand) {
+                TraverserBatch rows = new TraverserBatch(Math.min(scope.groupCount - group, TraverserBatch.MAX_SIZE));
+                for (; group < scope.groupCount && !rows.isFull(); group++) {
+                    Object result = demand.isSatisfied(group) ? Values.ABSENT : resultOf.apply(group);
+                    if (!Values.isAbsent(result)) {
+                        rows.addRow(scope.context.createRow(result, group));
+                    }
+                }
+                return rows;
+            }
+        };
+    }
+
+    /** Returns the operator that emits {@code rows}. */
+    static Operator emitRows(Iterator<Row> rows) {
+        return _ -> {
+            TraverserBatch batch = new TraverserBatch(0);
+            while (rows.hasNext() && !batch.isFull()) {
+                batch.addRow(rows.next());
+            }
+            return batch;
+        };
+    }
+}

@@ -1,0 +1,76 @@
+package io.stratagraph.front.execution;
+
+import io.stratagraph.front.execution.batch.TraverserBatch;
+import io.stratagraph.front.plan.PlanNode;
+import io.stratagraph.front.plan.PlanNode.Repeat;
+import io.stratagraph.front.plan.PlanNode.Sort;
+import io.stratagraph.front.plan.Plans;
+import io.stratagraph.front.plan.value.Bulks;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** One run of a child plan in a scope of its own, which is closed at the end of the output. */
+final class ChildRun implements Operator {
+    static final Sort SORT_BY_GROUP = new Sort(List.of(), List.of(), null, PlanNode.UNBOUNDED);
+
+    private final Scope scope;
+    private final Operator results;
+
+    /** The groups of {@code inputs} must be below {@code groupCount}. A reduction also has results for those without a row. */
+    ChildRun(Scope parent, List<PlanNode> plan, TraverserBatch inputs, int groupCount) {
+        this.scope = parent.openChild(groupCount);
+        this.results = Operators.createPipeline(scope, plan, Operator.emitBatch(inputs));
+    }
+
+    /** Starts a run whose results are sorted by group, as its inputs must be. */
+    static ChildRun startOrdered(Scope parent, List<PlanNode> plan, TraverserBatch inputs, int groupCount) {
+        boolean needsSort = inputs.size() > 1 && Plans.interleavesGroups(plan);
+        return new ChildRun(
+                parent, needsSort ? Plans.concatenate(plan, List.of(SORT_BY_GROUP)) : plan, inputs, groupCount);
+    }
+
+    /**
+     * Returns the largest window for ordered runs of {@code children}. Sorting by group takes all results, of which a
+     * loop may have infinitely many, so before a limit such a child runs for one input at a time.
+     */
+    static int getMaxWindowSize(List<List<PlanNode>> children, boolean isDemandBounded) {
+        return isDemandBounded
+                        && children.stream()
+                                .anyMatch(child -> Plans.containsNode(child, node -> node instanceof Repeat))
+                ? 1
+                : TraverserBatch.MAX_SIZE;
+    }
+
+    /**
+     * Returns the {@code results} of a child as rows of its parent, whose input was {@code window}.
+     *
+     * @param keepsHistory whether a result keeps its own path and sack
+     */
+    static TraverserBatch restoreGroups(TraverserBatch results, TraverserBatch window, boolean keepsHistory) {
+        TraverserBatch output = new TraverserBatch(results.size());
+        for (int index = 0; index < results.size(); index++) {
+            int inputIndex = results.getGroup(index);
+            long bulk = Bulks.multiplyBulks(window.getBulk(inputIndex), results.getBulk(index));
+            if (keepsHistory) {
+                output.addCopy(results, index, window.getGroup(inputIndex), bulk);
+            } else {
+                output.addMove(window, inputIndex, results.getValue(index), bulk);
+            }
+        }
+        return output;
+    }
+
+    @Override
+    public @Nullable TraverserBatch poll(Demand demand) {
+        TraverserBatch rows = results.poll(demand);
+        if (rows != null && rows.isEmpty()) {
+            close();
+        }
+        return rows;
+    }
+
+    /** Abandons the run. */
+    void close() {
+        scope.close();
+    }
+}

@@ -1,0 +1,67 @@
+package io.stratagraph.front.execution;
+
+import io.stratagraph.front.execution.batch.Row;
+import io.stratagraph.front.execution.batch.TraverserBatch;
+import io.stratagraph.front.plan.PlanNode.Branch;
+import io.stratagraph.front.plan.PlanNode.Selector;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** {@code union} and {@code choose} with a barrier in an option: each option takes all its rows of a group together. */
+final class CollectingBranchOperator extends BarrierOperator {
+    /** The input of one option. */
+    private static final class OptionInput {
+        final ArrayDeque<TraverserBatch> batches = new ArrayDeque<>(1);
+        final BitSet groups = new BitSet();
+
+        void addRow(TraverserBatch rows, int index) {
+            rows.appendTo(batches, index);
+            groups.set(rows.getGroup(index));
+        }
+    }
+
+    private final Branch node;
+    private final List<OptionInput> inputs = new ArrayList<>();
+
+    CollectingBranchOperator(Scope scope, Branch node, Operator input) {
+        super(scope, BranchStep.getOperands(node), input);
+        this.node = node;
+        node.options().forEach(_ -> inputs.add(new OptionInput()));
+    }
+
+    @Override
+    void addRow(TraverserBatch rows, int index, @Nullable Object[] operands) {
+        scope.retainValue(rows.getValue(index), Row.OVERHEAD_BYTES + (long) Long.BYTES * inputs.size());
+        Selector selector = node.selector();
+        if (selector == null) {
+            inputs.forEach(input -> input.addRow(rows, index));
+        } else {
+            inputs.get(selector.router().applyAsInt(operands[0])).addRow(rows, index);
+        }
+    }
+
+    @Override
+    Operator finishInput() {
+        List<Operator> outputs = new ArrayList<>(inputs.size());
+        for (int index = 0; index < inputs.size(); index++) {
+            OptionInput input = inputs.get(index);
+            if (!input.batches.isEmpty()) {
+                Operator results =
+                        Operators.createPipeline(scope, node.options().get(index), Operator.emitBatches(input.batches));
+                // An option does not run for a group without rows, although a reduction in it has a result.
+                outputs.add(
+                        scope.hasOneGroup()
+                                ? results
+                                : new WindowOperator(
+                                        scope,
+                                        results,
+                                        rows -> Operator.emitBatch(
+                                                rows.retainRows(row -> input.groups.get(rows.getGroup(row))))));
+            }
+        }
+        return new UnionOperator(outputs, false, !BranchStep.isSequential(scope, node));
+    }
+}

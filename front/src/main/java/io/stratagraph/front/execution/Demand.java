@@ -1,0 +1,20 @@
+package io.stratagraph.front.execution;
+
+import io.stratagraph.front.plan.PlanNode;
+
+/** How many further rows the consumer of an operator can use. It lets a limit stop the reads before it. */
+@FunctionalInterface
+interface Demand {
+    Demand ALL = _ -> PlanNode.UNBOUNDED;
+
+    /** Returns 0 if no further row of {@code group} can change the outcome. Any other value is only an estimate. */
+    long getRowCount(int group);
+
+    default boolean isSatisfied(int group) {
+        return getRowCount(group) == 0;
+    }
+
+    default boolean isBounded(int group) {
+        return getRowCount(group) != PlanNode.UNBOUNDED;
+    }
+}

@@ -1,0 +1,81 @@
+package io.stratagraph.front.execution;
+
+import io.stratagraph.front.execution.batch.TraverserBatch;
+import io.stratagraph.front.plan.PlanNode.GroupBy;
+import io.stratagraph.front.plan.PlanNode.Range;
+import io.stratagraph.front.plan.value.Values;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * {@code group} and {@code groupCount}. Each distinct key becomes a group of the value plan, so all keys share its round
+ * trips, and rows stream into it. A row without a key and a key without a result are left out.
+ */
+final class GroupOperator extends BarrierOperator {
+    private static final int KEY_OVERHEAD_BYTES = 128;
+
+    /** The keys in the order of their first rows. The index of a key is its group in the value plan. */
+    private static final class KeyTable {
+        final Scope scope;
+        final Scope valueScope;
+        final List<GroupedValue> keys = new ArrayList<>();
+        final Map<GroupedValue, Integer> indexes = new HashMap<>();
+
+        KeyTable(Scope scope) {
+            this.scope = scope;
+            this.valueScope = scope.openChild(0);
+        }
+
+        int getIndex(int group, @Nullable Object key) {
+            scope.context.measureValue(key);
+            return indexes.computeIfAbsent(new GroupedValue(group, Values.canonicalize(key)), _ -> {
+                scope.retainValue(key, KEY_OVERHEAD_BYTES);
+                keys.add(new GroupedValue(group, key));
+                return valueScope.groupCount++;
+            });
+        }
+
+        /** Returns the operator that emits the first result of the value plan for each key. */
+        Operator evaluateValues(GroupBy node, Operator input) {
+            Operator keyed = new WindowOperator(
+                    scope,
+                    input,
+                    window -> new RowOperator(scope, window, List.of(node.key()), (index, key, output) -> {
+                        if (Operands.areAllPresent(key)) {
+                            output.addCopy(
+                                    window, index, getIndex(window.getGroup(index), key[0]), window.getBulk(index));
+                        }
+                    }));
+            return new RangeOperator(
+                    valueScope,
+                    new Range(0, 1),
+                    Operators.createPipeline(valueScope, node.value(), _ -> keyed.poll(Demand.ALL)));
+        }
+    }
+
+    private final KeyTable table;
+    private final Map<Integer, Map<@Nullable Object, @Nullable Object>> maps = new HashMap<>();
+
+    GroupOperator(Scope scope, GroupBy node, Operator input) {
+        this(new KeyTable(scope), node, input);
+    }
+
+    private GroupOperator(KeyTable table, GroupBy node, Operator input) {
+        super(table.scope, List.of(), table.evaluateValues(node, input));
+        this.table = table;
+    }
+
+    @Override
+    void addRow(TraverserBatch rows, int index, @Nullable Object[] operands) {
+        GroupedValue key = table.keys.get(rows.getGroup(index));
+        maps.computeIfAbsent(key.group(), _ -> new HashMap<>()).put(key.value(), rows.getValue(index));
+    }
+
+    @Override
+    Operator finishInput() {
+        return emitPerGroup(group -> maps.computeIfAbsent(group, _ -> new HashMap<>()));
+    }
+}

@@ -1,0 +1,93 @@
+package io.stratagraph.front.execution;
+
+import io.stratagraph.front.execution.batch.TraverserBatch;
+import io.stratagraph.front.plan.PlanNode;
+import io.stratagraph.front.plan.value.Values;
+import java.util.Arrays;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The first result of one child plan for each row of a window. A child of scalar steps is evaluated without operators,
+ * unless it meets a vertex that has yet to be read.
+ */
+final class OperandColumn implements Demand {
+    private final Scope scope;
+    private final List<PlanNode> plan;
+    private final TraverserBatch window;
+    private final @Nullable Object[] values;
+    /** The rows before this index were evaluated without operators. */
+    private int scalarCount;
+
+    private int missingCount;
+    private @Nullable ChildRun run;
+
+    OperandColumn(Scope scope, List<PlanNode> plan, TraverserBatch window) {
+        this.scope = scope;
+        this.plan = plan;
+        this.window = window;
+        this.values = new Object[window.size()];
+        this.missingCount = values.length;
+        if (!ScalarSteps.mayEvaluate(plan)) {
+            startRun();
+        }
+    }
+
+    /** Returns the result for row {@code index}, which may be absent. */
+    @Nullable
+    Object getValue(int index) {
+        return values[index];
+    }
+
+    boolean hasValue(int index) {
+        return !Values.isAbsent(values[index]);
+    }
+
+    @Override
+    public long getRowCount(int group) {
+        return group < scalarCount || hasValue(group) ? 0 : 1;
+    }
+
+    /** Returns whether all results are known. If not, the query must suspend. */
+    boolean poll() {
+        while (missingCount > 0) {
+            if (run != null) {
+                return pollRun(run);
+            }
+            if (scope.context.mustYield()) {
+                return false;
+            }
+            Object value = ScalarSteps.evaluatePlan(scope, plan, window, scalarCount);
+            if (ScalarSteps.needsOperators(value)) {
+                startRun();
+            } else {
+                values[scalarCount++] = value;
+                missingCount--;
+            }
+        }
+        return true;
+    }
+
+    private void startRun() {
+        Arrays.fill(values, scalarCount, values.length, Values.ABSENT);
+        run = new ChildRun(scope, plan, window.splitIntoGroups(), values.length);
+    }
+
+    private boolean pollRun(ChildRun results) {
+        while (missingCount > 0) {
+            TraverserBatch rows = results.poll(this);
+            if (rows == null) {
+                return false;
+            }
+            missingCount = rows.isEmpty() ? 0 : missingCount;
+            for (int index = 0; index < rows.size(); index++) {
+                if (!isSatisfied(rows.getGroup(index))) {
+                    values[rows.getGroup(index)] = rows.getValue(index);
+                    missingCount--;
+                }
+            }
+        }
+        results.close();
+        return true;
+    }
+}

@@ -1,0 +1,48 @@
+package io.stratagraph.front.execution;
+
+import io.stratagraph.front.execution.batch.TraverserBatch;
+import io.stratagraph.front.plan.PlanNode;
+import io.stratagraph.front.plan.value.Values;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** The first result of several child plans for each row of a window. The children run in parallel and share round trips. */
+final class Operands {
+    private final OperandColumn[] columns;
+    private final @Nullable Object[] rowValues;
+
+    Operands(Scope scope, List<List<PlanNode>> plans, TraverserBatch window) {
+        this.rowValues = new Object[plans.size()];
+        this.columns = new OperandColumn[plans.size()];
+        for (int index = 0; index < columns.length; index++) {
+            columns[index] = new OperandColumn(scope, plans.get(index), window);
+        }
+    }
+
+    /** Returns whether all results are known. If not, the query must suspend. */
+    boolean poll() {
+        boolean isComplete = true;
+        for (OperandColumn column : columns) {
+            isComplete &= column.poll();
+        }
+        return isComplete;
+    }
+
+    /** Returns the operands of row {@code index}, which may be absent, in an array that the next call overwrites. */
+    @Nullable
+    Object[] getRow(int index) {
+        for (int column = 0; column < columns.length; column++) {
+            rowValues[column] = columns[column].getValue(index);
+        }
+        return rowValues;
+    }
+
+    static boolean areAllPresent(@Nullable Object[] operands) {
+        for (Object operand : operands) {
+            if (Values.isAbsent(operand)) {
+                return false;
+            }
+        }
+        return true;
+    }
+}

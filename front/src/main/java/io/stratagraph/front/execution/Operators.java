@@ -1,0 +1,97 @@
+package io.stratagraph.front.execution;
+
+import io.stratagraph.front.plan.PlanNode;
+import io.stratagraph.front.plan.PlanNode.Apply;
+import io.stratagraph.front.plan.PlanNode.Branch;
+import io.stratagraph.front.plan.PlanNode.Combine;
+import io.stratagraph.front.plan.PlanNode.Dedup;
+import io.stratagraph.front.plan.PlanNode.Detach;
+import io.stratagraph.front.plan.PlanNode.Discard;
+import io.stratagraph.front.plan.PlanNode.EdgeLookup;
+import io.stratagraph.front.plan.PlanNode.Exists;
+import io.stratagraph.front.plan.PlanNode.Expand;
+import io.stratagraph.front.plan.PlanNode.GroupBy;
+import io.stratagraph.front.plan.PlanNode.Has;
+import io.stratagraph.front.plan.PlanNode.Interleave;
+import io.stratagraph.front.plan.PlanNode.Label;
+import io.stratagraph.front.plan.PlanNode.Load;
+import io.stratagraph.front.plan.PlanNode.Lookup;
+import io.stratagraph.front.plan.PlanNode.MapPath;
+import io.stratagraph.front.plan.PlanNode.MergeRows;
+import io.stratagraph.front.plan.PlanNode.Range;
+import io.stratagraph.front.plan.PlanNode.ReadProperties;
+import io.stratagraph.front.plan.PlanNode.Reduce;
+import io.stratagraph.front.plan.PlanNode.Repeat;
+import io.stratagraph.front.plan.PlanNode.Scalar;
+import io.stratagraph.front.plan.PlanNode.Search;
+import io.stratagraph.front.plan.PlanNode.ShortestPath;
+import io.stratagraph.front.plan.PlanNode.Sort;
+import io.stratagraph.front.plan.PlanNode.SortItems;
+import io.stratagraph.front.plan.PlanNode.Tail;
+import io.stratagraph.front.plan.PlanNode.Test;
+import io.stratagraph.front.plan.PlanNode.TestPath;
+import io.stratagraph.front.plan.PlanNode.Unbatch;
+import io.stratagraph.front.plan.PlanNode.Unfold;
+import io.stratagraph.front.plan.PlanNode.UpdateSack;
+import io.stratagraph.front.plan.PlanNode.Where;
+import io.stratagraph.front.plan.PlanNode.Write;
+import java.util.List;
+
+/** Creates the operators of a plan. */
+final class Operators {
+    private Operators() {}
+
+    static Operator createPipeline(Scope scope, List<PlanNode> plan, Operator source) {
+        Operator operator = source;
+        for (int index = 0; index < plan.size(); index++) {
+            Operator input = scope.isInterleaved ? new UnbatchOperator(scope, List.of(), operator) : operator;
+            operator = createOperator(scope, plan.get(index), input);
+        }
+        return operator;
+    }
+
+    static Operator createOperator(Scope scope, PlanNode node, Operator input) {
+        return switch (node) {
+            case Expand expand -> new WindowOperator(scope, input, new ExpandStep(scope, expand));
+            case Has has -> new WindowOperator(scope, input, window -> ElementSteps.filterElements(scope, has, window));
+            case ReadProperties read ->
+                new WindowOperator(scope, input, window -> ElementSteps.readProperties(scope, read, window));
+            case Reduce reduce -> new ReduceOperator(scope, reduce.reduction(), input);
+            case Range range -> new RangeOperator(scope, range, input);
+            case Dedup dedup -> new WindowOperator(scope, input, new DedupStep(scope, dedup));
+            case Lookup _, Unfold _ ->
+                new WindowOperator(scope, input, window -> new UnfoldOperator(scope.context, node, window));
+            case Scalar _, Label _, Detach _, Test _, TestPath _, Where _, Combine _, UpdateSack _ ->
+                new WindowOperator(
+                        scope,
+                        input,
+                        window -> new RowOperator(
+                                scope, window, node.children(), RowActions.createAction(scope, node, window)));
+            case Write write -> new WindowOperator(scope, input, window -> new WriteOperator(scope, write, window));
+            case Exists exists ->
+                new WindowOperator(
+                        scope, input, window -> Operator.emitOnce(new ExistenceFilter(scope, exists, window)));
+            case Apply apply -> new WindowOperator(scope, input, new ApplyStep(scope, apply));
+            case Branch branch ->
+                branch.collectsInput()
+                        ? new CollectingBranchOperator(scope, branch, input)
+                        : new WindowOperator(scope, input, new BranchStep(scope, branch));
+            case Sort sort -> new SortOperator(scope, sort, input);
+            case GroupBy group -> new GroupOperator(scope, group, input);
+            case Load load ->
+                new WindowOperator(scope, input, window -> ElementSteps.loadVertices(scope.context, load, window));
+            case Search search -> new WindowOperator(scope, input, new SearchStep(scope, search));
+            case EdgeLookup lookup ->
+                new WindowOperator(scope, input, window -> ElementSteps.lookUpEdges(scope, lookup, window));
+            case Repeat loop -> RepeatOperator.createOperator(scope, loop, input);
+            case ShortestPath search -> new WindowOperator(scope, input, new ShortestPathStep(scope, search));
+            case MapPath _, SortItems _ ->
+                new WindowOperator(scope, input, window -> ItemSteps.openWindow(scope, node, window));
+            case MergeRows merge -> new MergeOperator(scope, merge.isComplete(), input);
+            case Tail tail -> new TailOperator(scope, tail.count(), input);
+            case Discard _ -> new TailOperator(scope, 0, input);
+            case Unbatch unbatch -> new UnbatchOperator(scope, unbatch.prefetch(), input);
+            case Interleave interleave -> createOperator(scope.openInterleaved(), interleave.node(), input);
+        };
+    }
+}

@@ -1,0 +1,71 @@
+package io.stratagraph.front.execution;
+
+import io.stratagraph.front.execution.batch.TraverserBatch;
+import io.stratagraph.front.plan.PlanNode;
+import io.stratagraph.front.plan.PlanNode.Range;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+
+/** {@code range}, {@code limit} and {@code skip}. With one group, it takes no input after the last row of the range. */
+final class RangeOperator implements Operator, Demand {
+    private final Scope scope;
+    private final long low;
+    private final long high;
+    private final Operator input;
+    /** The traversers of each group so far, up to {@code high}. */
+    private long[] counts;
+
+    private Demand consumer = Demand.ALL;
+
+    RangeOperator(Scope scope, Range range, Operator input) {
+        this.scope = scope;
+        this.low = range.low();
+        this.high = range.high();
+        this.input = input;
+        this.counts = new long[scope.groupCount];
+    }
+
+    @Override
+    public @Nullable TraverserBatch poll(Demand demand) {
+        consumer = demand;
+        while (!(scope.hasOneGroup() && counts[0] >= high)) {
+            TraverserBatch rows = input.poll(this);
+            if (rows == null || rows.isEmpty()) {
+                return rows;
+            }
+            TraverserBatch output = selectRows(rows);
+            if (!output.isEmpty()) {
+                return output;
+            }
+        }
+        return END;
+    }
+
+    @Override
+    public long getRowCount(int group) {
+        long count = group < counts.length ? counts[group] : 0;
+        long consumerCount = count >= high ? 0 : consumer.getRowCount(group);
+        if (consumerCount == 0 || (consumerCount == PlanNode.UNBOUNDED && high == PlanNode.UNBOUNDED)) {
+            return consumerCount;
+        }
+        long skipCount = Math.max(0, low - count);
+        return skipCount + Math.min(consumerCount, high - count - skipCount);
+    }
+
+    private TraverserBatch selectRows(TraverserBatch rows) {
+        if (counts.length < scope.groupCount) {
+            counts = Arrays.copyOf(counts, 2 * scope.groupCount);
+        }
+        TraverserBatch output = new TraverserBatch(rows.size());
+        for (int index = 0; index < rows.size(); index++) {
+            int group = rows.getGroup(index);
+            long start = counts[group];
+            long end = start + Math.min(rows.getBulk(index), high - start);
+            counts[group] = high == PlanNode.UNBOUNDED ? Math.min(end, low) : end;
+            if (end > Math.max(start, low)) {
+                output.addCopy(rows, index, group, end - Math.max(start, low));
+            }
+        }
+        return output;
+    }
+}

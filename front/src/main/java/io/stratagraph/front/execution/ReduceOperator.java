@@ -1,0 +1,56 @@
+package io.stratagraph.front.execution;
+
+import io.stratagraph.front.execution.batch.TraverserBatch;
+import io.stratagraph.front.plan.value.EvaluationException;
+import io.stratagraph.front.plan.value.Reduction;
+import io.stratagraph.front.plan.value.Values;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Reduces the rows of each group as they arrive. */
+final class ReduceOperator extends BarrierOperator {
+    private static final int ACCUMULATOR_BYTES = 64;
+
+    private final Reduction reduction;
+    private final List<Reduction.@Nullable Accumulator> accumulators;
+
+    ReduceOperator(Scope scope, Reduction reduction, Operator input) {
+        super(scope, List.of(), input);
+        this.reduction = reduction;
+        this.accumulators = new ArrayList<>(scope.groupCount);
+    }
+
+    @Override
+    void addRow(TraverserBatch rows, int index, @Nullable Object[] operands) {
+        int group = rows.getGroup(index);
+        while (accumulators.size() <= group) {
+            accumulators.add(null);
+        }
+        Reduction.Accumulator accumulator = accumulators.get(group);
+        if (accumulator == null) {
+            accumulator = reduction.createAccumulator();
+            accumulators.set(group, accumulator);
+            scope.changeMemory(group == 0 ? 0 : ACCUMULATOR_BYTES);
+        }
+        if (reduction == Reduction.FOLD) {
+            scope.retainValue(rows.getValue(index), Long.BYTES * Math.min(rows.getBulk(index), 1L << 40));
+        }
+        accumulator.addValue(rows.getValue(index), rows.getBulk(index));
+    }
+
+    @Override
+    Operator finishInput() {
+        return emitPerGroup(group -> {
+            Reduction.Accumulator accumulator = group < accumulators.size() ? accumulators.get(group) : null;
+            if (accumulator == null) {
+                return reduction.hasIdentity() ? reduction.createAccumulator().getResult() : Values.ABSENT;
+            }
+            try {
+                return accumulator.getResult();
+            } catch (RuntimeException e) {
+                throw EvaluationException.convert(e);
+            }
+        });
+    }
+}

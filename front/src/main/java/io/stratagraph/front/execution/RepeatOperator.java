@@ -1,0 +1,138 @@
+package io.stratagraph.front.execution;
+
+import io.stratagraph.front.execution.batch.Row;
+import io.stratagraph.front.execution.batch.TraverserBatch;
+import io.stratagraph.front.plan.PlanNode;
+import io.stratagraph.front.plan.PlanNode.LoopTest;
+import io.stratagraph.front.plan.PlanNode.Repeat;
+import io.stratagraph.front.plan.Plans;
+import java.util.ArrayDeque;
+import java.util.List;
+import java.util.Queue;
+import org.jspecify.annotations.Nullable;
+
+/** Runs a loop breadth first: one iteration advances all rows in the same round trips, and results stream. */
+final class RepeatOperator implements Operator {
+    private final Scope scope;
+    private final Repeat node;
+    /** The rows that have left the loop or were emitted, and that the consumer has yet to take. */
+    private final Queue<TraverserBatch> results = new ArrayDeque<>();
+
+    private ArrayDeque<TraverserBatch> nextFrontier = new ArrayDeque<>();
+    /** Its output is the next frontier. At first it is the loop's input. */
+    private Operator iteration;
+
+    private List<Scope> iterationScopes = List.of();
+    private int loopCount;
+    private long frontierBytes;
+    private long nextFrontierBytes;
+
+    private RepeatOperator(Scope scope, Repeat node, Operator input) {
+        this.scope = scope;
+        this.node = node;
+        this.iteration = _ -> input.poll(Demand.ALL);
+    }
+
+    static Operator createOperator(Scope scope, Repeat node, Operator input) {
+        if (Plans.consumesAllInput(node)) {
+            return new RepeatOperator(scope, node, input);
+        }
+        return new WindowOperator(scope, input, new WindowOperator.Step() {
+            @Override
+            public Operator openWindow(TraverserBatch window) {
+                return new RepeatOperator(scope, node, Operator.emitBatch(window));
+            }
+
+            @Override
+            public int getMaxWindowSize(boolean isDemandBounded) {
+                return node.inputLimit();
+            }
+        });
+    }
+
+    @Override
+    public @Nullable TraverserBatch poll(Demand demand) {
+        while (results.isEmpty()) {
+            TraverserBatch rows = scope.context.mustYield() ? null : iteration.poll(demand);
+            if (rows == null) {
+                break;
+            }
+            if (!rows.isEmpty()) {
+                addToFrontier(rows, demand);
+            } else if (!startIteration()) {
+                return END;
+            }
+        }
+        return results.poll();
+    }
+
+    /** Packs small batches together, so that the next iteration needs few round trips. */
+    private void addToFrontier(TraverserBatch rows, Demand demand) {
+        long byteCount = rows.estimateBytes();
+        scope.changeMemory(byteCount);
+        scope.context.recordWork(rows.size() + (byteCount >> 10));
+        // A path keeps at least one node of every iteration, so that share is not released.
+        nextFrontierBytes += byteCount - (rows.getPath(0) == null ? 0 : 2 * Row.OVERHEAD_BYTES);
+        for (int index = 0; index < rows.size(); index++) {
+            if (!demand.isSatisfied(rows.getGroup(index))) {
+                rows.appendTo(nextFrontier, index);
+            }
+        }
+    }
+
+    /** Returns false if no row remains in the loop. */
+    private boolean startIteration() {
+        iterationScopes.forEach(Scope::close);
+        scope.changeMemory(-frontierBytes);
+        frontierBytes = nextFrontierBytes;
+        nextFrontierBytes = 0;
+        if (nextFrontier.isEmpty()) {
+            scope.changeMemory(-frontierBytes);
+            return false;
+        }
+        Scope bodyScope = scope.openIteration(node.name(), loopCount);
+        loopCount = Math.incrementExact(loopCount);
+        Scope endScope = scope.openIteration(node.name(), loopCount);
+        iterationScopes = List.of(bodyScope, endScope);
+        Operator inputs = applyTest(bodyScope, node.before(), loopCount - 1, Operator.emitBatches(nextFrontier));
+        iteration =
+                applyTest(endScope, node.after(), loopCount, Operators.createPipeline(bodyScope, node.body(), inputs));
+        nextFrontier = new ArrayDeque<>();
+        return true;
+    }
+
+    /** Returns the operator that adds the rows that end or are emitted to the results, and passes those that continue. */
+    private Operator applyTest(Scope testScope, LoopTest test, int count, Operator input) {
+        List<PlanNode> until = count >= test.times() ? List.of() : test.until();
+        return divertMatches(testScope, test.emit(), true, divertMatches(testScope, until, false, input));
+    }
+
+    private Operator divertMatches(
+            Scope testScope, @Nullable List<PlanNode> condition, boolean passesMatches, Operator input) {
+        if (condition == null) {
+            return input;
+        }
+        return new WindowOperator(
+                testScope,
+                input,
+                window -> Operator.emitOnce(new BatchTask() {
+                    private final OperandColumn column = new OperandColumn(testScope, condition, window);
+                    private boolean hasDiverted;
+
+                    @Override
+                    public @Nullable TraverserBatch pollBatch() {
+                        if (!column.poll()) {
+                            return null;
+                        }
+                        TraverserBatch matches = hasDiverted ? END : window.retainRows(column::hasValue);
+                        hasDiverted = true;
+                        if (!matches.isEmpty()) {
+                            // Suspending the iteration makes the loop return the results, before it reads any further.
+                            results.add(matches);
+                            return null;
+                        }
+                        return passesMatches ? window : window.retainRows(index -> !column.hasValue(index));
+                    }
+                }));
+    }
+}

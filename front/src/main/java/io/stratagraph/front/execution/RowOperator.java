@@ -1,0 +1,55 @@
+package io.stratagraph.front.execution;
+
+import io.stratagraph.front.execution.batch.TraverserBatch;
+import io.stratagraph.front.plan.PlanNode;
+import io.stratagraph.front.plan.value.EvaluationException;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Applies a function to each row of a window once the row's operands are known, and can suspend between rows. */
+final class RowOperator implements Operator {
+    /** What a step does with one row. */
+    @FunctionalInterface
+    interface Action {
+        /** Appends the results of row {@code index} to {@code output}. It must not keep {@code operands}. */
+        void processRow(int index, @Nullable Object[] operands, TraverserBatch output);
+    }
+
+    private final QueryContext context;
+    private final int rowCount;
+    private final Operands operands;
+    private final Action action;
+    private TraverserBatch output;
+    private int position;
+
+    RowOperator(Scope scope, TraverserBatch window, List<List<PlanNode>> operandPlans, Action action) {
+        this.context = scope.context;
+        this.rowCount = window.size();
+        this.operands = new Operands(scope, operandPlans, window);
+        this.action = action;
+        this.output = new TraverserBatch(rowCount);
+    }
+
+    @Override
+    public @Nullable TraverserBatch poll(Demand demand) {
+        if (position == rowCount) {
+            return END;
+        }
+        if (!operands.poll()) {
+            return null;
+        }
+        for (; position < rowCount && !output.isFull(); position++) {
+            if (context.mustYield()) {
+                return null;
+            }
+            try {
+                action.processRow(position, operands.getRow(position), output);
+            } catch (ArithmeticException | ClassCastException | IllegalArgumentException e) {
+                throw EvaluationException.convert(e);
+            }
+        }
+        TraverserBatch rows = output;
+        output = position == rowCount ? END : new TraverserBatch(rowCount - position);
+        return rows;
+    }
+}

@@ -1,0 +1,125 @@
+package io.stratagraph.front.execution;
+
+import io.stratagraph.front.execution.batch.TraverserBatch;
+import io.stratagraph.front.plan.PlanNode;
+import io.stratagraph.front.plan.value.EvaluationException;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Runs a step without state on one window of its input after another. It skips the rows of satisfied groups, and before
+ * a limit it starts with a small window, so that it can stop early.
+ *
+ * <p>Lazy evaluation never processes a row past a limit. So if a window fails before a limit, its rows are processed
+ * again one at a time, and the error counts only if the consumer asks for the failing row.
+ */
+final class WindowOperator implements Operator {
+    private static final int WINDOW_GROWTH = 4;
+
+    /** What a step does with one window. */
+    @FunctionalInterface
+    interface Step {
+        /** Starts the step on the non-empty {@code window}, and returns its output. */
+        Operator openWindow(TraverserBatch window);
+
+        /** Returns the size of the first window if the consumer needs about {@code rowCount} rows. */
+        default int getFirstWindowSize(long rowCount) {
+            return Math.clamp(rowCount, 256, TraverserBatch.MAX_SIZE);
+        }
+
+        default int getMaxWindowSize(boolean isDemandBounded) {
+            return TraverserBatch.MAX_SIZE;
+        }
+    }
+
+    private final Scope scope;
+    private final Operator input;
+    private final Step step;
+    private TraverserBatch batch = END;
+    /** The index in {@code batch} of the first row after the current window. */
+    private int position;
+
+    private int windowSize;
+    /** The index at which the current window starts if it can be processed again, or else -1. */
+    private int retryPosition = -1;
+    /** The rows of {@code batch} before this index form windows of one row. */
+    private int retryEnd;
+
+    private @Nullable Operator output;
+
+    WindowOperator(Scope scope, Operator input, Step step) {
+        this.scope = scope;
+        this.input = input;
+        this.step = step;
+    }
+
+    @Override
+    public @Nullable TraverserBatch poll(Demand demand) {
+        while (!scope.context.mustYield()) {
+            if (output == null && position == batch.size()) {
+                TraverserBatch next = input.poll(demand);
+                if (next == null || next.isEmpty()) {
+                    return next;
+                }
+                batch = next;
+                position = 0;
+                retryEnd = 0;
+            }
+            try {
+                TraverserBatch rows = pollWindow(demand);
+                if (rows == null || !rows.isEmpty()) {
+                    return rows;
+                }
+            } catch (EvaluationException e) {
+                if (retryPosition < 0) {
+                    throw e;
+                }
+                retryEnd = position;
+                position = retryPosition;
+            }
+            output = null;
+        }
+        return null;
+    }
+
+    private @Nullable TraverserBatch pollWindow(Demand demand) {
+        if (output == null) {
+            TraverserBatch window = takeWindow(demand);
+            if (window.isEmpty()) {
+                return END;
+            }
+            output = step.openWindow(window);
+            scope.context.recordWork(window.size());
+        }
+        TraverserBatch rows = output.poll(demand);
+        if (rows != null) {
+            retryPosition = -1;
+        }
+        return rows;
+    }
+
+    private TraverserBatch takeWindow(Demand demand) {
+        int start = position;
+        long rowCount = demand.getRowCount(batch.getGroup(start));
+        boolean isBounded = rowCount != PlanNode.UNBOUNDED;
+        windowSize = Math.min(
+                step.getMaxWindowSize(isBounded),
+                windowSize > 0
+                        ? WINDOW_GROWTH * windowSize
+                        : step.getFirstWindowSize(scope.hasOneGroup() ? rowCount : PlanNode.UNBOUNDED));
+        int maxSize = start < retryEnd ? 1 : windowSize;
+        TraverserBatch window;
+        if (start == 0 && batch.size() <= maxSize) {
+            window = isBounded ? batch.retainRows(index -> !demand.isSatisfied(batch.getGroup(index))) : batch;
+            position = batch.size();
+        } else {
+            window = new TraverserBatch(Math.min(maxSize, batch.size() - start));
+            for (; position < batch.size() && window.size() < maxSize; position++) {
+                if (!demand.isSatisfied(batch.getGroup(position))) {
+                    window.addCopy(batch, position);
+                }
+            }
+        }
+        retryPosition = isBounded && window.size() > 1 ? start : -1;
+        return window;
+    }
+}

@@ -1,0 +1,111 @@
+package io.stratagraph.front.execution.batch;
+
+import io.stratagraph.front.plan.Plans;
+import io.stratagraph.front.plan.value.Values;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import org.apache.tinkerpop.gremlin.process.traversal.Path;
+import org.apache.tinkerpop.gremlin.process.traversal.Pop;
+import org.apache.tinkerpop.gremlin.process.traversal.step.util.MutablePath;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The last entry of an immutable path. Rows that share a prefix share its nodes, and a prefix is freed with the last row
+ * that has it. A path either has every value of its traverser, or only those with a step label.
+ */
+public final class PathNode {
+    /** The start of a path that has every value. */
+    public static final PathNode EMPTY_FULL = new PathNode(null, null, List.of(), true);
+    /** The start of a path that has only labeled values. */
+    public static final PathNode EMPTY_LABELED = new PathNode(null, null, List.of(), false);
+
+    private final @Nullable PathNode parent;
+    private final @Nullable Object value;
+    private final List<String> labels;
+    private final boolean isFull;
+    /** Set once {@link #isSimple} has returned true, so that a longer path compares only its new entries. */
+    private boolean isKnownSimple;
+
+    private PathNode(@Nullable PathNode parent, @Nullable Object value, List<String> labels, boolean isFull) {
+        this.parent = parent;
+        this.value = value;
+        this.labels = labels;
+        this.isFull = isFull;
+    }
+
+    /** Returns the path of a traverser that has moved to {@code newValue}. */
+    public PathNode moveTo(@Nullable Object newValue) {
+        return isFull ? new PathNode(this, newValue, List.of(), true) : this;
+    }
+
+    /** Returns the path in which {@code currentValue}, the traverser's value, has {@code newLabels} too. */
+    public PathNode addLabels(@Nullable Object currentValue, List<String> newLabels) {
+        if (!isFull) {
+            return new PathNode(this, currentValue, newLabels, false);
+        }
+        PathNode labeled = new PathNode(parent, value, Plans.concatenate(labels, newLabels), true);
+        labeled.isKnownSimple = isKnownSimple;
+        return labeled;
+    }
+
+    /** Returns what {@code select(pop, label)} yields, or {@link Values#ABSENT} if no entry has the label. */
+    public @Nullable Object selectValue(String label, Pop pop) {
+        List<@Nullable Object> values = null;
+        for (PathNode node = this; node != null; node = node.parent) {
+            if (!node.labels.isEmpty() && node.labels.contains(label)) {
+                if (pop == Pop.last) {
+                    return node.value;
+                }
+                values = values == null ? new ArrayList<>() : values;
+                values.add(node.value);
+            }
+        }
+        if (values == null) {
+            return Values.ABSENT;
+        }
+        Collections.reverse(values);
+        return pop == Pop.first || (pop == Pop.mixed && values.size() == 1) ? values.getFirst() : values;
+    }
+
+    /** Returns whether no value occurs twice. */
+    public boolean isSimple() {
+        for (PathNode node = this; node.parent != null && !node.isKnownSimple; node = node.parent) {
+            Object canonicalValue = Values.canonicalize(node.value);
+            for (PathNode other = node.parent; other.parent != null; other = other.parent) {
+                if (Objects.equals(canonicalValue, Values.canonicalize(other.value))) {
+                    return false;
+                }
+            }
+        }
+        isKnownSimple = parent != null;
+        return true;
+    }
+
+    /** Returns the values, first to last. */
+    public List<@Nullable Object> getValues() {
+        List<@Nullable Object> values = new ArrayList<>();
+        getEntries().forEach(entry -> values.add(entry.value));
+        return values;
+    }
+
+    /** Returns the entries from the first that has {@code fromLabel} to the first that has {@code toLabel}; null is an end. */
+    public Path toPath(@Nullable String fromLabel, @Nullable String toLabel) {
+        Path path = MutablePath.make();
+        for (PathNode entry : getEntries()) {
+            path.extend(entry.value, entry.labels.isEmpty() ? Set.of() : new LinkedHashSet<>(entry.labels));
+        }
+        return path.subPath(fromLabel, toLabel);
+    }
+
+    private List<PathNode> getEntries() {
+        List<PathNode> entries = new ArrayList<>();
+        for (PathNode node = this; node.parent != null; node = node.parent) {
+            entries.add(node);
+        }
+        return entries.reversed();
+    }
+}

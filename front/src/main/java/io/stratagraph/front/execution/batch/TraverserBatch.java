@@ -1,0 +1,184 @@
+package io.stratagraph.front.execution.batch;
+
+import io.stratagraph.front.plan.value.Values;
+import java.util.ArrayDeque;
+import java.util.Arrays;
+import java.util.function.IntPredicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Traversers as columns. Only the values are always present; another column exists from its first entry that is not the
+ * default. The producer appends rows, and nobody changes a batch after it has been passed on.
+ */
+public final class TraverserBatch {
+    /** The size at which an operator that multiplies rows passes its output on. */
+    public static final int MAX_SIZE = 1024;
+
+    private @Nullable Object[] values;
+    /** The input of the enclosing child plan from which each row descends; 0 by default. */
+    private int @Nullable [] groups;
+    /** The number of equal traversers that each row stands for; 1 by default. */
+    private long @Nullable [] bulks;
+
+    private @Nullable PathNode @Nullable [] paths;
+    private @Nullable Object @Nullable [] sacks;
+    private int size;
+
+    public TraverserBatch(int capacity) {
+        values = new Object[capacity];
+    }
+
+    public static TraverserBatch of(Row row) {
+        TraverserBatch batch = new TraverserBatch(1);
+        batch.addRow(row);
+        return batch;
+    }
+
+    public int size() {
+        return size;
+    }
+
+    public boolean isEmpty() {
+        return size == 0;
+    }
+
+    public boolean isFull() {
+        return size >= MAX_SIZE;
+    }
+
+    public @Nullable Object getValue(int index) {
+        return values[index];
+    }
+
+    public int getGroup(int index) {
+        return groups == null ? 0 : groups[index];
+    }
+
+    public long getBulk(int index) {
+        return bulks == null ? 1 : bulks[index];
+    }
+
+    public @Nullable PathNode getPath(int index) {
+        return paths == null ? null : paths[index];
+    }
+
+    public @Nullable Object getSack(int index) {
+        return sacks == null ? null : sacks[index];
+    }
+
+    public Row getRow(int index) {
+        return new Row(values[index], getGroup(index), getBulk(index), getPath(index), getSack(index));
+    }
+
+    /** Returns the approximate heap size of the rows, for an operator that keeps them. */
+    public long estimateBytes() {
+        long byteCount = (long) size * (paths == null ? Long.BYTES : Row.OVERHEAD_BYTES) + Row.OVERHEAD_BYTES;
+        for (int index = 0; index < size; index++) {
+            byteCount += Values.estimateBytes(values[index]);
+        }
+        return byteCount;
+    }
+
+    public void addRow(Row row) {
+        addRow(row.value(), row.group(), row.bulk(), row.path(), row.sack());
+    }
+
+    public void addCopy(TraverserBatch source, int index) {
+        addCopy(source, index, source.getGroup(index), source.getBulk(index));
+    }
+
+    public void addCopy(TraverserBatch source, int index, int group, long bulk) {
+        addRow(source.values[index], group, bulk, source.getPath(index), source.getSack(index));
+    }
+
+    /** Adds the result of a step from row {@code index} of {@code source} to {@code newValue}. */
+    public void addMove(TraverserBatch source, int index, @Nullable Object newValue) {
+        addMove(source, index, newValue, source.getBulk(index));
+    }
+
+    public void addMove(TraverserBatch source, int index, @Nullable Object newValue, long bulk) {
+        PathNode path = source.getPath(index);
+        addRow(
+                newValue,
+                source.getGroup(index),
+                bulk,
+                path == null ? null : path.moveTo(newValue),
+                source.getSack(index));
+    }
+
+    public void addRow(@Nullable Object value, int group, long bulk, @Nullable PathNode path, @Nullable Object sack) {
+        if (size == values.length) {
+            growColumns(2 * size + 4);
+        }
+        values[size] = value;
+        if (group != 0) {
+            groups = groups == null ? new int[values.length] : groups;
+            groups[size] = group;
+        }
+        if (bulks == null && bulk != 1) {
+            bulks = new long[values.length];
+            Arrays.fill(bulks, 0, size, 1);
+        }
+        if (bulks != null) {
+            bulks[size] = bulk;
+        }
+        if (path != null) {
+            paths = paths == null ? new PathNode[values.length] : paths;
+            paths[size] = path;
+        }
+        if (sack != null) {
+            sacks = sacks == null ? new Object[values.length] : sacks;
+            sacks[size] = sack;
+        }
+        size++;
+    }
+
+    /** Copies row {@code index} to the last of {@code batches}, or to a new one if that is full. */
+    public void appendTo(ArrayDeque<TraverserBatch> batches, int index) {
+        if (batches.isEmpty() || batches.getLast().isFull()) {
+            batches.add(new TraverserBatch(size - index));
+        }
+        batches.getLast().addCopy(this, index);
+    }
+
+    /** Returns the rows as the input of a child plan: each is one traverser, and its index is its group. */
+    public TraverserBatch splitIntoGroups() {
+        if (size == 1 && groups == null && bulks == null) {
+            return this;
+        }
+        TraverserBatch inputs = new TraverserBatch(0);
+        inputs.values = values;
+        inputs.paths = paths;
+        inputs.sacks = sacks;
+        inputs.size = size;
+        inputs.groups = new int[size];
+        Arrays.setAll(inputs.groups, index -> index);
+        return inputs;
+    }
+
+    /** Returns the rows whose index satisfies {@code test}, which is called once for each, in order. */
+    public TraverserBatch retainRows(IntPredicate test) {
+        int passedCount = 0;
+        while (passedCount < size && test.test(passedCount)) {
+            passedCount++;
+        }
+        if (passedCount == size) {
+            return this;
+        }
+        TraverserBatch output = new TraverserBatch(size - 1);
+        for (int index = 0; index < size; index++) {
+            if (index < passedCount || (index > passedCount && test.test(index))) {
+                output.addCopy(this, index);
+            }
+        }
+        return output;
+    }
+
+    private void growColumns(int capacity) {
+        values = Arrays.copyOf(values, capacity);
+        groups = groups == null ? null : Arrays.copyOf(groups, capacity);
+        bulks = bulks == null ? null : Arrays.copyOf(bulks, capacity);
+        paths = paths == null ? null : Arrays.copyOf(paths, capacity);
+        sacks = sacks == null ? null : Arrays.copyOf(sacks, capacity);
+    }
+}

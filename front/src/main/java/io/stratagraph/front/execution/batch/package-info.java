@@ -1,0 +1,2 @@
+/** The representation of traversers in the executor. */
+package io.stratagraph.front.execution.batch;

@@ -1,0 +1,162 @@
+package io.stratagraph.front.plan;
+
+import io.stratagraph.front.plan.PlanNode.Apply;
+import io.stratagraph.front.plan.PlanNode.Barrier;
+import io.stratagraph.front.plan.PlanNode.Branch;
+import io.stratagraph.front.plan.PlanNode.Combine;
+import io.stratagraph.front.plan.PlanNode.Compute;
+import io.stratagraph.front.plan.PlanNode.Dedup;
+import io.stratagraph.front.plan.PlanNode.Discard;
+import io.stratagraph.front.plan.PlanNode.EdgeLookup;
+import io.stratagraph.front.plan.PlanNode.Endpoint;
+import io.stratagraph.front.plan.PlanNode.Expand;
+import io.stratagraph.front.plan.PlanNode.GroupBy;
+import io.stratagraph.front.plan.PlanNode.Identify;
+import io.stratagraph.front.plan.PlanNode.Interleave;
+import io.stratagraph.front.plan.PlanNode.Label;
+import io.stratagraph.front.plan.PlanNode.Load;
+import io.stratagraph.front.plan.PlanNode.Lookup;
+import io.stratagraph.front.plan.PlanNode.MergeEdge;
+import io.stratagraph.front.plan.PlanNode.MergeRows;
+import io.stratagraph.front.plan.PlanNode.MergeVertex;
+import io.stratagraph.front.plan.PlanNode.Range;
+import io.stratagraph.front.plan.PlanNode.ReadPath;
+import io.stratagraph.front.plan.PlanNode.ReadProperties;
+import io.stratagraph.front.plan.PlanNode.ReadSack;
+import io.stratagraph.front.plan.PlanNode.Reduce;
+import io.stratagraph.front.plan.PlanNode.Repeat;
+import io.stratagraph.front.plan.PlanNode.Search;
+import io.stratagraph.front.plan.PlanNode.Select;
+import io.stratagraph.front.plan.PlanNode.Sort;
+import io.stratagraph.front.plan.PlanNode.TestPath;
+import io.stratagraph.front.plan.PlanNode.Unfold;
+import io.stratagraph.front.plan.PlanNode.Write;
+import io.stratagraph.front.plan.value.PropertyView;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Predicate;
+import org.apache.tinkerpop.gremlin.process.traversal.Order;
+
+/** Properties of plans on which rewrites and operators rely. */
+public final class Plans {
+    private Plans() {}
+
+    public static <E> List<E> concatenate(List<E> first, List<E> second) {
+        if (first.isEmpty() || second.isEmpty()) {
+            return first.isEmpty() ? second : first;
+        }
+        List<E> items = new ArrayList<>(first.size() + second.size());
+        items.addAll(first);
+        items.addAll(second);
+        return items;
+    }
+
+    /** Returns whether a node of {@code plan} or of its descendants satisfies {@code test}. */
+    public static boolean containsNode(List<PlanNode> plan, Predicate<PlanNode> test) {
+        for (PlanNode node : plan) {
+            if (containsNode(node, test)) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    /** Returns whether {@code node} or one of its descendants satisfies {@code test}. */
+    public static boolean containsNode(PlanNode node, Predicate<PlanNode> test) {
+        if (test.test(node)) {
+            return true;
+        }
+        for (List<PlanNode> child : node.children()) {
+            if (containsNode(child, test)) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    public static boolean containsWrite(PlanNode node) {
+        return containsNode(node, nested -> nested instanceof Write);
+    }
+
+    /** Returns whether the output for a row can depend on other rows of its group. */
+    public static boolean isStateful(PlanNode node) {
+        return node instanceof Range || node instanceof Dedup || consumesAllInput(node);
+    }
+
+    public static boolean hasStatefulNode(List<PlanNode> plan) {
+        for (PlanNode node : plan) {
+            if (isStateful(node)) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    /** Returns whether {@code node} emits nothing, and runs no write, before the end of its input. */
+    public static boolean consumesAllInput(PlanNode node) {
+        return node instanceof Barrier
+                || (node instanceof MergeRows merge && merge.isComplete())
+                || (node instanceof Branch branch && branch.collectsInput())
+                || (node instanceof Repeat loop && loop.inputLimit() == Integer.MAX_VALUE);
+    }
+
+    /** Returns whether {@code node} emits exactly one row per input row, in order, and has no effect. */
+    public static boolean isOneToOne(PlanNode node) {
+        return switch (node) {
+            case Label _, Endpoint _, Identify _, ReadPath _, ReadSack _, Load _ -> true;
+            case Compute compute -> compute.isTotal();
+            case Combine combine -> combine.isTotal();
+            case ReadProperties read -> read.view() != PropertyView.VALUE && read.view() != PropertyView.VALUES;
+            default -> false;
+        };
+    }
+
+    /** Returns whether {@code node} emits at most one traverser per group, given whether its input has at most one. */
+    public static boolean hasSingleOutput(PlanNode node, boolean hasSingleInput) {
+        return switch (node) {
+            case Reduce _, GroupBy _, Discard _ -> true;
+            case Range range -> hasSingleInput || range.high() - range.low() <= 1;
+            case Lookup lookup -> hasSingleInput && lookup.ids().size() <= 1;
+            case ReadProperties read -> hasSingleInput && read.view() != PropertyView.VALUES;
+            case Expand _,
+                    Search _,
+                    EdgeLookup _,
+                    Unfold _,
+                    Apply _,
+                    Branch _,
+                    Repeat _,
+                    Interleave _,
+                    MergeVertex _,
+                    MergeEdge _ -> false;
+            default -> hasSingleInput;
+        };
+    }
+
+    /** Returns whether rows with equal values have results with equal values at {@code node}. */
+    public static boolean dependsOnlyOnValue(PlanNode node) {
+        return !isStateful(node)
+                && !containsNode(
+                        node,
+                        nested -> nested instanceof Select
+                                || nested instanceof ReadPath
+                                || nested instanceof TestPath
+                                || nested instanceof ReadSack
+                                || nested instanceof Write
+                                || isRandom(nested));
+    }
+
+    public static boolean isRandom(PlanNode node) {
+        return node instanceof Sort sort && sort.orders().contains(Order.shuffle);
+    }
+
+    /** Returns whether the output of {@code plan} can alternate among groups although its input is sorted by group. */
+    public static boolean interleavesGroups(List<PlanNode> plan) {
+        for (int index = plan.size() - 1; index >= 0 && !(plan.get(index) instanceof Barrier); index--) {
+            PlanNode node = plan.get(index);
+            if (node instanceof Repeat || (node instanceof Branch branch && branch.collectsInput())) {
+                return true;
+            }
+        }
+        return false;
+    }
+}

@@ -1,0 +1,180 @@
+package io.stratagraph.front.plan.build;
+
+import static io.stratagraph.front.plan.build.UnsupportedStepException.requireSupport;
+import static io.stratagraph.front.plan.build.UnsupportedStepException.requireType;
+
+import io.stratagraph.front.plan.PlanNode;
+import io.stratagraph.front.plan.PlanNode.Combine;
+import io.stratagraph.front.plan.PlanNode.Exists;
+import io.stratagraph.front.plan.PlanNode.MapPath;
+import io.stratagraph.front.plan.PlanNode.ReadPath;
+import io.stratagraph.front.plan.PlanNode.ReadSack;
+import io.stratagraph.front.plan.PlanNode.Select;
+import io.stratagraph.front.plan.PlanNode.Test;
+import io.stratagraph.front.plan.PlanNode.TestPath;
+import io.stratagraph.front.plan.PlanNode.UpdateSack;
+import io.stratagraph.front.plan.value.Combiner;
+import io.stratagraph.front.plan.value.EvaluationException;
+import io.stratagraph.front.plan.value.ListOperation;
+import io.stratagraph.front.plan.value.Values;
+import io.stratagraph.front.query.Reducer;
+import io.stratagraph.model.value.EquivalenceMap;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.function.BinaryOperator;
+import org.apache.tinkerpop.gremlin.process.traversal.Bytecode;
+import org.apache.tinkerpop.gremlin.process.traversal.Bytecode.Instruction;
+import org.apache.tinkerpop.gremlin.process.traversal.Operator;
+import org.apache.tinkerpop.gremlin.process.traversal.Pop;
+import org.apache.tinkerpop.gremlin.structure.Column;
+import org.jspecify.annotations.Nullable;
+
+/** Translates the steps that compute one value from modulators, step labels, the path or the sack. */
+final class ProjectionBuilder {
+    private final PlanBuilder builder;
+
+    ProjectionBuilder(PlanBuilder builder) {
+        this.builder = builder;
+    }
+
+    void addStep(Instruction step) {
+        switch (step.getOperator()) {
+            case "select" -> addSelect(step.getArguments());
+            case "project" -> addProject(Arguments.toNonEmptyKeys(step.getArguments()));
+            case "math" -> addMath(new MathExpression(requireType(Arguments.getOnlyArgument(step), String.class)));
+            case "sack" -> addSack(step);
+            case "path", "simplePath", "cyclicPath" -> addPath(step);
+            default ->
+                addListOperation(
+                        ListOperation.valueOf(step.getOperator().toUpperCase(Locale.ROOT)),
+                        Arguments.getOnlyArgument(step));
+        }
+    }
+
+    private void addSelect(Object[] arguments) {
+        if (arguments.length == 1 && arguments[0] instanceof Column column) {
+            builder.nodes.add(ValueSteps.createColumn(column));
+            return;
+        }
+        boolean hasPop = arguments.length > 0 && arguments[0] instanceof Pop;
+        Pop pop = hasPop ? (Pop) arguments[0] : Pop.last;
+        List<String> keys = Arguments.toNonEmptyKeys(hasPop ? Arguments.skipFirst(arguments) : arguments);
+        if (keys.size() == 1 && !builder.steps.peekName().equals("by")) {
+            builder.nodes.add(new Select(keys.getFirst(), pop, false));
+            return;
+        }
+        Modulators modulators = new Modulators(builder, keys.size());
+        List<List<PlanNode>> operands = new ArrayList<>(keys.size());
+        for (String key : keys) {
+            operands.add(modulators.modulateSelection(new Select(key, pop, false), operands.size()));
+        }
+        Combiner combiner = keys.size() == 1
+                ? values -> values[0]
+                : values -> {
+                    Map<String, @Nullable Object> map = createMap(keys, values);
+                    return map.size() == keys.size() ? map : Values.ABSENT;
+                };
+        builder.nodes.add(new Combine("select", operands, combiner, false));
+    }
+
+    private void addProject(List<String> keys) {
+        Modulators modulators = new Modulators(builder, keys.size());
+        List<List<PlanNode>> operands = new ArrayList<>(keys.size());
+        while (operands.size() < keys.size()) {
+            operands.add(modulators.modulateTraverser(operands.size()));
+        }
+        builder.nodes.add(new Combine("project", operands, values -> createMap(keys, values), true));
+    }
+
+    /** Leaves out the keys whose value is absent. */
+    private static Map<String, @Nullable Object> createMap(List<String> keys, @Nullable Object[] values) {
+        Map<String, @Nullable Object> map = LinkedHashMap.newLinkedHashMap(values.length);
+        for (int index = 0; index < values.length; index++) {
+            if (!Values.isAbsent(values[index])) {
+                map.put(keys.get(index), values[index]);
+            }
+        }
+        return map;
+    }
+
+    private void addMath(MathExpression expression) {
+        Modulators modulators =
+                new Modulators(builder, expression.getVariables().size());
+        List<List<PlanNode>> operands = new ArrayList<>();
+        for (String variable : expression.getVariables()) {
+            operands.add(
+                    variable.equals("_")
+                            ? modulators.modulateTraverser(operands.size())
+                            : modulators.modulateSelection(new Select(variable, Pop.last, true), operands.size()));
+        }
+        builder.nodes.add(new Combine("math", operands, expression, false));
+    }
+
+    private void addSack(Instruction step) {
+        requireSupport(builder.compiler.hasSack(), "the traversal has no sack");
+        if (step.getArguments().length == 0) {
+            builder.nodes.add(new ReadSack());
+            return;
+        }
+        BinaryOperator<@Nullable Object> operator = switch (Arguments.getOnlyArgument(step)) {
+            case Reducer reducer -> reducer;
+            case Operator plain when plain != Operator.addAll -> plain;
+            default -> throw new UnsupportedStepException("its operator changes the sack in place");
+        };
+        builder.nodes.add(new UpdateSack(List.of(new Modulators(builder, 1).modulateTraverser(0)), operator));
+    }
+
+    private void addPath(Instruction step) {
+        Arguments.requireCount(step.getArguments(), 0);
+        String fromLabel = null;
+        String toLabel = null;
+        List<List<PlanNode>> operands = new ArrayList<>();
+        for (boolean isModulated = true; isModulated; ) {
+            switch (builder.steps.peekName()) {
+                case "from" -> fromLabel = Arguments.toKey(Arguments.getOnlyArgument(builder.steps.next()));
+                case "to" -> toLabel = Arguments.toKey(Arguments.getOnlyArgument(builder.steps.next()));
+                case "by" -> {
+                    Modulators modulator = new Modulators(builder, 1);
+                    operands.add(modulator.buildOperand(modulator.getArguments(0), true));
+                }
+                default -> isModulated = false;
+            }
+        }
+        boolean isFilter = !step.getOperator().equals("path");
+        boolean isSimple = step.getOperator().equals("simplePath");
+        if (isFilter && fromLabel == null && toLabel == null && operands.isEmpty()) {
+            builder.nodes.add(new TestPath(isSimple));
+            return;
+        }
+        List<PlanNode> nodes = isFilter ? new ArrayList<>() : builder.nodes;
+        nodes.add(new ReadPath(fromLabel, toLabel));
+        if (!operands.isEmpty()) {
+            nodes.add(new MapPath(operands));
+        }
+        if (isFilter) {
+            nodes.add(new Test(step.getOperator(), path -> {
+                Collection<?> objects = Values.getItems(path);
+                return (EquivalenceMap.createSet(objects).size() == objects.size()) == isSimple;
+            }));
+            builder.nodes.add(new Exists(List.of(nodes), false));
+        }
+    }
+
+    private void addListOperation(ListOperation operation, Object argument) {
+        List<PlanNode> operand = argument instanceof Bytecode
+                ? builder.buildOperand(argument)
+                : List.of(ValueSteps.createConstant(Arguments.toLiteral(requireType(argument, Collection.class))));
+        Combiner combiner = values -> {
+            if (Values.isAbsent(values[1])) {
+                throw new EvaluationException(
+                        "The argument of %s() does not map to a value".formatted(operation.getStepName()));
+            }
+            return operation.apply(values[0], values[1]);
+        };
+        builder.nodes.add(new Combine(operation.getStepName(), List.of(List.of(), operand), combiner, true));
+    }
+}

@@ -1,0 +1,71 @@
+package io.stratagraph.front.plan.rewrite;
+
+import io.stratagraph.front.plan.ElementFilter;
+import io.stratagraph.front.plan.PlanNode;
+import io.stratagraph.front.plan.PlanNode.Bound;
+import io.stratagraph.front.plan.PlanNode.Endpoint;
+import io.stratagraph.front.plan.PlanNode.Expand;
+import io.stratagraph.model.ElementId;
+import io.stratagraph.model.graph.Direction;
+import io.stratagraph.model.query.AdjacencyQuery;
+import io.stratagraph.model.query.AdjacencyQuery.Output;
+import io.stratagraph.model.query.PropertyOrder;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** The parts of an {@link Expand} while rules change them. */
+final class ExpansionDraft {
+    final List<Direction> directions = new ArrayList<>(2);
+    /** Has no residual. */
+    ElementFilter filter;
+
+    @Nullable
+    ElementId neighbor;
+
+    @Nullable
+    PropertyOrder order;
+
+    int limit;
+    Output output;
+
+    @Nullable
+    List<String> keys;
+
+    boolean includesTies;
+
+    @Nullable
+    Bound bound;
+
+    ExpansionDraft(Expand expand) {
+        expand.queries().forEach(query -> directions.add(query.direction()));
+        AdjacencyQuery query = expand.getQuery();
+        filter = ElementFilter.ofPushdown(query.labels(), query.filters());
+        neighbor = query.neighbor();
+        order = query.order();
+        limit = query.limit();
+        output = query.output();
+        keys = query.propertyKeys();
+        includesTies = expand.includesTies();
+        bound = expand.bound();
+    }
+
+    void restrictLimit(long maxCount) {
+        limit = Math.clamp(maxCount, 1, limit);
+    }
+
+    /** Returns whether {@code node} moves from an edge of this expansion to the vertex at its other end. */
+    boolean movesToNeighbor(@Nullable PlanNode node) {
+        return node instanceof Endpoint endpoint
+                && (endpoint.end() == null || (directions.size() == 1 && endpoint.end() != directions.getFirst()));
+    }
+
+    Expand toNode() {
+        List<AdjacencyQuery> queries = new ArrayList<>(directions.size());
+        for (Direction direction : directions) {
+            queries.add(new AdjacencyQuery(
+                    direction, filter.labels(), neighbor, filter.filters(), order, limit, output, keys));
+        }
+        return new Expand(queries, includesTies, bound);
+    }
+}

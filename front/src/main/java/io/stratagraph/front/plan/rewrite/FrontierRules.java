@@ -1,0 +1,120 @@
+package io.stratagraph.front.plan.rewrite;
+
+import io.stratagraph.front.plan.PlanNode;
+import io.stratagraph.front.plan.PlanNode.Apply;
+import io.stratagraph.front.plan.PlanNode.Branch;
+import io.stratagraph.front.plan.PlanNode.Dedup;
+import io.stratagraph.front.plan.PlanNode.Expand;
+import io.stratagraph.front.plan.PlanNode.GroupBy;
+import io.stratagraph.front.plan.PlanNode.MergeRows;
+import io.stratagraph.front.plan.PlanNode.Reduce;
+import io.stratagraph.front.plan.PlanNode.Repeat;
+import io.stratagraph.front.plan.PlanNode.Search;
+import io.stratagraph.front.plan.PlanNode.Sort;
+import io.stratagraph.front.plan.PlanNode.Unfold;
+import io.stratagraph.front.plan.Plans;
+import io.stratagraph.front.plan.value.Reduction;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Makes the work of a hop grow with the distinct vertices of its frontier, and not with the paths to them. */
+final class FrontierRules {
+    /** The neighbors of the start vertices rarely repeat, so testing them costs more than it saves. */
+    private static final int MIN_EARLIER_HOP_COUNT = 2;
+
+    /** What the steps after a point observe of the rows at that point. */
+    private enum Observation {
+        /** Only the first row of each value. */
+        FIRST_OCCURRENCES,
+        /** How often each row occurs, but not the order. */
+        MULTISET,
+        SEQUENCE
+    }
+
+    private FrontierRules() {}
+
+    /**
+     * Inserts steps that remove or merge equal rows among the nodes before {@code endIndex}.
+     *
+     * @param mayMerge whether rows at one vertex can be equal in all their columns
+     */
+    static void reduceFrontiers(List<PlanNode> plan, int endIndex, PlanUsage usage, boolean mayMerge) {
+        int hopCount = 0;
+        boolean isSequence = usage.isInputSequence();
+        for (int remainingCount = endIndex, index = 0; remainingCount > 0; remainingCount--, index++) {
+            PlanNode node = plan.get(index);
+            if (node instanceof Expand
+                    && hopCount >= MIN_EARLIER_HOP_COUNT
+                    && !removesDuplicates(plan.get(index - 1))) {
+                PlanNode reducer = chooseReducer(findObservation(plan, index, usage), isSequence, mayMerge);
+                if (reducer != null) {
+                    plan.add(index++, reducer);
+                }
+            } else if (node instanceof Repeat loop
+                    && !loop.body().isEmpty()
+                    && !removesDuplicates(loop.body().getLast())) {
+                PlanNode reducer = chooseReducer(
+                        findObservation(plan, index, usage),
+                        (isSequence && loop.inputLimit() > 1) || definesSequence(loop),
+                        mayMerge);
+                if (reducer != null) {
+                    List<PlanNode> body = Plans.concatenate(loop.body(), List.of(reducer));
+                    plan.set(index, new Repeat(loop.name(), body, loop.before(), loop.after(), loop.inputLimit()));
+                }
+            }
+            if (node instanceof Expand
+                    || node instanceof Search
+                    || node instanceof Apply
+                    || node instanceof Branch
+                    || node instanceof Repeat) {
+                hopCount += node instanceof Repeat ? MIN_EARLIER_HOP_COUNT : 1;
+                isSequence = isSequence || definesSequence(node);
+            }
+            isSequence |= node instanceof Sort
+                    || (node instanceof Unfold && !(index > 0 && plan.get(index - 1) instanceof Expand));
+        }
+    }
+
+    private static @Nullable PlanNode chooseReducer(Observation observation, boolean isSequence, boolean mayMerge) {
+        if (observation == Observation.FIRST_OCCURRENCES) {
+            return new Dedup(List.of(), false);
+        }
+        // Merging moves a row forward to its first duplicate.
+        return mayMerge && (observation == Observation.MULTISET || !isSequence) ? new MergeRows(false) : null;
+    }
+
+    private static Observation findObservation(List<PlanNode> plan, int start, PlanUsage usage) {
+        boolean dependsOnlyOnValue = true;
+        for (int index = start; index < plan.size(); index++) {
+            PlanNode node = plan.get(index);
+            if (node instanceof Dedup dedup) {
+                return dependsOnlyOnValue && dedup.children().isEmpty()
+                        ? Observation.FIRST_OCCURRENCES
+                        : Observation.MULTISET;
+            }
+            if (Plans.isStateful(node)) {
+                return ignoresOrder(node) ? Observation.MULTISET : Observation.SEQUENCE;
+            }
+            dependsOnlyOnValue = dependsOnlyOnValue && Plans.dependsOnlyOnValue(node);
+        }
+        return dependsOnlyOnValue && usage.resultLimit() == 1 ? Observation.FIRST_OCCURRENCES : Observation.SEQUENCE;
+    }
+
+    private static boolean ignoresOrder(PlanNode node) {
+        return (node instanceof Reduce reduce && reduce.reduction() != Reduction.FOLD)
+                || (node instanceof GroupBy group
+                        && group.value().size() == 1
+                        && ignoresOrder(group.value().getFirst()));
+    }
+
+    private static boolean removesDuplicates(PlanNode node) {
+        return node instanceof MergeRows || node instanceof Dedup;
+    }
+
+    private static boolean definesSequence(PlanNode node) {
+        return Plans.containsNode(
+                node,
+                nested -> nested instanceof Sort
+                        || (nested instanceof Expand expand && expand.getQuery().order() != null));
+    }
+}

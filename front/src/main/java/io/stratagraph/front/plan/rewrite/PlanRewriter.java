@@ -1,0 +1,39 @@
+package io.stratagraph.front.plan.rewrite;
+
+import io.stratagraph.front.plan.PathMode;
+import io.stratagraph.front.plan.PlanNode;
+import io.stratagraph.front.plan.PlanNode.Scalar;
+import io.stratagraph.front.plan.PlanNode.Test;
+import java.util.List;
+
+/**
+ * Applies all rules to one plan, whose children have already been rewritten.
+ *
+ * @param distinguishesRows whether traversers have sacks or the query draws random numbers, so that equal rows differ
+ * @param isMutating whether any step of the query writes
+ */
+public record PlanRewriter(PathMode pathMode, boolean distinguishesRows, boolean isMutating) {
+    /** Rewrites {@code plan} in place. */
+    public void rewritePlan(List<PlanNode> plan, PlanUsage usage) {
+        if (isScalar(plan)) {
+            return;
+        }
+        PushdownRules.pushDown(plan, usage, this);
+        ShortestPathRule.replaceLoops(plan, usage);
+        ProjectionRules.restrictKeys(plan, usage, pathMode);
+        int endIndex = isMutating ? WriteScheduler.findIndependentPrefix(plan) : plan.size();
+        FrontierRules.reduceFrontiers(plan, endIndex, usage, pathMode != PathMode.FULL && !distinguishesRows);
+        if (isMutating) {
+            WriteScheduler.scheduleWrites(plan, usage.hasSingleInput());
+        }
+    }
+
+    private static boolean isScalar(List<PlanNode> plan) {
+        for (PlanNode node : plan) {
+            if (!(node instanceof Scalar || node instanceof Test)) {
+                return false;
+            }
+        }
+        return true;
+    }
+}

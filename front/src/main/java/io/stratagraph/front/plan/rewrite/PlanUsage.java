@@ -1,0 +1,38 @@
+package io.stratagraph.front.plan.rewrite;
+
+import io.stratagraph.front.plan.KeyDemand;
+import io.stratagraph.front.plan.PlanNode;
+import io.stratagraph.front.plan.PlanNode.Range;
+import io.stratagraph.front.plan.Plans;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What the parent of a plan supplies to it and takes from it.
+ *
+ * @param hasSingleInput whether each group starts with one traverser
+ * @param isInputSequence whether the order of the input rows of a group is defined
+ * @param resultLimit how many results per group the parent uses at most
+ * @param resultKeys what the parent reads from a result that is an element; null if it may read anything
+ */
+public record PlanUsage(
+        boolean hasSingleInput,
+        boolean isInputSequence,
+        long resultLimit,
+        @Nullable KeyDemand resultKeys) {
+    public static final PlanUsage OPERAND = perInput(1);
+
+    public static PlanUsage perInput(long resultLimit) {
+        return new PlanUsage(true, false, resultLimit, null);
+    }
+
+    /** Returns how many rows per group the nodes of {@code plan} from {@code start} on, and then the parent, use at most. */
+    long findLimit(List<PlanNode> plan, int start) {
+        for (int index = start; index < plan.size(); index++) {
+            if (!Plans.isOneToOne(plan.get(index))) {
+                return plan.get(index) instanceof Range range ? range.high() : PlanNode.UNBOUNDED;
+            }
+        }
+        return resultLimit;
+    }
+}

@@ -1,0 +1,143 @@
+package io.stratagraph.front.plan.rewrite;
+
+import io.stratagraph.front.plan.KeyDemand;
+import io.stratagraph.front.plan.PlanNode;
+import io.stratagraph.front.plan.PlanNode.AddEdge;
+import io.stratagraph.front.plan.PlanNode.AddVertex;
+import io.stratagraph.front.plan.PlanNode.Apply;
+import io.stratagraph.front.plan.PlanNode.Branch;
+import io.stratagraph.front.plan.PlanNode.Drop;
+import io.stratagraph.front.plan.PlanNode.DropProperties;
+import io.stratagraph.front.plan.PlanNode.EdgeLookup;
+import io.stratagraph.front.plan.PlanNode.Expand;
+import io.stratagraph.front.plan.PlanNode.Has;
+import io.stratagraph.front.plan.PlanNode.Interleave;
+import io.stratagraph.front.plan.PlanNode.MergeEdge;
+import io.stratagraph.front.plan.PlanNode.MergeVertex;
+import io.stratagraph.front.plan.PlanNode.ReadProperties;
+import io.stratagraph.front.plan.PlanNode.Repeat;
+import io.stratagraph.front.plan.PlanNode.Search;
+import io.stratagraph.front.plan.PlanNode.SetProperty;
+import io.stratagraph.front.plan.PlanNode.Unbatch;
+import io.stratagraph.front.plan.Plans;
+import io.stratagraph.model.query.AdjacencyQuery;
+import java.util.Collections;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+
+/**
+ * Gives the writes of a plan the meaning that they have under lazy evaluation, in which one traverser passes all steps
+ * up to the next barrier before the next traverser starts.
+ *
+ * <p>Between two barriers, the steps from the first that writes, or reads what a write changes, to the last that writes
+ * take one traverser at a time. The steps before them are unaffected by the writes. Those after them finish with one
+ * traverser's rows before they ask for the next.
+ */
+final class WriteScheduler {
+    /** Stand for the existence of elements among the changed property keys, which never begin with a tilde. */
+    private static final String VERTICES = "~vertices";
+
+    private static final String EDGES = "~edges";
+    private static final String EVERYTHING = "~everything";
+
+    private WriteScheduler() {}
+
+    /** Returns the number of leading nodes of {@code plan} that finish before any write, its parent's too, runs. */
+    static int findIndependentPrefix(List<PlanNode> plan) {
+        int count = 0;
+        for (int index = 0; index < plan.size() && !Plans.containsWrite(plan.get(index)); index++) {
+            count = Plans.consumesAllInput(plan.get(index)) ? index : count;
+        }
+        return count;
+    }
+
+    static void scheduleWrites(List<PlanNode> plan, boolean hasSingleInput) {
+        List<PlanNode> nodes = List.copyOf(plan);
+        plan.clear();
+        boolean isSingle = hasSingleInput;
+        for (int start = 0, end = 1; start < nodes.size(); start = end++) {
+            while (end < nodes.size() && !Plans.consumesAllInput(nodes.get(end))) {
+                end++;
+            }
+            isSingle = addSegment(nodes.subList(start, end), isSingle, plan);
+        }
+    }
+
+    /** Appends {@code segment} to {@code output}, and returns whether its whole output is at most one traverser. */
+    private static boolean addSegment(List<PlanNode> segment, boolean hasSingleInput, List<PlanNode> output) {
+        int lastWrite = segment.size() - 1;
+        while (lastWrite >= 0 && !Plans.containsWrite(segment.get(lastWrite))) {
+            lastWrite--;
+        }
+        boolean isSingle = hasSingleInput;
+        boolean isBatchSingle = hasSingleInput;
+        for (int index = 0; index < segment.size(); index++) {
+            PlanNode node = segment.get(index);
+            boolean streamsChildren = node instanceof Apply || node instanceof Branch || node instanceof Repeat;
+            boolean isAffected = index < lastWrite
+                    && (streamsChildren || !isBatchSingle)
+                    && readsChanges(node, segment.subList(index + 1, lastWrite + 1));
+            if (!isBatchSingle && !Plans.consumesAllInput(node) && (isAffected || Plans.containsWrite(node))) {
+                output.add(new Unbatch(PrefetchRules.planPrefetch(segment.subList(index, segment.size()))));
+                isBatchSingle = true;
+            }
+            output.add(isAffected && streamsChildren ? new Interleave(node) : node);
+            isSingle = Plans.hasSingleOutput(node, isSingle);
+            isBatchSingle = Plans.consumesAllInput(node) ? isSingle : Plans.hasSingleOutput(node, isBatchSingle);
+        }
+        return isSingle;
+    }
+
+    private static boolean readsChanges(PlanNode reader, List<PlanNode> writers) {
+        Set<String> changes = new HashSet<>();
+        addChanges(writers, changes);
+        return Plans.containsNode(reader, node -> readsAny(node, changes));
+    }
+
+    private static void addChanges(List<PlanNode> plan, Set<String> changes) {
+        for (PlanNode node : plan) {
+            switch (node) {
+                case AddVertex _ -> changes.add(VERTICES);
+                case AddEdge _ -> changes.add(EDGES);
+                case SetProperty write -> changes.add(write.key());
+                case MergeVertex merge -> {
+                    changes.add(VERTICES);
+                    changes.addAll(merge.onMatch().keySet());
+                }
+                case MergeEdge merge -> {
+                    changes.add(EDGES);
+                    changes.addAll(merge.onMatch().keySet());
+                }
+                case Drop _, DropProperties _ -> changes.add(EVERYTHING);
+                default -> node.children().forEach(child -> addChanges(child, changes));
+            }
+        }
+    }
+
+    private static boolean readsAny(PlanNode node, Set<String> changes) {
+        return switch (node) {
+            case Has has ->
+                (has.testsExistence() && changes.contains(VERTICES))
+                        || overlaps(has.filter().getTestedKeys(), changes);
+            case Search search ->
+                changes.contains(VERTICES) || overlaps(search.filter().getTestedKeys(), changes);
+            case ReadProperties read -> overlaps(read.getDemand(), changes);
+            case Expand expand -> {
+                AdjacencyQuery query = expand.getQuery();
+                yield changes.contains(EDGES)
+                        || overlaps(new ExpansionDraft(expand).filter.getTestedKeys(), changes)
+                        || (query.order() != null
+                                && changes.contains(query.order().key()))
+                        || (expand.bound() != null
+                                && changes.contains(expand.bound().key()));
+            }
+            case EdgeLookup _ -> true;
+            default -> false;
+        };
+    }
+
+    private static boolean overlaps(KeyDemand demand, Set<String> changes) {
+        return demand.keys() == null || changes.contains(EVERYTHING) || !Collections.disjoint(changes, demand.keys());
+    }
+}

@@ -1,0 +1,113 @@
+package io.stratagraph.front.plan.value;
+
+import io.stratagraph.front.query.QueryLimits;
+import io.stratagraph.model.value.CanonicalValues;
+import java.nio.ByteBuffer;
+import java.util.Collection;
+import java.util.Map;
+import org.apache.tinkerpop.gremlin.process.traversal.Path;
+import org.apache.tinkerpop.gremlin.util.iterator.IteratorUtils;
+import org.jspecify.annotations.Nullable;
+
+/** Conversions and measurements of the values of traversers. */
+public final class Values {
+    /** The lack of a result. Null is a value in Gremlin. */
+    public static final Object ABSENT = new Object();
+
+    private static final int MAX_NESTING_DEPTH = 500;
+    /** A value whose members are shared can be exponentially larger to compare or to encode than it is in memory. */
+    private static final long MAX_VALUE_BYTES = 1L << 30;
+
+    private static final int SCALAR_BYTES = 24;
+    private static final int VERTEX_BYTES = 80;
+    private static final int EDGE_BYTES = 200;
+    private static final int ENTRY_BYTES = 48;
+
+    private Values() {}
+
+    public static boolean isAbsent(@Nullable Object value) {
+        return ABSENT.equals(value);
+    }
+
+    /** Returns {@code value} as a {@code type}, or throws an error that names {@code step}. */
+    public static <V> V castValue(@Nullable Object value, Class<? extends V> type, String step) {
+        if (value == null || !type.isInstance(value)) {
+            throw new EvaluationException("%s takes type=%s, not type=%s"
+                    .formatted(step, getTypeName(type), value == null ? null : getTypeName(value.getClass())));
+        }
+        return type.cast(value);
+    }
+
+    private static String getTypeName(Class<?> type) {
+        String name = type.getSimpleName();
+        return ElementValue.class.isAssignableFrom(type) ? name.replace("Value", "") : name;
+    }
+
+    /** Returns the form in which {@code dedup}, {@code group} and {@code simplePath} compare {@code value}. */
+    public static @Nullable Object canonicalize(@Nullable Object value) {
+        return value instanceof ElementValue ? value : CanonicalValues.canonicalizeNullable(value);
+    }
+
+    /** Returns the items that {@code unfold} and the steps with {@code Scope.local} take from {@code value}. */
+    public static Collection<?> getItems(@Nullable Object value) {
+        return switch (value) {
+            case Collection<?> items -> items;
+            case Map<?, ?> map -> map.entrySet();
+            case Path path -> path.objects();
+            case null, default -> IteratorUtils.asList(value);
+        };
+    }
+
+    /** Returns the work units of a function that visits the direct members of {@code value}. */
+    public static int estimateWork(@Nullable Object value) {
+        if (value instanceof ElementValue || value instanceof Number) {
+            return 1;
+        }
+        return 1
+                + (value instanceof Collection<?> items
+                        ? items.size()
+                        : value instanceof Map<?, ?> map ? map.size() : 0);
+    }
+
+    /** Returns the approximate heap size of {@code value} if it shared nothing, and refuses one past the limits. */
+    public static long estimateBytes(@Nullable Object value) {
+        return estimateBytes(value, 0);
+    }
+
+    private static long estimateBytes(@Nullable Object value, int depth) {
+        if (value instanceof VertexValue) {
+            return VERTEX_BYTES;
+        }
+        if (value instanceof EdgeValue edge) {
+            return EDGE_BYTES
+                    + (long) ENTRY_BYTES * edge.getRecord().properties().size();
+        }
+        if (value instanceof Number) {
+            return SCALAR_BYTES;
+        }
+        if (depth > MAX_NESTING_DEPTH) {
+            throw QueryLimits.newLimitError("nesting levels in a result", MAX_NESTING_DEPTH);
+        }
+        return switch (value) {
+            case String text -> ENTRY_BYTES + (long) text.length();
+            case ByteBuffer bytes -> ENTRY_BYTES + (long) bytes.remaining();
+            case Collection<?> items -> sumBytes(items, depth + 1);
+            case Map<?, ?> map -> sumBytes(map.entrySet(), depth);
+            case Path path -> sumBytes(path.objects(), depth + 1) + (long) ENTRY_BYTES * path.size();
+            case Map.Entry<?, ?> entry ->
+                estimateBytes(entry.getKey(), depth + 1) + estimateBytes(entry.getValue(), depth + 1);
+            case null, default -> SCALAR_BYTES;
+        };
+    }
+
+    private static long sumBytes(Collection<?> items, int depth) {
+        long byteCount = ENTRY_BYTES;
+        for (Object item : items) {
+            byteCount += estimateBytes(item, depth);
+            if (byteCount > MAX_VALUE_BYTES) {
+                throw QueryLimits.newLimitError("bytes of memory in one value", MAX_VALUE_BYTES);
+            }
+        }
+        return byteCount;
+    }
+}

@@ -1,0 +1,126 @@
+package io.stratagraph.verification.transaction;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.stratagraph.model.StratagraphException;
+import io.stratagraph.verification.transaction.ScriptRunner.Outcome;
+import java.util.Collections;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Counts the reads of the executor on a graph in which vertices 0 and 1 each pay all others, over many pages. */
+class ExecutorWorkTest {
+    private static final int DEGREE = 12_000;
+
+    private static ScriptRunner runner;
+
+    @BeforeAll
+    static void loadGraph() {
+        runner = new ScriptRunner(DEGREE + 2);
+        for (long source : List.of(0L, 1L)) {
+            runner.commitWrites(transaction -> LongStream.range(2, DEGREE + 2)
+                    .forEach(target -> transaction.addEdge(ScriptRunner.createEdge(source, target, target))));
+        }
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '"', textBlock = """
+                    g.V(0).out().limit(5).id()                                              | 5  | 1 | 1
+                    g.V(0).local(out().limit(20)).local(__.in().limit(20)).dedup().id()     | 2  | 2 | 21
+                    g.V(0).out().has('value', gte(0)).limit(5).id()                         | 5  | 2 | 257
+                    g.V(0).out().in().limit(5).id()                                         | 5  | 2 | 17
+                    g.V(0, 1).where(out()).id()                                             | 2  | 2 | 4
+            g.V(0, 2).where(outE().count().is(lt(100))).id()                        | 1  | 2 | 4
+                    g.V(0).outE('paid').where(inV().hasId(777)).values('time')              | 1  | 1 | 1
+                    g.V(0).out().limit(50).project('a', 'b').by('value').by(inE().count())  | 50 | 3 | 101
+                    g.V().has('card', 'value', 7).valueMap()                                | 1  | 2 | 2
+                    g.V(5).property('at', 1).addE('uses').to(__.V(6)).count()               | 1  | 1 | 2
+                    """)
+    void readsOnlyWhatTheResultNeeds(String script, int resultCount, long maxRoundTrips, long maxKeyReads) {
+        Outcome outcome = runner.runScript(script);
+
+        assertThat(outcome.results()).hasSize(resultCount);
+        assertThat(outcome.roundTripCount()).isLessThanOrEqualTo(maxRoundTrips);
+        assertThat(outcome.keyReadCount()).isLessThanOrEqualTo(maxKeyReads);
+    }
+
+    @Test
+    void keepsInputOrderAcrossPages() {
+        List<Object> sources = runner.runScript("g.V(1, 0).outE().outV().id()").results();
+
+        assertThat(sources.subList(0, DEGREE)).isEqualTo(Collections.nCopies(DEGREE, 1L));
+        assertThat(sources.subList(DEGREE, sources.size())).isEqualTo(Collections.nCopies(DEGREE, 0L));
+    }
+
+    @Test
+    void countsAndSortsAcrossPages() {
+        assertThat(runner.runScript("g.V(0, 1).bothE().count()").results()).containsExactly(2L * DEGREE);
+        assertThat(runner.runScript("g.V(0).out().has('value', gte(12)).count()")
+                        .results())
+                .containsExactly(DEGREE - 10L);
+        assertThat(runner.runScript("g.V(0).outE().order().by('time', desc).limit(2).values('time')")
+                        .results())
+                .containsExactly(DEGREE + 1L, (long) DEGREE);
+    }
+
+    @Test
+    void readsEdgesOnceForASortWithALargeLimit() {
+        Outcome outcome = runner.runScript("g.V(0).outE().order().by('time').limit(10000).values('time')");
+        assertThat(outcome.results())
+                .isEqualTo(LongStream.range(2, 10_002).boxed().toList());
+        assertThat(outcome.roundTripCount()).isLessThan(10);
+    }
+
+    @Test
+    void expandsEqualFrontierVerticesOnce() {
+        Outcome outcome = runner.runScript("g.V(0).repeat(out('paid').in('paid')).times(2).count()");
+        assertThat(outcome.results()).containsExactly(4L * DEGREE * DEGREE);
+        assertThat(outcome.keyReadCount()).isLessThan(6L * DEGREE);
+    }
+
+    @Test
+    void refusesAQueryPastItsMemoryAndReleasesIt() {
+        assertThatThrownBy(() -> runner.runScript("g.V(0).out().in().out().path().fold()"))
+                .hasMessageContaining("memoryBytes");
+        assertThat(runner.memory.getReservedBytes()).isZero();
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"sample(3)", "order().by(id).limit(3)", "tail(3)"})
+    void selectsFewRowsFromMoreThanFitInMemory(String selection) {
+        assertThat(runner.runScript("g.V(0).out().limit(20).in().out().simplePath()." + selection)
+                        .results())
+                .hasSize(3);
+    }
+
+    @Test
+    void stopsReadingForASlowClientAndEndsWhenCancelled() {
+        runner.clientReady = new CompletableFuture<>();
+        try {
+            long keyReadCount = runner.front.read(transaction -> {
+                CompletableFuture<Outcome> outcome =
+                        runner.startScript(transaction, "g.V(0).out().in().out().path().by(id)");
+                runner.front
+                        .getLoop()
+                        .schedule(
+                                1_000_000_000,
+                                () -> runner.request.cancel(StratagraphException.retryable("cancelled")));
+                return outcome.handle((_, error) -> {
+                    assertThat(error).hasMessageContaining("cancelled");
+                    return transaction.getCounters().getKeyReadCount();
+                });
+            });
+            assertThat(keyReadCount).isLessThan(1_000);
+            assertThat(runner.memory.getReservedBytes()).isZero();
+        } finally {
+            runner.clientReady.complete(null);
+        }
+    }
+}
