@@ -75,7 +75,7 @@ final class PartitionSurvey {
         List<String> awaitedNodes = unreachableNodes.stream()
                 .filter(name -> !declaredNodes.contains(name) && !expelledNodes.contains(name))
                 .toList();
-        if (replicas.values().stream().anyMatch(Replica::isServing) || (canBeCreated() && awaitedNodes.isEmpty())) {
+        if (isServing() || (canBeCreated() && awaitedNodes.isEmpty())) {
             return null;
         }
         Cause cause;
@@ -124,6 +124,15 @@ final class PartitionSurvey {
         Map<String, Long> incarnations = new TreeMap<>();
         listOpenVoters().forEach(voter -> incarnations.put(voter.nodeName(), voter.incarnation()));
         return incarnations;
+    }
+
+    /** A leader takes up to a second to notice that its followers have restarted with empty disks. */
+    private boolean isServing() {
+        return replicas.values().stream().anyMatch(Replica::isServing)
+                && voters.stream()
+                                .filter(name -> inventories.containsKey(name) && !isIntact(name))
+                                .count()
+                        < getMajoritySize();
     }
 
     /** Only a replica of a new group has voters and an empty log. The metadata partition is created by all of them. */

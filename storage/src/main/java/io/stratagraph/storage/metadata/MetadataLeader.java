@@ -153,8 +153,12 @@ final class MetadataLeader {
         }
         placement.recordHeartbeat(heartbeat);
         finishLivenessCheck(node.name());
-        if (node.equals(registered)) { UnaryOperator<ClusterMap> placeLeader = current -> RecoveryRules.placeLeader(current, node.name(), heartbeat.status());
- if (!map.recovery().isMapConfirmed() && !placeLeader.apply(map).equals(map)) { updateMap(placeLeader); }
+        if (node.equals(registered)) {
+            UnaryOperator<ClusterMap> placeLeader =
+                    current -> RecoveryRules.placeLeader(current, node.name(), heartbeat.status());
+            if (!map.recovery().isMapConfirmed() && !placeLeader.apply(map).equals(map)) {
+                updateMap(placeLeader);
+            }
             return CompletableFuture.completedFuture(map.version());
         }
         return updateMap(current -> isExpelled(current, node.name())

@@ -1,11 +1,11 @@
 package io.stratagraph.storage.metadata;
 
-import io.stratagraph.protocol.cluster.NodeStatus;
 import io.stratagraph.model.schema.IndexDefinition;
 import io.stratagraph.model.schema.Schema;
 import io.stratagraph.protocol.cluster.ClusterMap;
 import io.stratagraph.protocol.cluster.Decommission;
 import io.stratagraph.protocol.cluster.NodeInfo;
+import io.stratagraph.protocol.cluster.NodeStatus;
 import io.stratagraph.protocol.cluster.PartitionPlacement;
 import io.stratagraph.protocol.cluster.Recovery;
 import io.stratagraph.protocol.cluster.RecoveryMethods.Report;
@@ -65,23 +65,38 @@ final class RecoveryRules {
     static ClusterMap placeVoters(ClusterMap map, List<Report> reports) {
         List<PartitionPlacement> partitions = new ArrayList<>();
         for (PartitionPlacement partition : map.partitions()) {
-            List<String> voters = reports.get(partition.id()).voters().stream().filter(name -> map.findNode(name) != null).toList();
- partitions.add(addRetiringReplicas(partition, voters)); }
- return map.withPlacements(map.metadata(), partitions, map.shards());
+            List<String> voters = reports.get(partition.id()).voters().stream()
+                    .filter(name -> map.findNode(name) != null)
+                    .toList();
+            partitions.add(addRetiringReplicas(partition, voters));
+        }
+        return map.withPlacements(map.metadata(), partitions, map.shards());
     }
 
     /** Returns {@code map} with {@code nodeName} among the replicas of each partition that it leads. A partition may have resumed there before a newer placement was adopted, and requests reach only placed nodes. */
- static ClusterMap placeLeader(ClusterMap map, String nodeName, NodeStatus status) {
-   List<PartitionPlacement> partitions = map.partitions().stream().map(partition -> status.replicas().stream().anyMatch(replica -> replica.leader() && replica.partition() == partition.id()) && !partition.replicas().contains(nodeName) ? addRetiringReplicas(partition, List.of(nodeName)) : partition).toList();
-   return map.withPlacements(map.metadata(), partitions, map.shards());
- }
+    static ClusterMap placeLeader(ClusterMap map, String nodeName, NodeStatus status) {
+        List<PartitionPlacement> partitions = map.partitions().stream()
+                .map(partition -> status.replicas().stream()
+                                        .anyMatch(replica -> replica.leader() && replica.partition() == partition.id())
+                                && !partition.replicas().contains(nodeName)
+                        ? addRetiringReplicas(partition, List.of(nodeName))
+                        : partition)
+                .toList();
+        return map.withPlacements(map.metadata(), partitions, map.shards());
+    }
 
- private static PartitionPlacement addRetiringReplicas(PartitionPlacement partition, List<String> nodeNames) {
-   List<String> omitted = nodeNames.stream().filter(name -> !partition.replicas().contains(name)).toList();
-   return new PartitionPlacement(partition.id(), List.of(), Stream.concat(partition.replicas().stream(), omitted.stream()).toList(), Stream.concat(partition.retiring().stream(), omitted.stream()).toList());
- }
+    private static PartitionPlacement addRetiringReplicas(PartitionPlacement partition, List<String> nodeNames) {
+        List<String> omitted = nodeNames.stream()
+                .filter(name -> !partition.replicas().contains(name))
+                .toList();
+        return new PartitionPlacement(
+                partition.id(),
+                List.of(),
+                Stream.concat(partition.replicas().stream(), omitted.stream()).toList(),
+                Stream.concat(partition.retiring().stream(), omitted.stream()).toList());
+    }
 
- /** Returns the partitions that were declared to need a repair, or that lack a commit which another one has. */
+    /** Returns the partitions that were declared to need a repair, or that lack a commit which another one has. */
     static List<Integer> findDamagedPartitions(List<Report> reports) {
         Comparator<Integer> ageOrder = createAgeOrder(reports);
         return IntStream.range(0, reports.size())
