@@ -33,6 +33,15 @@ public interface StateMachine {
      */
     default void onUnanimousElection(long index, UnanimousElection election) {}
 
+    /**
+     * Returns whether the committed entry at {@code index} can be applied without blocking, and otherwise starts to load what it
+     * reads. Called for each entry of a run, in order and perhaps repeatedly; those before the first false result are then
+     * applied at once. If that is the first entry of the run, {@code onReady} must run later, when asking again is useful.
+     */
+    default boolean prepareToApply(long index, byte[] command, Runnable onReady) {
+        return true;
+    }
+
     /** Follows each run of {@link #apply} calls, in the same loop iteration. */
     default void onBatchApplied() {}
 

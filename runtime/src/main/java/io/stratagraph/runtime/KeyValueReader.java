@@ -1,5 +1,7 @@
 package io.stratagraph.runtime;
 
+import java.util.ArrayList;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -9,6 +11,26 @@ import org.jspecify.annotations.Nullable;
 public interface KeyValueReader {
     /** Returns the value of {@code key}, or null if it is absent. */
     byte @Nullable [] get(byte[] key);
+
+    /** Like {@link #get} for each of {@code keys}, and cheaper. */
+    default List<byte @Nullable []> getAll(List<byte[]> keys) {
+        List<byte @Nullable []> values = new ArrayList<>(keys.size());
+        keys.forEach(key -> values.add(get(key)));
+        return values;
+    }
+
+    /**
+     * Returns an ascending iterator for many short scans, each of which starts with {@link KeyValueIterator#seek}. A scan may
+     * end after the last key that shares the {@linkplain NodeRuntime#openStore(String, int) prefix} of its target.
+     */
+    default KeyValueIterator scanPrefixes() {
+        return scan(new byte[0], getPrefixScanEnd());
+    }
+
+    /** Returns the exclusive upper bound of {@link #scanPrefixes}. */
+    static byte[] getPrefixScanEnd() {
+        return new byte[] {(byte) 0xFF};
+    }
 
     /** Iterates over {@code fromKey <= key < toKey} in ascending order, as of this call. */
     KeyValueIterator scan(byte[] fromKey, byte[] toKey);

@@ -1,5 +1,6 @@
 package io.stratagraph.runtime;
 
+import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 
 /**
@@ -20,6 +21,12 @@ public interface KeyValueStore extends KeyValueReader, AutoCloseable {
     CompletableFuture<Void> flush();
 
     KeyValueSnapshot createSnapshot();
+
+    /**
+     * Runs {@code read} at once on a thread of its own, so the caller must bound its concurrent calls. The future completes on
+     * the loop.
+     */
+    <T> CompletableFuture<T> readAsync(Callable<T> read);
 
     /** Returns true while flushes or compactions are so far behind that new bulk writes should be refused. */
     boolean isOverloaded();

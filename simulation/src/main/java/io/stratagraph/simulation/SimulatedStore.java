@@ -4,6 +4,7 @@ import io.stratagraph.runtime.KeyValueIterator;
 import io.stratagraph.runtime.KeyValueSnapshot;
 import io.stratagraph.runtime.KeyValueStore;
 import io.stratagraph.runtime.WriteBatch;
+import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -47,6 +48,11 @@ final class SimulatedStore implements KeyValueStore {
     @Override
     public KeyValueSnapshot createSnapshot() {
         return history.getCurrent();
+    }
+
+    @Override
+    public <T> CompletableFuture<T> readAsync(Callable<T> read) {
+        return loop.runInBackground(read);
     }
 
     @Override

@@ -28,20 +28,26 @@ import io.stratagraph.model.schema.EdgeOrder;
 import io.stratagraph.model.schema.IndexType;
 import io.stratagraph.model.schema.Schema;
 import io.stratagraph.protocol.storage.ReadOperation;
+import io.stratagraph.runtime.Futures;
 import io.stratagraph.runtime.WriteBatch;
 import io.stratagraph.runtime.disk.RocksStore;
 import io.stratagraph.runtime.process.NettyRuntime;
 import io.stratagraph.runtime.process.ProcessRuntime;
 import io.stratagraph.runtime.process.RuntimeOptions;
+import io.stratagraph.runtime.work.RequestContext;
+import io.stratagraph.runtime.work.WorkClass;
 import io.stratagraph.storage.graph.DirtyState;
 import io.stratagraph.storage.graph.GraphEngine;
 import io.stratagraph.storage.graph.GraphStore;
 import java.lang.management.ManagementFactory;
+import java.lang.management.ThreadMXBean;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Function;
@@ -57,6 +63,7 @@ public final class GraphStoreBenchmark {
     private static final int MUTATIONS_PER_COMMIT = 10_000;
     private static final int READ_COUNT = 200_000;
     private static final int FRONTIER_SIZE = 4;
+    private static final int CONCURRENT_READ_COUNT = 500;
     private static final List<String> LINKS = List.of("uses_card", "uses_device", "ships_to");
 
     private final Dataset dataset;
@@ -218,21 +225,42 @@ public final class GraphStoreBenchmark {
             }
             operations.add(createOperation.apply(ids));
         }
-        System.out.println(runtime.callAndWait(() -> {
+        runtime.callAndWait(() -> {
             graph.close();
             graph = engine.open(PREFIX);
-            long missNanos = timeReads(operations);
-            timeReads(operations);
-            timeReads(operations);
-            long hitNanos = timeReads(operations);
-            return "%-14s miss %6d ns, hit %5d ns".formatted(name, missNanos / count, hitNanos / count);
-        }));
+            return graph;
+        });
+        long missNanos = timeReads(operations);
+        timeReads(operations);
+        timeReads(operations);
+        long hitNanos = timeReads(operations);
+        System.out.printf("%-14s miss %6d ns, hit %5d ns%n", name, missNanos / count, hitNanos / count);
     }
 
+    /** Returns the CPU time of all Java threads, which include those that read the state store. */
     private long timeReads(List<ReadOperation> operations) {
-        long startNanos = getThreadNanos();
-        operations.forEach(operation -> graph.read(operation, Long.MAX_VALUE));
-        return getThreadNanos() - startNanos;
+        long startNanos = sumThreadNanos();
+        for (int start = 0; start < operations.size(); start += CONCURRENT_READ_COUNT) {
+            List<ReadOperation> batch =
+                    operations.subList(start, Math.min(operations.size(), start + CONCURRENT_READ_COUNT));
+            runtime.callAndWait(() -> readAll(batch)).join();
+        }
+        return sumThreadNanos() - startNanos;
+    }
+
+    private CompletableFuture<Void> readAll(List<ReadOperation> operations) {
+        RequestContext context = new RequestContext(runtime.getMemoryPool(), WorkClass.COMMIT, Long.MAX_VALUE);
+        return Futures.collectAll(operations.stream()
+                        .map(operation -> graph.readAsync(operation, Long.MAX_VALUE, context))
+                        .toList())
+                .thenRun(context::close);
+    }
+
+    private static long sumThreadNanos() {
+        ThreadMXBean threads = ManagementFactory.getThreadMXBean();
+        return Arrays.stream(threads.getAllThreadIds())
+                .map(threads::getThreadCpuTime)
+                .sum();
     }
 
     private static ElementId getId(int vertex) {

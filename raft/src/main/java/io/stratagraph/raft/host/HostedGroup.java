@@ -57,6 +57,10 @@ final class HostedGroup implements RaftGroup, ReplicaEffects {
 
     private boolean isFlushRequested;
     private boolean isApplyQueued;
+
+    /** Set while the state machine loads what the next entry reads. */
+    private boolean isApplyLoading;
+
     private boolean isClosed;
 
     HostedGroup(
@@ -377,7 +381,7 @@ final class HostedGroup implements RaftGroup, ReplicaEffects {
     }
 
     private void runApplyTask() {
-        boolean canApply = hasEntriesToApply() && stateMachine.isReadyToApply();
+        boolean canApply = !isApplyLoading && hasEntriesToApply() && stateMachine.isReadyToApply();
         if (canApply) {
             endOutdatedLeadership();
             applyEntries();
@@ -391,7 +395,9 @@ final class HostedGroup implements RaftGroup, ReplicaEffects {
     private void applyEntries() {
         int maxBytes = runtime.getLoop().getSliceWorkUnits() * APPLY_BYTES_PER_WORK_UNIT;
         long index = replica.getAppliedIndex();
-        for (LogEntry entry : log.getEntries(index + 1, getApplicableIndex(), maxBytes)) {
+        List<LogEntry> entries = selectPreparedEntries(index + 1, maxBytes);
+        isApplyLoading = entries.isEmpty();
+        for (LogEntry entry : entries) {
             stateMachine.apply(++index, entry.term(), entry.command());
             LogEntry.Activation activation = entry.activation();
             if (activation != null && activation.lacksActiveMajority()) {
@@ -408,6 +414,24 @@ final class HostedGroup implements RaftGroup, ReplicaEffects {
             }
         }
         stateMachine.onBatchApplied();
+    }
+
+    /** Prepares a bounded run of entries from {@code firstIndex}, and returns those that can be applied now. */
+    private List<LogEntry> selectPreparedEntries(long firstIndex, int maxBytes) {
+        List<LogEntry> entries = log.getEntries(firstIndex, getApplicableIndex(), maxBytes);
+        Runnable onReady = () -> {
+            isApplyLoading = false;
+            requestFlush();
+        };
+        int readyCount = 0;
+        for (int offset = 0; offset < entries.size(); offset++) {
+            if (stateMachine.prepareToApply(
+                            firstIndex + offset, entries.get(offset).command(), onReady)
+                    && readyCount == offset) {
+                readyCount++;
+            }
+        }
+        return entries.subList(0, readyCount);
     }
 
     private void continueLeadership(Leader leader) {

@@ -1,9 +1,11 @@
 package io.stratagraph.runtime.disk;
 
 import io.stratagraph.runtime.KeyValueIterator;
+import io.stratagraph.runtime.KeyValueReader;
 import io.stratagraph.runtime.KeyValueSnapshot;
 import java.io.UncheckedIOException;
 import java.util.Arrays;
+import java.util.List;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.ReadOptions;
@@ -49,13 +51,31 @@ final class RocksReader implements KeyValueSnapshot {
     }
 
     @Override
+    public List<byte @Nullable []> getAll(List<byte[]> keys) {
+        if (keys.size() <= 1) {
+            return KeyValueSnapshot.super.getAll(keys);
+        }
+        checkOpen();
+        try {
+            return database.multiGetAsList(pointOptions, keys);
+        } catch (RocksDBException e) {
+            throw errorReporter.apply(e);
+        }
+    }
+
+    @Override
+    public KeyValueIterator scanPrefixes() {
+        return new Cursor(new byte[0], KeyValueReader.getPrefixScanEnd(), false, prefixLength > 0);
+    }
+
+    @Override
     public KeyValueIterator scan(byte[] fromKey, byte[] toKey) {
-        return new Cursor(fromKey, toKey, false);
+        return new Cursor(fromKey, toKey, false, isWithinOnePrefix(fromKey, toKey));
     }
 
     @Override
     public KeyValueIterator scanReverse(byte[] fromKey, byte[] toKey) {
-        return new Cursor(fromKey, toKey, true);
+        return new Cursor(fromKey, toKey, true, false);
     }
 
     @Override
@@ -98,7 +118,7 @@ final class RocksReader implements KeyValueSnapshot {
         private boolean hasStarted;
         private boolean isValid;
 
-        Cursor(byte[] fromKey, byte[] toKey, boolean isReverse) {
+        Cursor(byte[] fromKey, byte[] toKey, boolean isReverse, boolean staysInPrefix) {
             checkOpen();
             this.isReverse = isReverse;
             this.isEmpty = Arrays.compareUnsigned(fromKey, toKey) >= 0;
@@ -111,7 +131,7 @@ final class RocksReader implements KeyValueSnapshot {
             if (snapshot != null) {
                 options.setSnapshot(snapshot);
             }
-            if (!isReverse && isWithinOnePrefix(fromKey, toKey)) {
+            if (staysInPrefix) {
                 options.setPrefixSameAsStart(true);
             } else if (prefixLength > 0) {
                 options.setTotalOrderSeek(true);

@@ -6,6 +6,8 @@ import io.stratagraph.runtime.KeyValueStore;
 import io.stratagraph.runtime.WriteBatch;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -88,6 +90,11 @@ public final class RocksStore implements KeyValueStore {
         return reader.createSnapshot();
     }
 
+    @Override
+    public <T> CompletableFuture<T> readAsync(Callable<T> read) {
+        return context.runBlocking(read);
+    }
+
     /** Reports overload before RocksDB would stall writes, because a stalled write blocks its thread. */
     @Override
     public boolean isOverloaded() {
@@ -113,6 +120,16 @@ public final class RocksStore implements KeyValueStore {
     @Override
     public byte @Nullable [] get(byte[] key) {
         return reader.get(key);
+    }
+
+    @Override
+    public List<byte @Nullable []> getAll(List<byte[]> keys) {
+        return reader.getAll(keys);
+    }
+
+    @Override
+    public KeyValueIterator scanPrefixes() {
+        return reader.scanPrefixes();
     }
 
     @Override

@@ -81,7 +81,7 @@ public final class ProcessRuntime implements AutoCloseable {
         this.security = new TransportSecurity(options.clusterSecret(), options.tls());
         int threadCount = Math.clamp(Runtime.getRuntime().availableProcessors(), 3, 8);
         this.backgroundExecutor = createPool("background-", threadCount, threadCount, new LinkedBlockingQueue<>());
-        // Each open file and each flush occupies at most one thread, which bounds this pool.
+        // Each open file and each flush occupies at most one thread, and callers bound their reads.
         this.diskExecutor = createPool("disk-", 0, Integer.MAX_VALUE, new SynchronousQueue<>());
     }
 

@@ -8,13 +8,29 @@ import org.jspecify.annotations.Nullable;
  * The cached form of one direction of a vertex's edges: the first entries of each of its lists, in key order. An
  * instance is a cursor over the lists. See {@link EdgeFormat} for lists and their keys.
  *
+ * <p>A head has few entries of an unsorted list and none of a sorted one. The cache entry of a single list has the same
+ * format and more entries, so a label takes memory only where it is read.
+ *
  * <p>A list is {@code list key | count << 1 | complete | entries}, and an entry is {@code rest of the key | value};
  * every byte string has a length prefix. Invariants: every stored list is present; the entries of a list are a prefix
  * of its stored entries, and all of them if it is complete; a complete list is not empty.
  */
 final class AdjacencyHead {
-    static final int MAX_ENTRY_COUNT = 128;
-    static final int MAX_LIST_BYTES = 8192;
+    /** How much of a list is loaded. Additions may exceed this by a quarter, so that few of them have to cut the list. */
+    record Limits(int entryCount, int byteCount) {
+        /** For the cache entry of a single list. */
+        static final Limits LIST = new Limits(256, 8192);
+
+        private static final Limits UNSORTED_IN_HEAD = new Limits(32, 1024);
+        private static final Limits SORTED_IN_HEAD = new Limits(0, 0);
+
+        static Limits of(GroupKind kind, Slice listKey) {
+            if (kind == GroupKind.LIST) {
+                return LIST;
+            }
+            return EdgeFormat.readOrderType(listKey.newReader()) == OrderType.NONE ? UNSORTED_IN_HEAD : SORTED_IN_HEAD;
+        }
+    }
 
     private final ByteReader reader;
     private int listOffset;
@@ -41,6 +57,15 @@ final class AdjacencyHead {
 
     Slice getListKey() {
         return new Slice(reader.getBuffer(), keyOffset, keyLength);
+    }
+
+    /** Returns the current list as a head of its own. */
+    Slice getList() {
+        return new Slice(reader.getBuffer(), listOffset, reader.getPosition() - listOffset);
+    }
+
+    byte[] createListPrefix(byte[] groupKey) {
+        return KeyLayout.concatenate(groupKey, reader.getBuffer(), keyOffset, keyLength);
     }
 
     /** Returns whether the list's label is one of the encoded {@code labels}, or those are empty. */
@@ -89,10 +114,7 @@ final class AdjacencyHead {
         }
         Slice entryKey = Slice.read(entries);
         return KeyLayout.concatenate(
-                KeyLayout.concatenate(groupKey, reader.getBuffer(), keyOffset, keyLength),
-                entryKey.array(),
-                entryKey.offset(),
-                entryKey.length());
+                createListPrefix(groupKey), entryKey.array(), entryKey.offset(), entryKey.length());
     }
 
     private static void skipEntry(ByteReader entries) {
@@ -101,36 +123,58 @@ final class AdjacencyHead {
     }
 
     /** Returns true if deletions have left so little of an incomplete list that it should be loaded again. */
-    static boolean isDepleted(Slice head) {
-        AdjacencyHead lists = new AdjacencyHead(head);
-        while (lists.nextList()) {
+    static boolean isDepleted(GroupKind kind, Slice head) {
+        for (AdjacencyHead lists = new AdjacencyHead(head); lists.nextList(); ) {
+            Limits limits = Limits.of(kind, lists.getListKey());
             if (!lists.isComplete()
-                    && lists.getEntryCount() < MAX_ENTRY_COUNT * 7 / 8
-                    && lists.getEntries().length() < MAX_LIST_BYTES / 2) {
+                    && lists.getEntryCount() < limits.entryCount * 3 / 4
+                    && lists.getEntries().length() < limits.byteCount / 2) {
                 return true;
             }
         }
         return false;
     }
 
-    /** Writes {@code head} to {@code output} with the edge {@code key} set to {@code value}, or deleted if null. */
-    static void applyChange(ByteWriter output, Slice head, byte[] key, int groupLength, byte @Nullable [] value) {
+    /**
+     * Writes {@code head} to {@code output} with the edge {@code key} set to {@code value}, or deleted if null. Returns false,
+     * and writes nothing, if the key is not within the entries that the head holds.
+     */
+    static boolean applyChange(
+            ByteWriter output, GroupKind kind, Slice head, byte[] key, int groupLength, byte @Nullable [] value) {
         int listEnd = EdgeFormat.getListEnd(key, groupLength);
         Slice listKey = new Slice(key, groupLength, listEnd - groupLength);
+        Slice entryKey = Slice.of(key).skip(listEnd);
         AdjacencyHead lists = new AdjacencyHead(head);
+        int listComparison = 1;
+        while (lists.nextList() && (listComparison = Slice.compare(listKey, lists.getListKey())) > 0) {}
+        boolean hasList = listComparison == 0;
+        Slice entries = hasList ? lists.getEntries() : Slice.EMPTY;
+        boolean complete = !hasList || lists.isComplete();
+
+        ByteReader reader = entries.newReader();
+        int insertOffset = reader.getPosition();
         int comparison = 1;
-        while (lists.nextList() && (comparison = Slice.compare(listKey, lists.getListKey())) > 0) {}
-        boolean found = comparison == 0;
-        output.writeRaw(head.array(), head.offset(), lists.listOffset - head.offset());
-        Slice entryKey = new Slice(key, listEnd, key.length - listEnd);
-        if (found) {
-            applyToList(
-                    output, listKey, lists.getEntries(), lists.getEntryCount(), lists.isComplete(), entryKey, value);
-        } else {
-            applyToList(output, listKey, Slice.EMPTY, 0, true, entryKey, value);
+        while (comparison > 0 && reader.hasRemaining()) {
+            comparison = Slice.compare(entryKey, Slice.read(reader));
+            reader.skip(reader.readVarInt());
+            insertOffset = comparison > 0 ? reader.getPosition() : insertOffset;
         }
-        int restOffset = found ? lists.reader.getPosition() : lists.listOffset;
-        output.writeRaw(head.array(), restOffset, head.offset() + head.length() - restOffset);
+        if (value == null ? comparison != 0 : !complete && comparison > 0) {
+            return false;
+        }
+
+        ByteWriter inserted = new ByteWriter();
+        if (value != null) {
+            writeEntry(inserted, entryKey, value);
+        }
+        Slice preceding = new Slice(entries.array(), entries.offset(), insertOffset - entries.offset());
+        Slice following = entries.skip((comparison == 0 ? reader.getPosition() : insertOffset) - entries.offset());
+        int count = (hasList ? lists.getEntryCount() : 0) + (value != null ? 1 : 0) - (comparison == 0 ? 1 : 0);
+        output.writeRaw(head.array(), head.offset(), lists.listOffset - head.offset());
+        writeList(output, kind, listKey, count, complete, preceding, Slice.of(inserted), following);
+        head.skip((hasList ? lists.reader.getPosition() : lists.listOffset) - head.offset())
+                .writeTo(output);
+        return true;
     }
 
     static void writeEntry(ByteWriter entries, Slice entryKey, byte[] value) {
@@ -139,58 +183,50 @@ final class AdjacencyHead {
         entries.writeBytes(value);
     }
 
-    /** Writes a list of {@code count} packed {@code entries}, cut to the limits. */
-    static void writeList(ByteWriter output, Slice listKey, Slice entries, int count, boolean complete) {
+    /** Writes a list of the {@code count} packed entries in {@code parts}, cut to its {@link Limits} if it far exceeds them. Returns whether the written list is complete. */
+    static boolean writeList(
+            ByteWriter output, GroupKind kind, Slice listKey, int count, boolean complete, Slice... parts) {
         if (count == 0 && complete) {
-            return;
+            return true;
         }
-        int keptCount = count;
-        int keptLength = entries.length();
-        if (count > MAX_ENTRY_COUNT || keptLength > MAX_LIST_BYTES) {
-            ByteReader reader = entries.newReader();
-            keptLength = 0;
-            for (keptCount = 0; keptCount < MAX_ENTRY_COUNT; keptCount++) {
-                skipEntry(reader);
-                if (reader.getPosition() - entries.offset() > MAX_LIST_BYTES) {
-                    break;
-                }
-                keptLength = reader.getPosition() - entries.offset();
-            }
-        }
+        Limits limits = Limits.of(kind, listKey);
+        boolean isCut = count > limits.entryCount * 5 / 4 || sumLengths(parts) > limits.byteCount * 5 / 4;
+        int keptCount = isCut ? cutEntries(parts, limits) : count;
         output.writeVarInt(listKey.length());
-        output.writeRaw(listKey.array(), listKey.offset(), listKey.length());
-        output.writeVarInt(keptCount << 1 | (complete && keptCount == count ? 1 : 0));
-        output.writeVarInt(keptLength);
-        output.writeRaw(entries.array(), entries.offset(), keptLength);
+        listKey.writeTo(output);
+        output.writeVarInt(keptCount << 1 | (complete && !isCut ? 1 : 0));
+        output.writeVarInt(sumLengths(parts));
+        for (Slice part : parts) {
+            part.writeTo(output);
+        }
+        return complete && !isCut;
     }
 
-    private static void applyToList(
-            ByteWriter output,
-            Slice listKey,
-            Slice entries,
-            int count,
-            boolean complete,
-            Slice entryKey,
-            byte @Nullable [] value) {
-        ByteReader reader = entries.newReader();
-        int insertOffset = reader.getPosition();
-        int comparison = 1;
-        while (reader.hasRemaining()) {
-            comparison = Slice.compare(entryKey, Slice.read(reader));
-            reader.skip(reader.readVarInt());
-            if (comparison <= 0) {
-                break;
+    private static int sumLengths(Slice[] parts) {
+        int length = 0;
+        for (Slice part : parts) {
+            length += part.length();
+        }
+        return length;
+    }
+
+    /** Shortens {@code parts} to the first entries that fit in {@code limits}, and returns their count. */
+    private static int cutEntries(Slice[] parts, Limits limits) {
+        int count = 0;
+        int visitedBytes = 0;
+        for (int index = 0; index < parts.length; index++) {
+            Slice part = parts[index];
+            int keptLength = 0;
+            for (ByteReader reader = part.newReader(); count < limits.entryCount && reader.hasRemaining(); count++) {
+                skipEntry(reader);
+                if (visitedBytes + reader.getPosition() - part.offset() > limits.byteCount) {
+                    break;
+                }
+                keptLength = reader.getPosition() - part.offset();
             }
-            insertOffset = reader.getPosition();
+            visitedBytes += part.length();
+            parts[index] = new Slice(part.array(), part.offset(), keptLength);
         }
-        boolean inserts = value != null && (complete || comparison <= 0);
-        int restOffset = comparison == 0 ? reader.getPosition() : insertOffset;
-        ByteWriter updated = new ByteWriter(entries.length() + 64);
-        updated.writeRaw(entries.array(), entries.offset(), insertOffset - entries.offset());
-        if (value != null && inserts) {
-            writeEntry(updated, entryKey, value);
-        }
-        updated.writeRaw(entries.array(), restOffset, entries.offset() + entries.length() - restOffset);
-        writeList(output, listKey, Slice.of(updated), count + (inserts ? 1 : 0) - (comparison == 0 ? 1 : 0), complete);
+        return count;
     }
 }

@@ -4,18 +4,30 @@ import io.stratagraph.model.codec.ByteWriter;
 import io.stratagraph.model.codec.KeyPrefixes;
 import io.stratagraph.runtime.KeyValueIterator;
 import java.util.Arrays;
+import java.util.NavigableMap;
 import org.jspecify.annotations.Nullable;
 
-/** Builds {@link AdjacencyHead}s from an ascending iterator over edge keys, and seeks past the rest of each long list. */
+/** Builds {@link AdjacencyHead}s from ascending edge keys, and seeks past the rest of each long list. */
 final class AdjacencyHeadLoader {
+    /** A seek costs about as much as this many steps. */
+    private static final int MAX_SKIPPED_COUNT = 24;
+
     private final KeyValueIterator iterator;
-    private final ByteWriter head = new ByteWriter(512);
-    private final ByteWriter entries = new ByteWriter(512);
+    private final ByteWriter head = new ByteWriter(256);
+    private final ByteWriter entries = new ByteWriter(256);
+    private NavigableMap<byte[], byte @Nullable []> overlay = Overlay.create();
+    private EntryCursor cursor;
     private byte @Nullable [] key;
 
     AdjacencyHeadLoader(KeyValueIterator iterator) {
         this.iterator = iterator;
-        advance();
+        this.cursor = EntryCursor.of(iterator);
+    }
+
+    /** Continues at {@code fromKey}, with {@code unwritten} on top of the iterator. */
+    void start(byte[] fromKey, NavigableMap<byte[], byte @Nullable []> unwritten) {
+        overlay = unwritten;
+        seek(fromKey);
     }
 
     /** Returns the first key that was not loaded, or null at the end of the iterator. */
@@ -23,35 +35,47 @@ final class AdjacencyHeadLoader {
         return key;
     }
 
-    /** Consumes the next keys that belong to {@code groupKey}. */
-    byte[] loadGroup(byte[] groupKey) {
+    /** Consumes the next keys that start with {@code keyPrefix}, a group key of {@code groupLength} bytes or a list prefix. */
+    byte[] loadLists(GroupKind kind, byte[] keyPrefix, int groupLength) {
         head.truncate(0);
-        while (key != null && KeyLayout.startsWith(key, groupKey)) {
-            loadList(Arrays.copyOf(key, EdgeFormat.getListEnd(key, groupKey.length)), groupKey.length);
+        while (key != null && KeyLayout.startsWith(key, keyPrefix)) {
+            loadList(kind, Arrays.copyOf(key, EdgeFormat.getListEnd(key, groupLength)), groupLength);
         }
         return head.toByteArray();
     }
 
-    private void loadList(byte[] listPrefix, int groupLength) {
+    private void loadList(GroupKind kind, byte[] listPrefix, int groupLength) {
+        Slice listKey = Slice.of(listPrefix).skip(groupLength);
+        AdjacencyHead.Limits limits = AdjacencyHead.Limits.of(kind, listKey);
         entries.truncate(0);
         int count = 0;
-        boolean complete = true;
+        int skippedCount = 0;
         while (key != null && KeyLayout.startsWith(key, listPrefix)) {
-            if (count == AdjacencyHead.MAX_ENTRY_COUNT || entries.getSize() > AdjacencyHead.MAX_LIST_BYTES) {
-                complete = false;
-                iterator.seek(KeyPrefixes.getPrefixEnd(listPrefix));
-            } else {
-                Slice entryKey = new Slice(key, listPrefix.length, key.length - listPrefix.length);
-                AdjacencyHead.writeEntry(entries, entryKey, iterator.getValue());
+            if (count < limits.entryCount() && entries.getSize() < limits.byteCount()) {
+                AdjacencyHead.writeEntry(entries, Slice.of(key).skip(listPrefix.length), cursor.getValue());
                 count++;
+                advance();
+            } else if (++skippedCount < MAX_SKIPPED_COUNT) {
+                advance();
+            } else {
+                seek(KeyPrefixes.getPrefixEnd(listPrefix));
             }
-            advance();
         }
-        Slice listKey = new Slice(listPrefix, groupLength, listPrefix.length - groupLength);
-        AdjacencyHead.writeList(head, listKey, Slice.of(entries), count, complete);
+        AdjacencyHead.writeList(head, kind, listKey, count, skippedCount == 0, Slice.of(entries));
+    }
+
+    private void seek(byte[] fromKey) {
+        iterator.seek(fromKey);
+        cursor = overlay.isEmpty()
+                ? EntryCursor.of(iterator)
+                : new OverlayCursor(
+                        EntryCursor.of(iterator),
+                        overlay.tailMap(fromKey).entrySet().iterator(),
+                        false);
+        advance();
     }
 
     private void advance() {
-        key = iterator.next() ? iterator.getKey() : null;
+        key = cursor.next() ? cursor.getKey() : null;
     }
 }

@@ -5,18 +5,20 @@ import io.stratagraph.model.codec.ByteReader;
 import io.stratagraph.model.codec.ByteWriter;
 import io.stratagraph.model.query.AdjacencyPage;
 import io.stratagraph.model.query.AdjacencyQuery;
+import io.stratagraph.protocol.storage.ReadOperation;
+import java.util.NavigableMap;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Answers adjacency reads. Neighbors and counts without a filter or an order come straight from the cached {@link
- * AdjacencyHead} when it suffices; every other read is an {@link AdjacencyScan}.
+ * AdjacencyHead} when it suffices; every other read is an {@link AdjacencyScan}, over the cached lists or else on disk.
  */
 final class AdjacencyReader {
-    /** The entries that the scans of one operation may examine together: about a millisecond of work. */
-    private static final int OPERATION_BUDGET = 2048;
-    /** What each vertex may examine after that, so that a wide frontier of small vertices needs no further pages. */
-    private static final int MIN_VERTEX_BUDGET = AdjacencyHead.MAX_ENTRY_COUNT;
+    /** A vertex with more incomplete lists than this in one read is scanned on disk. */
+    private static final int MAX_EXPANDED_LIST_COUNT = 16;
 
+    private final ByteWriter expandedHead = new ByteWriter();
     private final VersionedStore store;
     private final KeyLayout layout;
     private final NameDictionary names;
@@ -35,16 +37,59 @@ final class AdjacencyReader {
         return new PageReader(query, cursor);
     }
 
-    /** Returns the key of the edge at which the plain {@code query} reaches its limit, or null if the cache cannot tell. */
-    byte @Nullable [] findLimitKey(AdjacencyQuery query, ElementId id, long timestamp) {
+    /** See {@link GraphStore#findLimitKey}. */
+    byte @Nullable [] findLimitKey(ReadOperation.Adjacency read, ElementId id, long timestamp) {
+        AdjacencyQuery query = read.query();
+        if (!hasLimitKey(read)) {
+            return null;
+        }
         byte[] groupKey = layout.getGroupKey(KeySpace.of(query.direction()), id);
-        Slice head = store.getNewestGroup(Slice.of(groupKey));
+        Slice head = store.findGroup(GroupKind.HEAD, Slice.of(groupKey));
+        if (head == null) {
+            return null;
+        }
         byte[][] labels = names.encodeAll(query.labels());
         byte[] limitKey = AdjacencyHead.findLimitKey(groupKey, head, labels, query.limit());
-        return store.getHistoryFilter().isHeadUnchanged(layout.getHeader(groupKey), head, labels, timestamp)
-                        || !hasChangeThrough(groupKey, labels, limitKey, timestamp)
-                ? limitKey
-                : null;
+        if (limitKey == null) {
+            Slice lists = expandHead(groupKey, head, labels, new ReadProgress());
+            limitKey = lists == null ? null : AdjacencyHead.findLimitKey(groupKey, lists, labels, query.limit());
+        } else if (store.getHistoryFilter().isHeadUnchanged(layout.getHeader(groupKey), head, labels, timestamp)) {
+            return limitKey;
+        }
+        return limitKey == null || hasChangeThrough(groupKey, labels, limitKey, timestamp) ? null : limitKey;
+    }
+
+    static boolean hasLimitKey(ReadOperation.Adjacency read) {
+        return read.cursor() == null
+                && selectsFirstEdges(read.query())
+                && read.query().limit() <= AdjacencyHead.Limits.LIST.entryCount();
+    }
+
+    private static boolean selectsFirstEdges(AdjacencyQuery query) {
+        return query.filters().isEmpty() && query.order() == null && query.neighbor() == null;
+    }
+
+    /**
+     * Returns the lists of {@code head} with the encoded {@code labels}, and the cache entries of the incomplete ones in their
+     * place, until the next call. Returns null if such an entry is missing.
+     */
+    private @Nullable Slice expandHead(byte[] groupKey, Slice head, byte[][] labels, ReadProgress progress) {
+        expandedHead.truncate(0);
+        int expandedCount = 0;
+        boolean isLoaded = true;
+        // The next cache operation invalidates head.
+        for (AdjacencyHead lists = new AdjacencyHead(Slice.of(head.toSharedArray())); lists.nextList(); ) {
+            if (lists.hasLabel(labels)) {
+                Slice list = lists.isComplete() || ++expandedCount > MAX_EXPANDED_LIST_COUNT
+                        ? lists.getList()
+                        : progress.findGroup(store, GroupKind.LIST, lists.createListPrefix(groupKey));
+                isLoaded &= list != null;
+                if (list != null) {
+                    list.writeTo(expandedHead);
+                }
+            }
+        }
+        return isLoaded ? Slice.of(expandedHead) : null;
     }
 
     /** Returns whether an edge up to {@code lastKey}, or any edge if that is null, may have changed after {@code timestamp}. */
@@ -73,45 +118,84 @@ final class AdjacencyReader {
             this.query = query;
             this.cursor = cursor;
             this.labels = names.encodeAll(query.labels());
-            this.isPlain = cursor == null
-                    && query.filters().isEmpty()
-                    && query.order() == null
-                    && query.neighbor() == null
-                    && query.output() != AdjacencyQuery.Output.EDGES;
+            this.isPlain = cursor == null && selectsFirstEdges(query) && query.output() != AdjacencyQuery.Output.EDGES;
         }
 
         @Override
-        void writeAnswers(ProbedGroups groups, int firstKey, int endKey, long timestamp, ByteWriter output) {
-            int budget = OPERATION_BUDGET;
-            for (int key = firstKey; key < endKey; key++) {
-                Slice head = groups.getNewestGroup(key);
-                if (!isPlain
-                        || (groups.mayHaveChangeAfter(key, timestamp)
-                                && !store.getHistoryFilter()
-                                        .isHeadUnchanged(groups.getHeader(key), head, labels, timestamp)
-                                && hasChangedAnswer(groups.createGroupKey(key), head, timestamp))
-                        || !tryWriteFromHead(head, output)) {
-                    budget = Math.min(
-                            budget, writeFromScan(groups.createGroupKey(key), head, timestamp, budget, output));
-                }
+        Outcome writeResult(ProbedGroups groups, int key, long timestamp, ReadProgress progress, ByteWriter output) {
+            Slice head = groups.findGroup(GroupKind.HEAD, key, progress);
+            if (head == null) {
+                return Outcome.NEEDS_LOAD;
             }
+            boolean mayHaveChange = groups.mayHaveChangeAfter(key, timestamp);
+            if (isPlain
+                    && (!mayHaveChange
+                            || store.getHistoryFilter().isHeadUnchanged(groups.getHeader(key), head, labels, timestamp)
+                            || !hasChangedResult(groups.createGroupKey(key), head, timestamp))
+                    && tryWriteFromHead(head, output)) {
+                return Outcome.WRITTEN;
+            }
+            return writeFromLists(groups.createGroupKey(key), head, timestamp, progress, output);
         }
 
-        private boolean hasChangedAnswer(byte[] groupKey, Slice head, long timestamp) {
-            return hasChangeThrough(
-                    groupKey, labels, AdjacencyHead.findLimitKey(groupKey, head, labels, query.limit()), timestamp);
+        @Override
+        Function<StoreView, byte[]> createScan(ProbedGroups groups, int key, ReadProgress progress) {
+            byte[] groupKey = groups.createGroupKey(key);
+            Slice lists = Slice.of(expandedHead.toByteArray());
+            AdjacencyCursor start = decodeCursor(groupKey, cursor);
+            long epoch = edgeLayouts.getEpoch(groupKey);
+            EdgeFormat sharedFormat = new EdgeFormat(layout, names.getReadOnlyCopy());
+            KeyRange range =
+                    KeyRange.ofPrefix(labels.length == 1 ? KeyLayout.concatenate(groupKey, labels[0]) : groupKey);
+            int budget = progress.getVertexBudget();
+            progress.recordExaminedEntries(budget);
+            return view -> {
+                AdjacencySnapshot snapshot =
+                        new AdjacencySnapshot(groupKey, lists, labels, view.createOverlay(range), view.disk());
+                return AdjacencyPage.CODEC.toBytes(
+                        new AdjacencyScan(query, sharedFormat, snapshot, start, budget).readPage(epoch));
+            };
         }
 
-        /** Returns what remains of {@code budget}. */
-        private int writeFromScan(byte[] groupKey, Slice head, long timestamp, int budget, ByteWriter output) {
-            AdjacencyScan scan = new AdjacencyScan(
-                    query,
-                    format,
-                    new AdjacencySnapshot(store, groupKey, head, labels, timestamp),
-                    decodeCursor(groupKey, cursor),
-                    Math.max(MIN_VERTEX_BUDGET, budget));
-            AdjacencyPage.CODEC.encode(output, scan.readPage(edgeLayouts.getEpoch(groupKey)));
-            return scan.getRemainingBudget();
+        @Override
+        boolean isContinuation() {
+            return cursor != null;
+        }
+
+        private boolean hasChangedResult(byte[] groupKey, Slice head, long timestamp) {
+            return store.mayHaveChangeAfter(layout.getHeader(groupKey), timestamp)
+                    && hasChangeThrough(
+                            groupKey,
+                            labels,
+                            AdjacencyHead.findLimitKey(groupKey, head, labels, query.limit()),
+                            timestamp);
+        }
+
+        private Outcome writeFromLists(
+                byte[] groupKey, Slice head, long timestamp, ReadProgress progress, ByteWriter output) {
+            Slice lists = expandHead(groupKey, head, labels, progress);
+            if (lists == null) {
+                return Outcome.NEEDS_LOAD;
+            }
+            if (isPlain && !hasChangedResult(groupKey, lists, timestamp) && tryWriteFromHead(lists, output)) {
+                return Outcome.WRITTEN;
+            }
+            NavigableMap<byte[], byte @Nullable []> undone = store.undoGroup(groupKey, labels, lists, timestamp);
+            if (undone == null) {
+                return Outcome.NEEDS_SCAN;
+            }
+            AdjacencySnapshot snapshot = new AdjacencySnapshot(groupKey, lists, labels, undone, null);
+            int budget = progress.getVertexBudget();
+            AdjacencyScan scan = new AdjacencyScan(query, format, snapshot, decodeCursor(groupKey, cursor), budget);
+            AdjacencyPage page = scan.readPage(edgeLayouts.getEpoch(groupKey));
+            int examinedCount = budget - scan.getRemainingBudget();
+            progress.workUnits += examinedCount + undone.size();
+            if (snapshot.needsDisk()) {
+                return Outcome.NEEDS_SCAN;
+            }
+            progress.recordExaminedEntries(examinedCount);
+            AdjacencyPage.CODEC.encode(output, page);
+            return Outcome.WRITTEN;
         }
 
         /** Writes nothing and returns false if the answer extends beyond the cached entries. */

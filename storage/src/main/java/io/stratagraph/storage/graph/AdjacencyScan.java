@@ -1,6 +1,7 @@
 package io.stratagraph.storage.graph;
 
 import io.stratagraph.model.ElementId;
+import io.stratagraph.model.codec.ByteReader;
 import io.stratagraph.model.graph.Direction;
 import io.stratagraph.model.graph.EdgeRecord;
 import io.stratagraph.model.query.AdjacencyPage;
@@ -20,7 +21,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Computes one page of any {@link AdjacencyQuery} at one vertex, within a budget of examined entries.
  *
- * <p>A <b>pass</b> visits the lists in key order. Key ranges only narrow a pass; {@link AdjacencyQuery#matches} decides.
+ * <p>A <b>pass</b> visits the lists in key order. Key ranges only narrow a pass; the filters decide.
  * An unordered query is one pass. An ordered query makes one pass per batch of results, which selects the first edges
  * after those already returned. It reads only that many from a list that is sorted by the query's key, and all of any
  * other list. A pass that exhausts the budget continues on the next page.
@@ -58,6 +59,9 @@ final class AdjacencyScan {
     private byte[] scannedKey;
     /** Set when the rest of the current list cannot contribute to this page. */
     private boolean listFinished;
+
+    /** The property by which the current list is sorted. */
+    private @Nullable String orderProperty;
 
     AdjacencyScan(
             AdjacencyQuery query, EdgeFormat format, AdjacencySnapshot snapshot, AdjacencyCursor start, int budget) {
@@ -114,11 +118,11 @@ final class AdjacencyScan {
     }
 
     private boolean scanList(EdgeList list, boolean resumesList) {
-        String orderProperty = format.getOrderProperty(list.prefix());
+        orderProperty = format.getOrderProperty(list.prefix());
         PropertyOrder order = query.order();
         boolean sorted = order != null && order.key().equals(orderProperty);
         boolean reverse = sorted && !Objects.requireNonNull(order).descending();
-        KeyRange range = selectRange(list, orderProperty);
+        KeyRange range = selectRange(list);
         if (sorted && lastReturned != null) {
             range = KeyLayout.startsWith(lastReturned.entry.key(), list.prefix())
                     ? range.startAfter(lastReturned.entry.key(), reverse)
@@ -134,7 +138,7 @@ final class AdjacencyScan {
         return scanRange(list, range, sorted, reverse);
     }
 
-    private KeyRange selectRange(EdgeList list, @Nullable String orderProperty) {
+    private KeyRange selectRange(EdgeList list) {
         if (orderProperty == null) {
             return KeyRange.ofPrefix(neighbor == null ? list.prefix() : KeyLayout.concatenate(list.prefix(), neighbor));
         }
@@ -161,7 +165,7 @@ final class AdjacencyScan {
                         : new KeyRange(lookupKey, lookupRange.toKey());
             }
         }
-        try (EntryCursor lookupKeys = snapshot.scanLookupKeys(lookupRange, reverse)) {
+        try (EntryCursor lookupKeys = snapshot.scanLookupKeys(format, lookupRange, reverse)) {
             while (!listFinished && lookupKeys.next()) {
                 byte[] keyPrefix = format.resolveLookupKey(lookupKeys.getKey(), encodedNeighbor.length);
                 KeyRange parallelEdges = range.intersect(KeyRange.ofPrefix(keyPrefix));
@@ -184,7 +188,7 @@ final class AdjacencyScan {
                 scannedKey = cursor.getKey();
                 budget--;
                 if (query.order() == null) {
-                    examineUnordered(cursor);
+                    examineUnordered(list, cursor);
                 } else {
                     examineOrdered(cursor, sorted);
                 }
@@ -199,16 +203,27 @@ final class AdjacencyScan {
         return true;
     }
 
-    private void examineUnordered(EntryCursor cursor) {
-        if (query.filters().isEmpty() && neighbor == null && query.output() != AdjacencyQuery.Output.EDGES) {
-            addToPage(scannedKey, null);
-        } else {
-            EdgeRecord edge = format.decode(scannedKey, readValue(cursor));
-            if (query.matches(edge)) {
-                addToPage(scannedKey, edge);
+    /** Decodes only what the filters and the output use. */
+    private void examineUnordered(EdgeList list, EntryCursor cursor) {
+        ByteReader entryKey = Slice.of(scannedKey).skip(list.prefix().length).newReader();
+        Object orderValue = list.orderType().decode(entryKey);
+        if (neighbor != null && !ElementId.readFrom(entryKey).equals(query.neighbor())) {
+            return;
+        }
+        boolean returnsEdges = query.output() == AdjacencyQuery.Output.EDGES;
+        byte[] value = returnsEdges || !query.filters().isEmpty() ? readValue(cursor) : Slice.EMPTY.array();
+        for (PropertyFilter filter : query.filters()) {
+            Object property = findProperty(filter.key(), orderValue, value);
+            if (property == null || !filter.testValue(property)) {
+                return;
             }
         }
+        addToPage(scannedKey, returnsEdges ? format.decode(scannedKey, value) : null);
         listFinished = getReturnedCount() >= query.limit();
+    }
+
+    private @Nullable Object findProperty(String name, @Nullable Object orderValue, byte[] value) {
+        return name.equals(orderProperty) ? orderValue : format.findProperty(value, name);
     }
 
     private void examineOrdered(EntryCursor cursor, boolean sorted) {

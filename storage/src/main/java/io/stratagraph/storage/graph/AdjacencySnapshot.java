@@ -1,31 +1,45 @@
 package io.stratagraph.storage.graph;
 
-import io.stratagraph.model.codec.ByteReader;
+import io.stratagraph.runtime.KeyValueReader;
 import java.util.Arrays;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
-/** The lists of one direction of one vertex at a timestamp. Valid until the next write or cache access. */
+/** The lists of one direction of one vertex at a timestamp: their cached entries alone, or with the state store. */
 final class AdjacencySnapshot {
-    private final VersionedStore store;
-    private final long timestamp;
-    private final NavigableMap<byte[], byte @Nullable []> undone;
+    private final NavigableMap<byte[], byte @Nullable []> overlay;
+    private final @Nullable KeyValueReader disk;
     private final Map<byte[], EdgeList> listsByPrefix = new TreeMap<>(Arrays::compareUnsigned);
+    private boolean needsDisk;
 
-    /** Selects the lists of the encoded {@code labels}, or all lists if there are none. */
-    AdjacencySnapshot(VersionedStore store, byte[] groupKey, Slice head, byte[][] labels, long timestamp) {
-        this.store = store;
-        this.timestamp = timestamp;
-        undone = store.undoGroup(groupKey, labels, timestamp);
+    /**
+     * Selects the lists of the encoded {@code labels}, or all lists if there are none.
+     *
+     * @param overlay what turns {@code head}, and {@code disk} if given, into the snapshot
+     */
+    AdjacencySnapshot(
+            byte[] groupKey,
+            Slice head,
+            byte[][] labels,
+            NavigableMap<byte[], byte @Nullable []> overlay,
+            @Nullable KeyValueReader disk) {
+        this.overlay = overlay;
+        this.disk = disk;
         for (AdjacencyHead lists = new AdjacencyHead(head); lists.nextList(); ) {
             addList(groupKey, lists.getListKey(), labels, lists.getEntries(), lists.isComplete());
         }
-        for (byte[] key : undone.keySet()) {
-            int listKeyLength = EdgeFormat.getListEnd(key, groupKey.length) - groupKey.length;
-            addList(groupKey, new Slice(key, groupKey.length, listKeyLength), labels, Slice.EMPTY, true);
+        Slice previousListKey = Slice.EMPTY;
+        for (byte[] key : overlay.keySet()) {
+            Slice listKey =
+                    new Slice(key, groupKey.length, EdgeFormat.getListEnd(key, groupKey.length) - groupKey.length);
+            if (Slice.compare(listKey, previousListKey) != 0) {
+                addList(groupKey, listKey, labels, Slice.EMPTY, true);
+                previousListKey = listKey;
+            }
         }
     }
 
@@ -34,27 +48,34 @@ final class AdjacencySnapshot {
         return listsByPrefix.values();
     }
 
-    /** Iterates over a non-empty {@code range} within {@code list}. */
-    EntryCursor scan(EdgeList list, KeyRange range, boolean reverse) {
-        EntryCursor newest = list.scan(store, range.fromKey(), range.toKey(), reverse);
-        if (undone.isEmpty()) {
-            return newest;
-        }
-        NavigableMap<byte[], byte @Nullable []> overlay = undone.subMap(range.fromKey(), true, range.toKey(), false);
-        return new OverlayCursor(
-                newest, (reverse ? overlay.descendingMap() : overlay).entrySet().iterator(), reverse);
+    /** Returns whether a cursor has ended early for lack of the state store, which makes all results void. */
+    boolean needsDisk() {
+        return needsDisk;
     }
 
-    EntryCursor scanLookupKeys(KeyRange range, boolean reverse) {
-        return store.scan(range.fromKey(), range.toKey(), reverse, timestamp);
+    /** Iterates over a non-empty {@code range} within {@code list}. */
+    EntryCursor scan(EdgeList list, KeyRange range, boolean reverse) {
+        if (list.complete() || (disk == null && !reverse)) {
+            return Overlay.merge(list.scan(range, reverse, () -> needsDisk = true), overlay, range, reverse);
+        }
+        return disk == null ? requireDisk() : Overlay.scan(disk, overlay, range, reverse);
+    }
+
+    /** Iterates over at least the look-up keys of the snapshot's edges. */
+    EntryCursor scanLookupKeys(EdgeFormat format, KeyRange range, boolean reverse) {
+        return disk == null ? requireDisk() : Overlay.scan(disk, format.deriveLookupKeys(overlay), range, reverse);
+    }
+
+    private EntryCursor requireDisk() {
+        needsDisk = true;
+        return EdgeList.iterate(Collections.emptyIterator());
     }
 
     private void addList(byte[] groupKey, Slice listKey, byte[][] labels, Slice entries, boolean complete) {
         if (NameDictionary.isAcceptedAt(listKey.array(), listKey.offset(), labels)) {
             byte[] prefix = KeyLayout.concatenate(groupKey, listKey.array(), listKey.offset(), listKey.length());
-            ByteReader reader = listKey.newReader();
             listsByPrefix.putIfAbsent(
-                    prefix, new EdgeList(prefix, EdgeFormat.readOrderType(reader), entries, complete));
+                    prefix, new EdgeList(prefix, EdgeFormat.readOrderType(listKey.newReader()), entries, complete));
         }
     }
 }

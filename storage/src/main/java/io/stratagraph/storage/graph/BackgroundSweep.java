@@ -2,13 +2,14 @@ package io.stratagraph.storage.graph;
 
 import io.stratagraph.runtime.Cancellable;
 import io.stratagraph.runtime.EventLoop;
+import io.stratagraph.runtime.work.WorkClass;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Visits the newest entries of a key range in small steps on the loop, and pauses while write-back is behind. A sweep
+ * Reads the newest entries of a key range off the loop, visits them in small steps on it, and pauses while write-back is behind. A sweep
  * is local to one replica, and a restart begins it again.
  */
 abstract class BackgroundSweep {
@@ -23,6 +24,9 @@ abstract class BackgroundSweep {
     private final VersionedStore store;
     private final KeyRange range;
     private @Nullable Cancellable timer;
+
+    /** Voids the step that was reading when the sweep stopped. */
+    private int stopCount;
     /** Where the next step starts. */
     private byte[] position;
 
@@ -36,7 +40,7 @@ abstract class BackgroundSweep {
     /** Returns true until {@link #finish} has recorded that the work is done. */
     abstract boolean isNeeded();
 
-    /** May write, since no cursor is open. */
+    /** May write. An entry that changed after it was read is not visited. */
     abstract void visit(StoredEntry entry);
 
     abstract void finish();
@@ -58,6 +62,7 @@ abstract class BackgroundSweep {
     }
 
     final void stop() {
+        stopCount++;
         if (timer != null) {
             timer.cancel();
         }
@@ -70,26 +75,48 @@ abstract class BackgroundSweep {
     }
 
     private void runStep() {
-        byte[] nextKey = store.getDirtyBytes() > MAX_DIRTY_BYTES ? position : visitFrom(position);
-        if (nextKey == null) {
-            finish();
-        } else {
-            position = nextKey;
-            timer = loop.schedule(STEP_DELAY_NANOS, this::runStep);
+        if (store.getDirtyBytes() > MAX_DIRTY_BYTES) {
+            scheduleStep();
+            return;
         }
+        int startStopCount = stopCount;
+        long readAddress = store.getEndAddress();
+        KeyRange remainder = new KeyRange(position, range.toKey());
+        store.scanAsync(remainder, Long.MAX_VALUE, WorkClass.BACKGROUND, null, view -> readEntries(view, remainder))
+                .whenComplete((entries, _) -> loop.execute(WorkClass.BACKGROUND, () -> {
+                    if (stopCount == startStopCount) {
+                        finishStep(entries, readAddress);
+                    }
+                }));
     }
 
-    /** Returns the key at which the next step starts, or null after the last entry. */
-    private byte @Nullable [] visitFrom(byte[] fromKey) {
+    /** Repeats the step if it has no {@code entries}, or if the changes since their {@code readAddress} are unknown. */
+    private void finishStep(@Nullable List<StoredEntry> entries, long readAddress) {
+        if (entries != null && store.isRetained(readAddress)) {
+            entries.stream()
+                    .filter(entry -> !store.hasChangeFrom(readAddress, KeyRange.ofKey(entry.key())))
+                    .toList()
+                    .forEach(this::visit);
+            if (entries.size() < KEYS_PER_STEP) {
+                finish();
+                return;
+            }
+            position = KeyLayout.getSuccessor(entries.getLast().key());
+        }
+        scheduleStep();
+    }
+
+    private void scheduleStep() {
+        timer = loop.schedule(STEP_DELAY_NANOS, this::runStep);
+    }
+
+    private static List<StoredEntry> readEntries(StoreView view, KeyRange remainder) {
         List<StoredEntry> entries = new ArrayList<>();
-        try (EntryCursor cursor = store.scanNewest(fromKey, range.toKey(), false)) {
+        try (EntryCursor cursor = view.scan(remainder)) {
             while (entries.size() < KEYS_PER_STEP && cursor.next()) {
                 entries.add(new StoredEntry(cursor.getKey(), cursor.getValue()));
             }
         }
-        entries.forEach(this::visit);
-        return entries.size() < KEYS_PER_STEP
-                ? null
-                : KeyLayout.getSuccessor(entries.getLast().key());
+        return entries;
     }
 }

@@ -5,62 +5,89 @@ import io.stratagraph.protocol.storage.ReadBatch;
 import io.stratagraph.protocol.storage.ReadBatchDecoder;
 import io.stratagraph.protocol.storage.ReadOperation;
 import io.stratagraph.protocol.storage.ReadResult;
+import io.stratagraph.runtime.EventLoop;
+import io.stratagraph.runtime.work.RequestContext;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 
 /** Answers the reads of one {@link ReadBatch} at a time, from the request's bytes to the response's. */
 public final class BatchReader {
+    /** A read that takes more slices' worth of work than this is left to {@link #readLater}. */
+    private static final int MAX_SLICE_COUNT = 4;
+
+    private final EventLoop loop;
     private final VersionedStore store;
     private final NameDictionary names;
     private final ReadBatchDecoder<KeyReader> batch;
     private final ProbedGroups groups;
+    private final ReadProgress progress = new ReadProgress();
 
     /** The size of the dictionary for which the decoder's templates were compiled. */
     private int compiledNameCount;
 
     BatchReader(
+            EventLoop loop,
             VersionedStore store,
             GroupCache cache,
             KeyLayout layout,
             NameDictionary names,
             Function<ReadOperation, KeyReader> compiler) {
+        this.loop = loop;
         this.store = store;
         this.names = names;
         this.batch = new ReadBatchDecoder<>(compiler);
-        this.groups = new ProbedGroups(batch, store, cache, layout);
+        this.groups = new ProbedGroups(store, cache, layout, 0);
     }
 
-    /** Makes {@code reads} the current batch, until the next commit or the next {@link GraphStore#read}. */
+    /** Makes {@code reads} the current batch, until the next commit or the end of the current task. */
     public ReadBatchDecoder<?> openBatch(byte[] reads) {
         if (compiledNameCount != names.getSize()) {
             compiledNameCount = names.getSize();
             batch.forgetTemplates();
         }
         batch.decodeReads(reads);
-        groups.probeBatch();
+        groups.reset(batch.getBytes());
+        for (int read = 0, key = 0; read < batch.getReadCount(); read++) {
+            KeySpace space = batch.getCompiledTemplate(read).space;
+            for (int endKey = batch.getFirstKey(read + 1); key < endKey; key++) {
+                groups.addKey(space, batch.getKeyHash(key), batch.getKeyOffset(key), batch.getKeyLength(key));
+            }
+        }
+        groups.probeKeys();
         return batch;
     }
 
-    /** Returns whether all groups of {@code read} are probably cached. */
-    public boolean isCached(int read) {
-        boolean isCached = true;
-        for (int key = batch.getFirstKey(read); key < batch.getFirstKey(read + 1); key++) {
-            isCached &= groups.isProbablyCached(key);
-        }
-        return isCached;
-    }
-
-    /** Appends the bytes of the {@link ReadResult.Answers} of {@code read}. Fails as {@link GraphStore#read} does. */
-    public void writeAnswers(int read, ByteWriter output) {
+    /**
+     * Appends the bytes of the {@link ReadResult.Answers} of {@code read} from memory. Returns false, and appends nothing, if
+     * that takes the disk or too long. Throws {@code RETRYABLE} if the history that the read needs was collected.
+     */
+    public boolean tryWriteAnswers(int read, ByteWriter output) {
         long timestamp = batch.getTimestamp(read);
         store.checkReadable(timestamp);
-        batch.getCompiledTemplate(read)
-                .writeAnswers(groups, batch.getFirstKey(read), batch.getFirstKey(read + 1), timestamp, output);
+        KeyReader reader = batch.getCompiledTemplate(read);
+        int startOffset = output.getSize();
+        int maxWorkUnits = MAX_SLICE_COUNT * loop.getSliceWorkUnits();
+        progress.reset();
+        for (int key = batch.getFirstKey(read), endKey = batch.getFirstKey(read + 1); key < endKey; key++) {
+            int offset = output.getSize();
+            if (progress.workUnits + endKey - key > maxWorkUnits
+                    || reader.writeResult(groups, key, timestamp, progress, output) != KeyReader.Outcome.WRITTEN) {
+                output.truncate(startOffset);
+                return false;
+            }
+            progress.recordKey(output.getSize() - offset);
+        }
+        return true;
     }
 
-    ReadResult.Answers readAlone(ReadOperation operation, long timestamp) {
-        openBatch(ReadBatch.encodeRead(operation, timestamp));
-        ByteWriter output = new ByteWriter();
-        writeAnswers(0, output);
-        return new ReadResult.Answers(output.getBuffer(), 0, output.getSize());
+    /** Returns the work units of the last {@link #tryWriteAnswers}. */
+    public int getLastWorkUnits() {
+        return progress.workUnits;
+    }
+
+    /** Like {@link GraphStore#readAsync}, for {@code read} of the current batch. */
+    public CompletableFuture<ReadResult.Answers> readLater(int read, RequestContext context) {
+        ProbedGroups keys = groups.copyKeys(batch.getFirstKey(read), batch.getFirstKey(read + 1));
+        return PendingRead.start(loop, store, batch.getCompiledTemplate(read), keys, batch.getTimestamp(read), context);
     }
 }

@@ -1,12 +1,16 @@
 package io.stratagraph.storage.graph;
 
+import io.stratagraph.model.codec.ByteWriter;
 import io.stratagraph.runtime.Cancellable;
 import io.stratagraph.runtime.EventLoop;
 import io.stratagraph.runtime.KeyValueIterator;
 import io.stratagraph.runtime.KeyValueReader;
+import io.stratagraph.runtime.work.WorkClass;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.EnumSet;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
@@ -18,8 +22,8 @@ import org.jspecify.annotations.Nullable;
  * so warming at most doubles the cost of misses, and a bulk load, which reads no edges, does not warm them. It scans one
  * page at a time on a background thread and stops when the cache has no room left, so it never evicts anything.
  *
- * <p>A follower reads only the vertex rows that commits change. It warms those, while no leader on the node needs the
- * room.
+ * <p>A follower starts a pass only while no leader of its loop runs one. So that it can take over, it also warms, once, each
+ * space that such a leader has warmed, but leaves more of the cache free for what is being read.
  */
 final class CacheWarmer {
     private static final long CHECK_PERIOD_NANOS = TimeUnit.SECONDS.toNanos(1);
@@ -27,7 +31,8 @@ final class CacheWarmer {
     private static final long SCANNED_GROUPS_PER_MISS = 10;
     private static final int PAGE_BYTES = 128 << 10;
     private static final int BYTES_PER_GROUP = 64;
-    private static final int MAX_FILL_PERCENT = 95;
+    private static final int MAX_FILL_PERCENT = 90;
+    private static final int MAX_STANDBY_FILL_PERCENT = 60;
 
     /** The cheapest pass comes first. */
     private static final List<KeySpace> SPACES =
@@ -36,20 +41,25 @@ final class CacheWarmer {
     /** What the warmers of one node share. */
     static final class Budget {
         private final ReadCache cache;
+        private final Set<KeySpace> leaderWarmedSpaces = EnumSet.noneOf(KeySpace.class);
         private int leaderPassCount;
 
         Budget(ReadCache cache) {
             this.cache = cache;
         }
 
-        private boolean hasRoom() {
-            return cache.getUsedBytes() < cache.getRingBytes() * MAX_FILL_PERCENT / 100;
+        private boolean hasRoom(int maxFillPercent) {
+            return !cache.hasEvicted() && cache.getUsedBytes() < cache.getRingBytes() * maxFillPercent / 100;
         }
     }
 
-    private record Page(List<StoredEntry> groups, byte @Nullable [] nextKey) {}
+    private record Group(GroupKind kind, byte[] key, byte[] value) {}
 
-    private final EventLoop loop;
+    private record Pass(KeySpace space, int maxFillPercent, boolean isLeaderPass) {}
+
+    private record Page(List<Group> groups, byte @Nullable [] nextKey) {}
+
+    private final DiskReadQueue diskReads;
     private final KeyValueReader disk;
     private final KeyLayout layout;
     private final VersionedStore store;
@@ -59,11 +69,18 @@ final class CacheWarmer {
     private boolean isStopped;
 
     private boolean passRunning;
+    private final Set<KeySpace> warmedSpaces = EnumSet.noneOf(KeySpace.class);
     /** Per key space, the {@link VersionedStore#getFoundMissCount} above which the next pass is due. */
     private final long[] dueMissCounts = new long[KeySpace.COUNT];
 
-    CacheWarmer(EventLoop loop, KeyValueReader disk, KeyLayout layout, VersionedStore store, Budget budget) {
-        this.loop = loop;
+    CacheWarmer(
+            EventLoop loop,
+            DiskReadQueue diskReads,
+            KeyValueReader disk,
+            KeyLayout layout,
+            VersionedStore store,
+            Budget budget) {
+        this.diskReads = diskReads;
         this.disk = disk;
         this.layout = layout;
         this.store = store;
@@ -81,62 +98,115 @@ final class CacheWarmer {
     }
 
     private void startPassIfUseful() {
-        if (passRunning) {
-            return;
+        Pass pass = passRunning || isStopped || !budget.hasRoom(MAX_FILL_PERCENT) ? null : choosePass();
+        if (pass != null) {
+            passRunning = true;
+            budget.leaderPassCount += pass.isLeaderPass ? 1 : 0;
+            loadPages(pass, layout.getFirstKey(pass.space), 0);
         }
-        boolean isLeaderPass = isLeader;
+    }
+
+    private @Nullable Pass choosePass() {
+        if (!isLeader && budget.leaderPassCount > 0) {
+            return null;
+        }
         for (KeySpace space : SPACES) {
-            if (isDue(space)) {
-                passRunning = true;
-                budget.leaderPassCount += isLeaderPass ? 1 : 0;
-                loadPages(space, layout.getFirstKey(space), 0, () -> {
-                    passRunning = false;
-                    budget.leaderPassCount -= isLeaderPass ? 1 : 0;
-                    if (isLeader && !isStopped) {
-                        startPassIfUseful();
-                    }
-                });
-                return;
+            if (store.getFoundMissCount(space) >= dueMissCounts[space.ordinal()] + MIN_MISS_COUNT) {
+                return new Pass(space, MAX_FILL_PERCENT, isLeader);
+            }
+            if (!isLeader && budget.leaderWarmedSpaces.contains(space) && !warmedSpaces.contains(space)) {
+                return new Pass(space, MAX_STANDBY_FILL_PERCENT, false);
             }
         }
+        return null;
     }
 
-    private boolean isDue(KeySpace space) {
-        return store.getFoundMissCount(space) >= dueMissCounts[space.ordinal()] + MIN_MISS_COUNT
-                && (isLeader || (space == KeySpace.VERTEX && budget.leaderPassCount == 0));
-    }
-
-    private void loadPages(KeySpace space, byte @Nullable [] fromKey, long scannedGroupCount, Runnable onEnd) {
-        if (fromKey == null || isStopped || !budget.hasRoom() || !(isLeader || space == KeySpace.VERTEX)) {
-            dueMissCounts[space.ordinal()] =
-                    store.getFoundMissCount(space) + scannedGroupCount / SCANNED_GROUPS_PER_MISS;
-            onEnd.run();
+    private void loadPages(Pass pass, byte @Nullable [] fromKey, long scannedGroupCount) {
+        if (fromKey == null || isStopped || !budget.hasRoom(pass.maxFillPercent)) {
+            endPass(pass, scannedGroupCount);
             return;
         }
         long loadAddress = store.getWrittenAddress();
-        loop.runInBackground(() -> readPage(space, fromKey))
+        diskReads
+                .addScan(WorkClass.BACKGROUND, null, () -> readPage(pass.space, fromKey))
                 .exceptionally(failure -> new Page(List.of(), null))
                 .thenAccept(page -> {
-                    page.groups.forEach(group -> store.offerLoadedGroup(group.key(), group.value(), loadAddress));
-                    loadPages(space, page.nextKey, scannedGroupCount + page.groups.size(), onEnd);
+                    page.groups.stream()
+                            .takeWhile(_ -> budget.hasRoom(pass.maxFillPercent))
+                            .forEach(group -> store.offerLoadedGroup(group.kind, group.key, group.value, loadAddress));
+                    loadPages(pass, page.nextKey, scannedGroupCount + page.groups.size());
                 });
+    }
+
+    private void endPass(Pass pass, long scannedGroupCount) {
+        dueMissCounts[pass.space.ordinal()] =
+                store.getFoundMissCount(pass.space) + scannedGroupCount / SCANNED_GROUPS_PER_MISS;
+        warmedSpaces.add(pass.space);
+        passRunning = false;
+        if (pass.isLeaderPass) {
+            budget.leaderPassCount--;
+            budget.leaderWarmedSpaces.add(pass.space);
+            startPassIfUseful();
+        }
     }
 
     /** Reads whole groups from {@code fromKey}, which is a group key or the start of {@code space}. */
     private Page readPage(KeySpace space, byte[] fromKey) {
-        List<StoredEntry> groups = new ArrayList<>();
-        int byteCount = 0;
         try (KeyValueIterator iterator = disk.scan(fromKey, layout.getEndKey(space))) {
-            AdjacencyHeadLoader heads = layout.isEdgeKey(fromKey) ? new AdjacencyHeadLoader(iterator) : null;
-            while (true) {
-                byte[] key = heads != null ? heads.peekKey() : iterator.next() ? iterator.getKey() : null;
-                byte[] groupKey = key == null || heads == null ? key : Arrays.copyOf(key, layout.getGroupLength(key));
-                if (groupKey == null || byteCount >= PAGE_BYTES) {
-                    return new Page(groups, groupKey);
-                }
-                groups.add(new StoredEntry(groupKey, heads != null ? heads.loadGroup(groupKey) : iterator.getValue()));
-                byteCount += groups.getLast().value().length + BYTES_PER_GROUP;
+            return layout.isEdgeKey(fromKey) ? readEdges(iterator, fromKey) : readValues(iterator, space);
+        }
+    }
+
+    private static Page readValues(KeyValueIterator iterator, KeySpace space) {
+        List<Group> groups = new ArrayList<>();
+        for (int byteCount = 0; iterator.next(); ) {
+            if (byteCount >= PAGE_BYTES) {
+                return new Page(groups, iterator.getKey());
+            }
+            byte[] value = iterator.getValue();
+            groups.add(new Group(
+                    GroupKind.VALUE,
+                    iterator.getKey(),
+                    space == KeySpace.VERTEX ? RowStub.toCachedForm(value) : value));
+            byteCount += value.length + BYTES_PER_GROUP;
+        }
+        return new Page(groups, null);
+    }
+
+    private Page readEdges(KeyValueIterator iterator, byte[] fromKey) {
+        List<Group> groups = new ArrayList<>();
+        AdjacencyHeadLoader loader = new AdjacencyHeadLoader(iterator);
+        loader.start(fromKey, Overlay.create());
+        int byteCount = 0;
+        for (byte[] key = loader.peekKey(); key != null; key = loader.peekKey()) {
+            byte[] groupKey = Arrays.copyOf(key, layout.getGroupLength(key));
+            if (byteCount >= PAGE_BYTES) {
+                return new Page(groups, groupKey);
+            }
+            byte[] lists = loader.loadLists(GroupKind.LIST, groupKey, groupKey.length);
+            addHeadAndLists(groupKey, Slice.of(lists), groups);
+            byteCount += lists.length + BYTES_PER_GROUP;
+        }
+        return new Page(groups, null);
+    }
+
+    /** Adds the head of {@code loadedLists}, and each list that the head does not hold in full. */
+    private static void addHeadAndLists(byte[] groupKey, Slice loadedLists, List<Group> groups) {
+        ByteWriter head = new ByteWriter();
+        for (AdjacencyHead lists = new AdjacencyHead(loadedLists); lists.nextList(); ) {
+            if (!AdjacencyHead.writeList(
+                    head,
+                    GroupKind.HEAD,
+                    lists.getListKey(),
+                    lists.getEntryCount(),
+                    lists.isComplete(),
+                    lists.getEntries())) {
+                groups.add(new Group(
+                        GroupKind.LIST,
+                        lists.createListPrefix(groupKey),
+                        lists.getList().toByteArray()));
             }
         }
+        groups.add(new Group(GroupKind.HEAD, groupKey, head.toByteArray()));
     }
 }

@@ -9,7 +9,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * A view of one immutable record of the {@link ChangeLog}: a fixed header, then the key, the value before the change,
- * the value after it and the delta. A length of -1 means absent.
+ * the value after it and the delta. A length of -1 means absent. See {@link UnwrittenRows} for the values of a long row.
  */
 record Change(byte[] chunk, int offset) {
     private static final VarHandle LONG = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
@@ -60,6 +60,14 @@ record Change(byte[] chunk, int offset) {
 
     long getTimestamp() {
         return (long) LONG.get(chunk, offset + TIMESTAMP_OFFSET);
+    }
+
+    boolean isDeletion() {
+        return getFieldLength(AFTER) < 0;
+    }
+
+    int getSpaceOrdinal(KeyLayout layout) {
+        return layout.getSpaceOrdinal(chunk, offset + HEADER_LENGTH);
     }
 
     int getLength() {

@@ -68,6 +68,11 @@ class ChangeChains {
         return bucketHeads[(bucket - firstBucket) * 2] >= fromAddress;
     }
 
+    /** Returns the highest timestamp of all records of {@code bucket}, collected or not. */
+    final long getMaxTimestamp(int bucket) {
+        return bucketHeads[(bucket - firstBucket) * 2 + 1];
+    }
+
     final boolean isRetained(long address) {
         return address >> CHUNK_BITS >= firstSequence;
     }

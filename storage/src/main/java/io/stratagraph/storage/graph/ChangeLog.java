@@ -51,6 +51,9 @@ final class ChangeLog extends ChangeChains {
     private long retainedBytes;
     private long appendedBytes;
 
+    /** The unreleased results of {@link #copyChains}. An array that is collected meanwhile is not reused. */
+    private int copyCount;
+
     ChangeLog() {
         super(new long[KeyLayout.BUCKET_COUNT * 2], 0);
     }
@@ -100,6 +103,20 @@ final class ChangeLog extends ChangeChains {
         return labelHeads[labelSlot * 2 + 1];
     }
 
+    /** Returns the current chains of a range of buckets for another thread, until {@link #releaseCopy}. Copies no record. */
+    ChangeChains copyChains(int firstBucket, int lastBucket) {
+        ChangeChains copy =
+                new ChangeChains(Arrays.copyOfRange(bucketHeads, firstBucket * 2, lastBucket * 2 + 2), firstBucket);
+        copy.chunkArrays = chunkArrays;
+        copy.firstSequence = firstSequence;
+        copyCount++;
+        return copy;
+    }
+
+    void releaseCopy() {
+        copyCount--;
+    }
+
     /** Returns the packed records from the retained {@code fromAddress} on. Other threads may read them until they are collected. */
     List<Slice> sliceFrom(long fromAddress) {
         List<Slice> slices = new ArrayList<>();
@@ -122,7 +139,7 @@ final class ChangeLog extends ChangeChains {
         while (count < maxCount && retainedBytes > maxBytes && chunks.get(count).maxTimestamp <= timestamp) {
             byte[] bytes = chunks.get(count++).bytes;
             retainedBytes -= bytes.length;
-            if (bytes.length == CHUNK_LENGTH) {
+            if (bytes.length == CHUNK_LENGTH && copyCount == 0) {
                 freeArrays.add(bytes);
             }
         }

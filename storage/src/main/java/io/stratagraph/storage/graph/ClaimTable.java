@@ -7,8 +7,7 @@ import io.stratagraph.model.graph.ClaimKey;
 import io.stratagraph.model.graph.Mutation;
 import io.stratagraph.model.schema.IndexDefinition;
 import io.stratagraph.model.schema.Schema;
-import java.util.ArrayList;
-import java.util.List;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -17,18 +16,16 @@ import org.jspecify.annotations.Nullable;
  * <p>Invariant: a {@link KeySpace#CLAIM_EXPIRY} key exists exactly for each stored claim whose expiry is not 0.
  */
 final class ClaimTable {
-    private static final int MAX_EXPIRED_PER_CALL = 4096;
 
     private final VersionedStore store;
     private final KeyLayout layout;
+    private final ClaimExpiryQueue expiryQueue;
     private Schema schema = Schema.EMPTY;
 
-    /** No stored claim expires below this. It lets {@link #expire} skip the tombstones of earlier calls. */
-    private long minExpiryTimestamp;
-
-    ClaimTable(VersionedStore store, KeyLayout layout) {
+    ClaimTable(VersionedStore store, KeyLayout layout, ClaimExpiryQueue expiryQueue) {
         this.store = store;
         this.layout = layout;
+        this.expiryQueue = expiryQueue;
     }
 
     void setSchema(Schema newSchema) {
@@ -54,19 +51,11 @@ final class ClaimTable {
         } else {
             replace(claim.key(), timestamp, value.toByteArray());
         }
-        if (claim.expiryTimestamp() != 0) {
-            store.writeUnversioned(
-                    getExpiryKey(claim.expiryTimestamp(), claim.key().getBytes()), new byte[0]);
-            minExpiryTimestamp = Math.min(minExpiryTimestamp, claim.expiryTimestamp());
-        }
+        expiryQueue.update(claim.key(), claim.expiryTimestamp(), true);
     }
 
     void remove(ClaimKey claim, long timestamp) {
         replace(claim, timestamp, null);
-    }
-
-    boolean mayHaveExpired(long timestamp) {
-        return minExpiryTimestamp < timestamp;
     }
 
     boolean hasChangedSince(ClaimKey claim, long timestamp) {
@@ -76,43 +65,38 @@ final class ClaimTable {
     KeyReader createReader() {
         return new KeyReader(KeySpace.CLAIM) {
             @Override
-            void writeAnswers(ProbedGroups groups, int firstKey, int endKey, long timestamp, ByteWriter output) {
-                for (int key = firstKey; key < endKey; key++) {
-                    checkMaintained(ClaimKey.CODEC.decode(groups.getOwner(key).newReader()));
-                    ByteReader reader = groups.getValue(key, timestamp).newReader();
-                    if (reader.hasRemaining()) {
-                        reader.readVarLong();
-                    }
-                    output.writeBytes(reader.readRaw(reader.getRemaining()));
+            Outcome writeResult(
+                    ProbedGroups groups, int key, long timestamp, ReadProgress progress, ByteWriter output) {
+                checkMaintained(ClaimKey.CODEC.decode(groups.getOwner(key).newReader()));
+                Slice stored = groups.findGroup(GroupKind.VALUE, key, progress);
+                if (stored == null) {
+                    return Outcome.NEEDS_LOAD;
                 }
+                if (groups.mayHaveChangeAfter(key, timestamp)) {
+                    stored = store.undoValue(groups.createGroupKey(key), stored, timestamp);
+                }
+                if (stored == null) {
+                    return Outcome.NEEDS_SCAN;
+                }
+                writeValue(stored, output);
+                return Outcome.WRITTEN;
+            }
+
+            @Override
+            Function<StoreView, byte[]> createScan(ProbedGroups groups, int key, ReadProgress progress) {
+                byte[] claimKey = groups.createGroupKey(key);
+                return view -> {
+                    ByteWriter output = new ByteWriter();
+                    writeValue(Slice.of(view.getValue(claimKey)), output);
+                    return output.toByteArray();
+                };
             }
         };
     }
 
     /** Removes a bounded number of the claims that expire below {@code timestamp}, from all snapshots. */
     void expire(long timestamp) {
-        if (!mayHaveExpired(timestamp)) {
-            return;
-        }
-        List<byte[]> expiredKeys = new ArrayList<>();
-        byte[] fromKey = getExpiryKey(minExpiryTimestamp, new byte[0]);
-        minExpiryTimestamp = Long.MAX_VALUE;
-        try (EntryCursor cursor = store.scanNewest(fromKey, layout.getEndKey(KeySpace.CLAIM_EXPIRY), false)) {
-            while (cursor.next()) {
-                long expiryTimestamp = readExpiryKey(cursor.getKey()).readLong();
-                if (expiryTimestamp >= timestamp || expiredKeys.size() == MAX_EXPIRED_PER_CALL) {
-                    minExpiryTimestamp = expiryTimestamp;
-                    break;
-                }
-                expiredKeys.add(cursor.getKey());
-            }
-        }
-        for (byte[] expiryKey : expiredKeys) {
-            ByteReader reader = readExpiryKey(expiryKey);
-            reader.skip(Long.BYTES);
-            store.writeUnversioned(layout.getClaimKey(new ClaimKey(reader.readRaw(reader.getRemaining()))), null);
-            store.writeUnversioned(expiryKey, null);
-        }
+        expiryQueue.removeExpired(timestamp).forEach(claim -> store.writeUnversioned(layout.getClaimKey(claim), null));
     }
 
     /** Refuses a claim that writes no longer maintain, whose reader has a stale schema. */
@@ -125,26 +109,19 @@ final class ClaimTable {
 
     private void replace(ClaimKey claim, long timestamp, byte @Nullable [] after) {
         byte[] key = layout.getClaimKey(claim);
-        byte[] before = store.getNewestWithoutCaching(key);
-        long oldExpiryTimestamp = before == null ? 0 : new ByteReader(before).readVarLong();
-        if (oldExpiryTimestamp != 0) {
-            store.writeUnversioned(getExpiryKey(oldExpiryTimestamp, claim.getBytes()), null);
+        Slice stored = store.getNewestValue(Slice.of(key));
+        byte[] before = stored.isEmpty() ? null : stored.toSharedArray();
+        if (before != null) {
+            expiryQueue.update(claim, new ByteReader(before).readVarLong(), false);
         }
         store.write(key, timestamp, before, after, null);
     }
 
-    private byte[] getExpiryKey(long expiryTimestamp, byte[] claimBytes) {
-        ByteWriter writer = new ByteWriter();
-        layout.startKey(writer, KeySpace.CLAIM_EXPIRY);
-        writer.truncate(writer.getSize() - Integer.BYTES);
-        writer.writeLong(expiryTimestamp);
-        writer.writeRaw(claimBytes);
-        return writer.toByteArray();
-    }
-
-    private ByteReader readExpiryKey(byte[] expiryKey) {
-        ByteReader reader = new ByteReader(expiryKey);
-        reader.skip(layout.getOwnerOffset() - Integer.BYTES);
-        return reader;
+    private static void writeValue(Slice stored, ByteWriter output) {
+        ByteReader reader = stored.newReader();
+        if (reader.hasRemaining()) {
+            reader.readVarLong();
+        }
+        output.writeBytes(reader.readRaw(reader.getRemaining()));
     }
 }

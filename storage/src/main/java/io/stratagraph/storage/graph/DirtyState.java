@@ -3,21 +3,32 @@ package io.stratagraph.storage.graph;
 import io.stratagraph.runtime.WriteBatch;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.NavigableMap;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /** The changes of a {@link GraphStore} that the state store lacked at one moment. Any thread may use it until it is marked written. */
 public final class DirtyState {
     private final List<Slice> records;
     private final long endAddress;
     private final long appendedBytes;
-    private final byte[] headerKey;
-    private final byte[] header;
 
-    DirtyState(List<Slice> records, long endAddress, long appendedBytes, byte[] headerKey, byte[] header) {
+    /** The graph's header and the {@link UnwrittenRows}, which override the records. */
+    private final NavigableMap<byte[], byte @Nullable []> entries;
+
+    private final LookupKeyWriter lookupKeys;
+
+    DirtyState(
+            List<Slice> records,
+            long endAddress,
+            long appendedBytes,
+            NavigableMap<byte[], byte @Nullable []> entries,
+            LookupKeyWriter lookupKeys) {
         this.records = records;
         this.endAddress = endAddress;
         this.appendedBytes = appendedBytes;
-        this.headerKey = headerKey;
-        this.header = header;
+        this.entries = entries;
+        this.lookupKeys = lookupKeys;
     }
 
     /**
@@ -33,13 +44,16 @@ public final class DirtyState {
             }
         }
         changes.sort(Change::compareKeys);
+        List<Change> newestChanges = new ArrayList<>(changes.size());
         for (int index = 0; index < changes.size(); index++) {
             Change change = changes.get(index);
             if (index + 1 == changes.size() || Change.compareKeys(change, changes.get(index + 1)) != 0) {
                 change.writeTo(batch);
+                newestChanges.add(change);
             }
         }
-        batch.put(headerKey, header);
+        lookupKeys.writeTo(batch, newestChanges);
+        entries.forEach((key, value) -> batch.put(key, Objects.requireNonNull(value)));
     }
 
     long getEndAddress() {

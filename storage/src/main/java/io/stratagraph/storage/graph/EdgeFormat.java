@@ -11,6 +11,7 @@ import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -89,6 +90,19 @@ final class EdgeFormat {
         return new EdgeRecord(edgeKey, properties);
     }
 
+    /** Returns the property {@code name} in the stored {@code value} of an edge, or null. */
+    @Nullable
+    Object findProperty(byte[] value, String name) {
+        for (ByteReader values = new ByteReader(value); values.hasRemaining(); ) {
+            boolean isMatch = names.read(values).equals(name);
+            Object property = ValueCodec.INSTANCE.decode(values);
+            if (isMatch) {
+                return property;
+            }
+        }
+        return null;
+    }
+
     Direction getHalf(byte[] key) {
         return layout.getSpaceOrdinal(key) == KeySpace.OUT_EDGE.ordinal() ? Direction.OUT : Direction.IN;
     }
@@ -114,6 +128,18 @@ final class EdgeFormat {
         int neighborOffset = reader.getPosition();
         ElementId.skip(reader);
         return swapFields(key, labelEnd, neighborOffset, reader.getPosition(), KeySpace.EDGE_BY_TARGET);
+    }
+
+    /** Returns an {@link Overlay} with the look-up keys of the halves that the overlay {@code edges} adds. */
+    NavigableMap<byte[], byte @Nullable []> deriveLookupKeys(NavigableMap<byte[], byte @Nullable []> edges) {
+        NavigableMap<byte[], byte @Nullable []> lookupKeys = Overlay.create();
+        edges.forEach((key, value) -> {
+            byte[] lookupKey = value == null ? null : getLookupKey(key);
+            if (lookupKey != null) {
+                lookupKeys.put(lookupKey, Slice.EMPTY.array());
+            }
+        });
+        return lookupKeys;
     }
 
     /** Returns the prefix of the look-up keys of the edges to {@code neighbor} in a sorted, outgoing list. */

@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeSet;
 import java.util.function.Consumer;
+import java.util.function.ToLongFunction;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -89,6 +90,13 @@ final class EdgeLayouts {
         return isMigrating()
                 ? instanceEpoch + (state.changeCount << 40) + moveCountsByBucket.getOrDefault(layout.getBucket(key), 0L)
                 : state.changeCount;
+    }
+
+    /** Returns the current {@link #getEpoch} for any thread. */
+    ToLongFunction<byte[]> copyEpochs() {
+        EdgeLayouts copy = new EdgeLayouts(layout, state, instanceEpoch, onChange);
+        copy.moveCountsByBucket.putAll(moveCountsByBucket);
+        return copy::getEpoch;
     }
 
     void checkEpoch(byte[] key, long cursorEpoch) {

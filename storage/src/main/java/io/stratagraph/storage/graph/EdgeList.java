@@ -9,18 +9,15 @@ import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One list of a vertex at its newest state: the cached first entries, continued from the store.
+ * One list of a vertex at its newest state: its cached first entries.
  *
  * @param prefix the group key and the list key
  * @param entries the packed entries of the {@link AdjacencyHead}
  */
 record EdgeList(byte[] prefix, OrderType orderType, Slice entries, boolean complete) {
-    /** Iterates over the keys of this list with {@code fromKey <= key < toKey}. */
-    EntryCursor scan(VersionedStore store, byte[] fromKey, byte[] toKey, boolean reverse) {
-        if (reverse && !complete) {
-            return store.scanNewest(fromKey, toKey, true);
-        }
-        EntryCursor forward = new ForwardCursor(store, fromKey, toKey);
+    /** Iterates over the cached keys in {@code range}. Runs {@code onExhausted} at their end if the range may have more. */
+    EntryCursor scan(KeyRange range, boolean reverse, Runnable onExhausted) {
+        EntryCursor forward = new ForwardCursor(range, onExhausted);
         if (!reverse) {
             return forward;
         }
@@ -57,20 +54,19 @@ record EdgeList(byte[] prefix, OrderType orderType, Slice entries, boolean compl
         };
     }
 
-    /** Opens the store only when the range extends beyond the cached entries. */
     private final class ForwardCursor implements EntryCursor {
-        private final VersionedStore store;
-        private final byte[] fromKey;
+        private final Slice firstEntryKey;
         private final byte[] toKey;
+        private final Runnable onExhausted;
         private final ByteReader reader = entries.newReader();
         private byte[] key = prefix;
         private Slice value = Slice.EMPTY;
-        private @Nullable EntryCursor remainder;
+        private boolean hasStarted;
 
-        ForwardCursor(VersionedStore store, byte[] fromKey, byte[] toKey) {
-            this.store = store;
-            this.fromKey = fromKey;
-            this.toKey = toKey;
+        ForwardCursor(KeyRange range, Runnable onExhausted) {
+            this.firstEntryKey = Slice.of(range.fromKey()).skip(prefix.length);
+            this.toKey = range.toKey();
+            this.onExhausted = onExhausted;
         }
 
         @Override
@@ -78,36 +74,29 @@ record EdgeList(byte[] prefix, OrderType orderType, Slice entries, boolean compl
             while (reader.hasRemaining()) {
                 Slice entryKey = Slice.read(reader);
                 value = Slice.read(reader);
-                key = KeyLayout.concatenate(prefix, entryKey.array(), entryKey.offset(), entryKey.length());
-                if (Arrays.compareUnsigned(key, fromKey) >= 0) {
+                hasStarted = hasStarted || Slice.compare(entryKey, firstEntryKey) >= 0;
+                if (hasStarted) {
+                    key = KeyLayout.concatenate(prefix, entryKey.array(), entryKey.offset(), entryKey.length());
                     return Arrays.compareUnsigned(key, toKey) < 0;
                 }
             }
-            if (remainder == null) {
-                byte[] startKey = KeyLayout.max(fromKey, KeyLayout.getSuccessor(key));
-                if (complete || Arrays.compareUnsigned(startKey, toKey) >= 0) {
-                    return false;
-                }
-                remainder = store.scanNewest(startKey, toKey, false);
+            if (!complete) {
+                onExhausted.run();
             }
-            return remainder.next();
+            return false;
         }
 
         @Override
         public byte[] getKey() {
-            return remainder == null ? key : remainder.getKey();
+            return key;
         }
 
         @Override
         public byte[] getValue() {
-            return remainder == null ? value.toByteArray() : remainder.getValue();
+            return value.toByteArray();
         }
 
         @Override
-        public void close() {
-            if (remainder != null) {
-                remainder.close();
-            }
-        }
+        public void close() {}
     }
 }

@@ -17,14 +17,10 @@ import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Writes and validates the edge halves of one partition. Adding a half reads nothing, so its cost is independent of
- * the degree.
- *
- * <p>Invariant: at every snapshot, each outgoing half in a sorted list has its look-up key. Look-up keys are added
- * unversioned, so an older snapshot may also see some that lead to no edge.
+ * Writes and validates the edge halves of one partition. Adding or removing a half reads nothing, so its cost is independent
+ * of the degree. Only a removal during a migration must look for the half's key.
  */
 final class EdgeTable {
-    private static final byte[] NO_VALUE = new byte[0];
 
     private final VersionedStore store;
     private final KeyLayout layout;
@@ -46,7 +42,6 @@ final class EdgeTable {
 
     /** Applies the consecutive removals from {@code startIndex} on together, and returns the index after them. */
     int removeAll(List<Mutation> mutations, int startIndex, long timestamp) {
-        NewestView view = store.createNewestView();
         List<StoredEntry> entries = new ArrayList<>();
         int index = startIndex;
         for (;
@@ -54,22 +49,32 @@ final class EdgeTable {
                         && mutations.get(index) instanceof Mutation.RemoveEdge(Direction half, EdgeRecord edge);
                 index++) {
             StoredEntry entry = edgeLayouts.isMigrating(edge.key().label())
-                    ? findInAnyLayout(view, half, edge)
+                    ? findInAnyLayout(half, edge)
                     : encodeInCurrentLayout(half, edge);
             if (entry != null) {
                 entries.add(entry);
             }
         }
-        deleteAll(entries, timestamp);
+        entries.forEach(entry -> delete(entry, timestamp));
         return index;
     }
 
     /** Returns the key that {@link #add} would write, or null if that takes a new name token. Changes nothing. */
     byte @Nullable [] findKey(Direction half, EdgeRecord edge) {
+        return mayBeStored(edge) ? encodeInCurrentLayout(half, edge).key() : null;
+    }
+
+    /** Returns the entries whose existence applying {@code removal} tests. Changes nothing. */
+    List<StoredEntry> findTestedEntries(Mutation.RemoveEdge removal) {
+        EdgeRecord edge = removal.edge();
+        return edgeLayouts.isMigrating(edge.key().label()) && mayBeStored(edge)
+                ? encodeInAllLayouts(removal.half(), edge)
+                : List.of();
+    }
+
+    private boolean mayBeStored(EdgeRecord edge) {
         return names.mayBeStored(edge.key().label())
-                        && edge.properties().keySet().stream().allMatch(names::mayBeStored)
-                ? encodeInCurrentLayout(half, edge).key()
-                : null;
+                && edge.properties().keySet().stream().allMatch(names::mayBeStored);
     }
 
     /** Moves a stored half to the list that the current layout prescribes, in all snapshots. */
@@ -80,7 +85,7 @@ final class EdgeTable {
         }
         StoredEntry expected = encodeInCurrentLayout(format.getHalf(key), format.decode(key, stored.value()));
         if (!Arrays.equals(key, expected.key())) {
-            deleteAll(List.of(stored), VersionedStore.UNVERSIONED);
+            delete(stored, VersionedStore.UNVERSIONED);
             insert(expected, VersionedStore.UNVERSIONED);
             edgeLayouts.recordMove(key);
         }
@@ -136,43 +141,26 @@ final class EdgeTable {
         return format.encode(half, edge, edgeLayouts.getOrderProperty(edge.key().label()));
     }
 
+    private @Nullable StoredEntry findInAnyLayout(Direction half, EdgeRecord edge) {
+        return encodeInAllLayouts(half, edge).stream()
+                .filter(entry -> store.containsEdge(entry.key()))
+                .findFirst()
+                .orElse(null);
+    }
+
     /** An earlier layout can only have sorted the edge by one of its own properties, or not at all. */
-    private @Nullable StoredEntry findInAnyLayout(NewestView view, Direction half, EdgeRecord edge) {
-        List<@Nullable String> orderProperties = new ArrayList<>();
-        orderProperties.add(null);
-        orderProperties.addAll(edge.properties().keySet());
-        for (String orderProperty : orderProperties) {
-            StoredEntry entry = format.encode(half, edge, orderProperty);
-            if (view.containsKey(entry.key())) {
-                return entry;
-            }
-        }
-        return null;
+    private List<StoredEntry> encodeInAllLayouts(Direction half, EdgeRecord edge) {
+        List<StoredEntry> entries = new ArrayList<>();
+        entries.add(format.encode(half, edge, null));
+        edge.properties().keySet().forEach(orderProperty -> entries.add(format.encode(half, edge, orderProperty)));
+        return entries;
     }
 
     private void insert(StoredEntry entry, long timestamp) {
         store.write(entry.key(), timestamp, null, entry.value(), null);
-        byte[] lookupKey = format.getLookupKey(entry.key());
-        if (lookupKey != null) {
-            store.writeUnversioned(lookupKey, NO_VALUE);
-        }
     }
 
-    /** Deletes the halves, and then each of their look-up keys that no parallel edge needs. */
-    private void deleteAll(List<StoredEntry> entries, long timestamp) {
-        for (StoredEntry entry : entries) {
-            store.write(entry.key(), timestamp, entry.value(), null, null);
-        }
-        NewestView view = store.createNewestView();
-        Set<ByteBuffer> checkedKeys = new HashSet<>();
-        for (StoredEntry entry : entries) {
-            byte[] lookupKey = format.getLookupKey(entry.key());
-            if (lookupKey != null
-                    && checkedKeys.add(ByteBuffer.wrap(lookupKey))
-                    && !view.containsPrefix(format.getParallelEdgePrefix(entry.key()))) {
-                // Older snapshots can still see a parallel edge that was removed at any timestamp applied so far.
-                store.write(lookupKey, Math.max(timestamp, store.getMaxTimestamp()), NO_VALUE, null, null);
-            }
-        }
+    private void delete(StoredEntry entry, long timestamp) {
+        store.write(entry.key(), timestamp, entry.value(), null, null);
     }
 }

@@ -3,6 +3,7 @@ package io.stratagraph.storage.graph;
 import io.micrometer.core.instrument.FunctionCounter;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
+import io.micrometer.core.instrument.Tags;
 import io.stratagraph.runtime.EventLoop;
 import io.stratagraph.runtime.KeyValueStore;
 import io.stratagraph.runtime.NodeRuntime;
@@ -11,8 +12,8 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.ToLongFunction;
 
 /**
- * Opens the {@link GraphStore}s of one node and owns what they share: the state store, the read cache and the memory
- * for history. Both memory budgets are on the Java heap, in a few large arrays. Used only on the node's loop.
+ * Opens the {@link GraphStore}s of one loop and owns what they share: the queue of disk reads, the read cache and the memory
+ * for history. Both memory budgets are on the Java heap, in a few large arrays. Used only on that loop.
  */
 public final class GraphEngine {
     private static final long MIN_HISTORY_BYTES = 4L << 20;
@@ -20,6 +21,7 @@ public final class GraphEngine {
 
     private final EventLoop loop;
     private final KeyValueStore stateStore;
+    private final DiskReadQueue diskReads;
     private final ReadCache cache;
     private final long historyBytes;
     /** Also read by the thread that collects metrics. */
@@ -29,15 +31,18 @@ public final class GraphEngine {
     private int nextInstanceId;
     private long closedLookupCount;
     private long closedMissCount;
+    private long closedBlockingReadCount;
 
     /** A quarter of {@code cacheBytes}, from 4 to 256 MiB, is for history; the rest is for the read cache. */
     public GraphEngine(NodeRuntime runtime, KeyValueStore stateStore, long cacheBytes) {
         this.loop = runtime.getLoop();
         this.stateStore = stateStore;
+        diskReads =
+                new DiskReadQueue(loop, stateStore, runtime.getLoopRuntimes().size());
         historyBytes = Math.clamp(cacheBytes / 4, MIN_HISTORY_BYTES, MAX_HISTORY_BYTES);
         cache = new ReadCache(loop, cacheBytes - Math.min(historyBytes, cacheBytes / 4));
         warmingBudget = new CacheWarmer.Budget(cache);
-        registerMetrics(runtime.getMeterRegistry());
+        registerMetrics(runtime.getMeterRegistry(), Tags.of("loop", String.valueOf(runtime.getLoopIndex())));
     }
 
     /** Returns the key prefix length for which the state store should keep Bloom filters: one prefix per group. */
@@ -69,6 +74,7 @@ public final class GraphEngine {
         if (openStores.remove(store)) {
             closedLookupCount += store.getVersionedStore().getLookupCount();
             closedMissCount += store.getVersionedStore().getMissCount();
+            closedBlockingReadCount += store.getVersionedStore().getBlockingReadCount();
         }
     }
 
@@ -80,6 +86,10 @@ public final class GraphEngine {
         return stateStore;
     }
 
+    DiskReadQueue getDiskReads() {
+        return diskReads;
+    }
+
     long getHistoryBytesPerStore() {
         return historyBytes / Math.max(1, openStores.size());
     }
@@ -88,24 +98,40 @@ public final class GraphEngine {
         return warmingBudget;
     }
 
-    private void registerMetrics(MeterRegistry registry) {
+    private void registerMetrics(MeterRegistry registry, Tags tags) {
         FunctionCounter.builder(
                         "stratagraph.graph.cache.lookups",
                         this,
                         engine -> engine.closedLookupCount + engine.sum(VersionedStore::getLookupCount))
-                .description("Reads of a vertex row, a claim or one direction of a vertex's edges")
+                .description("Reads of a vertex row, a claim, one direction of a vertex's edges or one edge list")
+                .tags(tags)
                 .register(registry);
         FunctionCounter.builder(
                         "stratagraph.graph.cache.misses",
                         this,
                         engine -> engine.closedMissCount + engine.sum(VersionedStore::getMissCount))
-                .description("Lookups that read the state store")
+                .description("Loads from the state store; concurrent lookups of one key share a load")
+                .tags(tags)
+                .register(registry);
+        FunctionCounter.builder(
+                        "stratagraph.graph.blocking.reads",
+                        this,
+                        engine -> engine.closedBlockingReadCount + engine.sum(VersionedStore::getBlockingReadCount))
+                .description(
+                        "State store reads on the event loop, because a key was evicted just before a commit needed it")
+                .tags(tags)
+                .register(registry);
+        Gauge.builder("stratagraph.graph.queued.reads", diskReads, DiskReadQueue::getQueuedCount)
+                .description("Loads and scans that wait for a thread to read the state store")
+                .tags(tags)
                 .register(registry);
         Gauge.builder("stratagraph.graph.cache.bytes", cache, ReadCache::getUsedBytes)
-                .description("Memory of the read cache")
+                .description("Used bytes of the read cache")
+                .tags(tags)
                 .register(registry);
         Gauge.builder("stratagraph.graph.history.bytes", this, engine -> engine.sum(VersionedStore::getHistoryBytes))
-                .description("Memory of the superseded values that old snapshots need")
+                .description("Bytes of recent changes that are kept for snapshots and write-back")
+                .tags(tags)
                 .register(registry);
     }
 

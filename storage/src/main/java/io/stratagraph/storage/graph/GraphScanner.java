@@ -77,7 +77,7 @@ final class GraphScanner {
     }
 
     Page scanPage(KeySpace space, byte @Nullable [] cursor, int maxExamined, BiConsumer<byte[], byte[]> visitor) {
-        KeyRange range = new KeyRange(layout.getFirstKey(space), layout.getEndKey(space));
+        KeyRange range = layout.getRange(space);
         if (cursor != null) {
             range = range.intersect(new KeyRange(cursor, range.toKey()));
         }

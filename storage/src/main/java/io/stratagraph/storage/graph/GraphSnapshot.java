@@ -72,9 +72,6 @@ public final class GraphSnapshot implements AutoCloseable {
     }
 
     EntryCursor openCursor(KeyRange range) {
-        return new OverlayCursor(
-                EntryCursor.of(disk.scan(range.fromKey(), range.toKey())),
-                overlay.subMap(range.fromKey(), range.toKey()).entrySet().iterator(),
-                false);
+        return Overlay.scan(disk, overlay, range, false);
     }
 }

@@ -1,19 +1,25 @@
 package io.stratagraph.storage.graph;
 
 import io.stratagraph.model.ElementId;
+import io.stratagraph.model.StratagraphException;
 import io.stratagraph.model.Version;
 import io.stratagraph.model.codec.ByteReader;
 import io.stratagraph.model.codec.ByteWriter;
 import io.stratagraph.model.codec.MalformedDataException;
+import io.stratagraph.model.graph.Direction;
 import io.stratagraph.model.graph.EdgeRecord;
 import io.stratagraph.model.graph.IntentRecord;
 import io.stratagraph.model.graph.Mutation;
 import io.stratagraph.model.graph.ReadCondition;
+import io.stratagraph.model.query.AdjacencyQuery;
 import io.stratagraph.model.schema.Schema;
 import io.stratagraph.protocol.storage.ReadOperation;
 import io.stratagraph.protocol.storage.ReadResult;
 import io.stratagraph.runtime.EventLoop;
+import io.stratagraph.runtime.Futures;
 import io.stratagraph.runtime.KeyValueStore;
+import io.stratagraph.runtime.work.RequestContext;
+import io.stratagraph.runtime.work.WorkClass;
 import java.nio.ByteBuffer;
 import java.util.HashMap;
 import java.util.List;
@@ -22,7 +28,9 @@ import java.util.NavigableMap;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -38,7 +46,7 @@ import org.jspecify.annotations.Nullable;
  * after installing a Raft snapshot, the caller opens a new instance, which refuses snapshots older than its state.
  */
 public final class GraphStore implements AutoCloseable {
-    /** About a millisecond of work on the loop. */
+    /** About a millisecond of work. */
     private static final int MAX_SCAN_PAGE_ENTRIES = 2048;
 
     private final GraphEngine engine;
@@ -54,16 +62,20 @@ public final class GraphStore implements AutoCloseable {
     private final EdgeOrderMigration migration;
     private final DroppedClaimSweep claimSweep;
     private final BatchReader batchReader;
-    private final GroupLoader loader;
+    private final GroupCache cache;
+    private final ClaimExpiryQueue claimExpiry;
+    private final WriteCosts writeCosts;
+    private final CommitLoader commitLoader;
     private final CacheWarmer warmer;
 
     GraphStore(GraphEngine engine, KeyLayout layout, GroupCache cache) {
         this.engine = engine;
         this.layout = layout;
+        this.cache = cache;
         EventLoop loop = engine.getLoop();
         KeyValueStore disk = engine.getStateStore();
         metadata = new StoredMetadata(layout);
-        store = new VersionedStore(disk, layout, cache, metadata.readMaxTimestamp(disk));
+        store = new VersionedStore(disk, engine.getDiskReads(), layout, cache, metadata.readMaxTimestamp(disk));
         names = new NameDictionary(metadata.readNames(disk), (name, token) -> metadata.writeName(store, name, token));
         edgeLayouts = new EdgeLayouts(
                 layout,
@@ -72,11 +84,13 @@ public final class GraphStore implements AutoCloseable {
                 state -> metadata.writeEdgeLayouts(store, state));
         vertices = new VertexTable(store, layout, names);
         edges = new EdgeTable(store, layout, names, edgeLayouts);
-        claims = new ClaimTable(store, layout);
+        claimExpiry = new ClaimExpiryQueue(store, layout);
+        claims = new ClaimTable(store, layout, claimExpiry);
         adjacency = new AdjacencyReader(store, layout, names, edgeLayouts);
-        batchReader = new BatchReader(store, cache, layout, names, this::compileTemplate);
-        loader = new GroupLoader(loop, disk, layout, cache, store);
-        warmer = new CacheWarmer(loop, disk, layout, store, engine.getWarmingBudget());
+        batchReader = new BatchReader(loop, store, cache, layout, names, this::compileTemplate);
+        writeCosts = new WriteCosts(vertices, names);
+        commitLoader = new CommitLoader(store, layout, vertices, edges, writeCosts);
+        warmer = new CacheWarmer(loop, engine.getDiskReads(), disk, layout, store, engine.getWarmingBudget());
         migration = new EdgeOrderMigration(loop, store, layout, edgeLayouts, edges);
         claimSweep = new DroppedClaimSweep(
                 loop,
@@ -173,53 +187,100 @@ public final class GraphStore implements AutoCloseable {
         return new PastLimitPredicate(read, timestamp, adjacency, edges);
     }
 
+    /**
+     * Returns the key of the edge at which {@code read} reaches its limit at {@code vertex} and {@code timestamp}, or null if the
+     * cache cannot tell. Adding an edge whose {@link #findEdgeKey} is higher, in unsigned order, cannot change the result.
+     */
+    public byte @Nullable [] findLimitKey(ReadOperation.Adjacency read, ElementId vertex, long timestamp) {
+        return adjacency.findLimitKey(read, vertex, timestamp);
+    }
+
+    /** Completes when what {@link #findLimitKey} needs for {@code operation} is cached, which may be at once. Never fails. */
+    public CompletableFuture<Void> loadLimitKeys(ReadOperation operation, RequestContext context) {
+        if (!(operation instanceof ReadOperation.Adjacency read) || !AdjacencyReader.hasLimitKey(read)) {
+            return CompletableFuture.completedFuture(null);
+        }
+        AdjacencyQuery query = read.query();
+        AdjacencyQuery count =
+                AdjacencyQuery.of(query.direction(), query.labels(), query.limit(), AdjacencyQuery.Output.COUNT);
+        return readAsync(new ReadOperation.Adjacency(count, read.ids(), null), Long.MAX_VALUE, context)
+                .handle((_, _) -> null);
+    }
+
+    /** Returns the key that a new edge half gets until the schema changes, or null if the edge has a new label or property key. */
+    public byte @Nullable [] findEdgeKey(Direction half, EdgeRecord edge) {
+        return edges.findKey(half, edge);
+    }
+
+    /**
+     * Loads the vertices that {@code mutations} write, so that {@link #containsVertex}, {@link #getVertexBytes}, {@link
+     * #estimateApplyBytes} and {@link #findOversizedVertex} don't block on the disk. Returns null if all of them are cached.
+     */
+    public @Nullable LoadedKeys loadRows(List<Mutation> mutations, int maxVertexBytes) {
+        return commitLoader.loadRows(mutations, maxVertexBytes);
+    }
+
     /** Returns whether the vertex exists after all applied commits. */
     public boolean containsVertex(ElementId id) {
-        return vertices.contains(id);
+        return getVertexBytes(id) > 0;
+    }
+
+    /** Returns the stored size of a vertex's label and properties after all applied commits, or 0 if it does not exist. */
+    public int getVertexBytes(ElementId id) {
+        return vertices.getRowLength(id);
+    }
+
+    /** Returns about the most heap that applying and writing back {@code mutations} takes. They have {@code encodedBytes} in the log. */
+    public long estimateApplyBytes(List<Mutation> mutations, int encodedBytes) {
+        return writeCosts.estimateApplyBytes(mutations, encodedBytes);
+    }
+
+    /** Returns a vertex that {@code mutations} would make larger than both {@code maxVertexBytes} and its present size, or null. */
+    public @Nullable ElementId findOversizedVertex(List<Mutation> mutations, int maxVertexBytes) {
+        return writeCosts.findOversizedVertex(mutations, maxVertexBytes);
     }
 
     /**
-     * Reads the applied commits at or below {@code timestamp}, loading cache misses on this thread. Throws {@code
-     * RETRYABLE} if the history that the read needs was collected.
+     * Reads the applied commits at or below {@code timestamp}, in slices and without blocking the loop. The results of keys are
+     * charged to the memory of {@code context}. Fails with its cancellation, or as {@code RETRYABLE} if the history that the
+     * read needs was collected or too many reads wait for the disk.
      */
-    public ReadResult read(ReadOperation operation, long timestamp) {
-        store.checkReadable(timestamp);
-        return switch (operation) {
-            case ReadOperation.Vertices _, ReadOperation.Adjacency _, ReadOperation.Claims _ ->
-                batchReader.readAlone(operation, timestamp);
-            case ReadOperation.VertexScan scan -> createScanner(timestamp).scanVertices(scan);
-            case ReadOperation.EdgeScan scan -> scanEdges(scan, timestamp);
-        };
-    }
-
-    /**
-     * Completes when {@code operation} can be read from the cache: later in this loop iteration, or after a background
-     * thread has loaded its misses. Returns null if it uses no cache. Never fails.
-     */
-    public @Nullable CompletableFuture<Void> prefetch(ReadOperation operation) {
-        loader.requestAll(operation);
-        return loader.loadRequested();
+    public CompletableFuture<ReadResult> readAsync(ReadOperation operation, long timestamp, RequestContext context) {
+        CompletableFuture<ReadResult> result = new CompletableFuture<>();
+        try {
+            store.checkReadable(timestamp);
+            Futures.forward(
+                    switch (operation) {
+                        case ReadOperation.Vertices _, ReadOperation.Adjacency _, ReadOperation.Claims _ ->
+                            readKeys(operation, timestamp, context);
+                        case ReadOperation.VertexScan scan ->
+                            scanPage(KeySpace.VERTEX, timestamp, context, scanner -> scanner.scanVertices(scan));
+                        case ReadOperation.EdgeScan scan -> scanEdges(scan, timestamp, context);
+                    },
+                    result);
+        } catch (StratagraphException e) {
+            result.completeExceptionally(e);
+        }
+        return result;
     }
 
     public BatchReader getBatchReader() {
         return batchReader;
     }
 
-    /** Like {@link #prefetch(ReadOperation)}, for the existence checks of a transaction and for applying it. */
-    public @Nullable CompletableFuture<Void> prefetch(List<ReadCondition> conditions, List<Mutation> mutations) {
-        for (ReadCondition condition : conditions) {
-            if (condition instanceof ReadCondition.VertexExistence(ElementId vertex)) {
-                loader.request(KeySpace.VERTEX, vertex);
-            }
-        }
-        for (Mutation mutation : mutations) {
-            if (mutation instanceof Mutation.SetProperty write) {
-                loader.request(KeySpace.VERTEX, write.vertex());
-            } else if (mutation instanceof Mutation.DropVertex drop) {
-                loader.request(KeySpace.VERTEX, drop.vertex());
-            }
-        }
-        return loader.loadRequested();
+    /** Loads what {@link #apply} reads, apart from {@linkplain #loadLargeRows large rows}. Returns null if all of it is cached. */
+    public @Nullable LoadedKeys loadForApply(List<Mutation> mutations) {
+        return commitLoader.loadForApply(mutations);
+    }
+
+    /** Loads the {@linkplain LoadedKeys#hasLargeRows large rows} of {@code loaded} in full. */
+    public LoadedKeys loadLargeRows(LoadedKeys loaded) {
+        return commitLoader.loadLargeRows(loaded);
+    }
+
+    /** Returns null if {@link #expireClaims} needs no disk read, or else a future after which to ask again. */
+    public @Nullable CompletableFuture<Void> loadExpiredClaims(long timestamp) {
+        return claimExpiry.loadExpired(timestamp);
     }
 
     /**
@@ -227,13 +288,7 @@ public final class GraphStore implements AutoCloseable {
      * {@link Long#MAX_VALUE} selects all applied commits.
      */
     public GraphSnapshot pin(long timestamp) {
-        return pinSpaces(
-                timestamp,
-                KeySpace.VERTEX,
-                KeySpace.OUT_EDGE,
-                KeySpace.IN_EDGE,
-                KeySpace.EDGE_BY_TARGET,
-                KeySpace.CLAIM);
+        return pinSpaces(timestamp, KeySpace.VERTEX, KeySpace.OUT_EDGE, KeySpace.IN_EDGE, KeySpace.CLAIM);
     }
 
     /** Like {@link #pin} for all applied commits, and cheaper. Only the vertices of the result may be read. */
@@ -244,10 +299,15 @@ public final class GraphStore implements AutoCloseable {
     private GraphSnapshot pinSpaces(long timestamp, KeySpace... spaces) {
         store.checkReadable(timestamp);
         NavigableMap<byte[], byte @Nullable []> overlay = Overlay.create();
+        StoreView view = store.createLoopView(timestamp);
         for (KeySpace space : spaces) {
-            store.addSnapshotChanges(overlay, space, timestamp);
+            NavigableMap<byte[], byte @Nullable []> changes = view.createOverlay(layout.getRange(space));
+            overlay.putAll(changes);
+            if (space == KeySpace.OUT_EDGE) {
+                overlay.putAll(new EdgeFormat(layout, names).deriveLookupKeys(changes));
+            }
         }
-        return new GraphSnapshot(engine.getStateStore().createSnapshot(), overlay, layout, names.copy());
+        return new GraphSnapshot(engine.getStateStore().createSnapshot(), overlay, layout, names.getReadOnlyCopy());
     }
 
     /** Only a leader serves reads, which decides what to load into the cache. */
@@ -267,7 +327,7 @@ public final class GraphStore implements AutoCloseable {
 
     /** Returns whether {@link #expireClaims} may have more claims to remove below {@code timestamp}. */
     public boolean mayHaveExpiredClaims(long timestamp) {
-        return claims.mayHaveExpired(timestamp);
+        return claimExpiry.mayHaveExpired(timestamp);
     }
 
     /** Returns the memory held by changes that are not yet written. It can grow without {@link #apply}, too. */
@@ -277,7 +337,9 @@ public final class GraphStore implements AutoCloseable {
 
     /** Returns every change since the last {@link #markWritten}, without copying. */
     public DirtyState captureDirtyState() {
-        return store.captureDirtyState(metadata.getHeaderKey(), StoredMetadata.encodeHeader(store.getMaxTimestamp()));
+        return store.captureDirtyState(
+                new StoredEntry(metadata.getHeaderKey(), StoredMetadata.encodeHeader(store.getMaxTimestamp())),
+                new LookupKeyWriter(engine.getStateStore(), layout, new EdgeFormat(layout, names.getReadOnlyCopy())));
     }
 
     /** Records that the state store holds {@code state}, and drops the oldest history beyond this replica's budget. */
@@ -289,6 +351,7 @@ public final class GraphStore implements AutoCloseable {
     /** Discards dirty state and stops background work. */
     @Override
     public void close() {
+        store.close();
         migration.stop();
         claimSweep.stop();
         warmer.stop();
@@ -306,7 +369,7 @@ public final class GraphStore implements AutoCloseable {
 
     private KeyReader compileTemplate(ReadOperation template) {
         return switch (template) {
-            case ReadOperation.Vertices read -> new VertexReader(read.query(), names);
+            case ReadOperation.Vertices read -> new VertexReader(read.query(), store, names);
             case ReadOperation.Adjacency read -> adjacency.createReader(read.query(), read.cursor());
             case ReadOperation.Claims _ -> claims.createReader();
             case ReadOperation.VertexScan _, ReadOperation.EdgeScan _ ->
@@ -314,29 +377,48 @@ public final class GraphStore implements AutoCloseable {
         };
     }
 
-    private GraphScanner createScanner(long timestamp) {
-        return new GraphScanner(
-                layout,
-                names,
-                range -> store.scan(range.fromKey(), range.toKey(), false, timestamp),
-                MAX_SCAN_PAGE_ENTRIES);
+    private CompletableFuture<ReadResult> readKeys(ReadOperation operation, long timestamp, RequestContext context) {
+        KeyReader reader = compileTemplate(operation);
+        ProbedGroups groups =
+                new ProbedGroups(store, cache, layout, operation.getKeys().size());
+        groups.setKeys(reader.space, operation.getKeys());
+        return PendingRead.start(engine.getLoop(), store, reader, groups, timestamp, context)
+                .thenApply(answers -> answers);
     }
 
-    /** The cursor is the epoch of {@link EdgeLayouts} and the next key. */
-    private ReadResult.EdgeScan scanEdges(ReadOperation.EdgeScan scan, long timestamp) {
-        byte[] startKey = null;
-        if (scan.cursor() != null) {
-            ByteReader reader = new ByteReader(scan.cursor());
-            startKey = reader.readBytes();
-            edgeLayouts.checkEpoch(startKey, reader.readLong());
-        }
-        ReadResult.EdgeScan page = createScanner(timestamp).scanEdges(scan, startKey);
-        if (page.cursor() == null) {
-            return page;
-        }
-        ByteWriter cursor = new ByteWriter();
-        cursor.writeBytes(page.cursor());
-        cursor.writeLong(edgeLayouts.getEpoch(page.cursor()));
-        return new ReadResult.EdgeScan(page.edges(), page.examinedCount(), cursor.toByteArray());
+    private <T> CompletableFuture<T> scanPage(
+            KeySpace space, long timestamp, RequestContext context, Function<GraphScanner, T> pageReader) {
+        store.checkDiskCapacity(WorkClass.BACKGROUND);
+        NameDictionary sharedNames = names.getReadOnlyCopy();
+        return store.scanAsync(
+                layout.getRange(space),
+                timestamp,
+                WorkClass.BACKGROUND,
+                context,
+                view -> pageReader.apply(new GraphScanner(layout, sharedNames, view::scan, MAX_SCAN_PAGE_ENTRIES)));
+    }
+
+    /** The cursor is the next key and the epoch of {@link EdgeLayouts} in the state that was scanned. */
+    private CompletableFuture<ReadResult> scanEdges(
+            ReadOperation.EdgeScan scan, long timestamp, RequestContext context) {
+        byte[] startKey = scan.cursor() == null ? null : decodeEdgeCursor(scan.cursor());
+        ToLongFunction<byte[]> epochs = edgeLayouts.copyEpochs();
+        return scanPage(KeySpace.OUT_EDGE, timestamp, context, scanner -> {
+            ReadResult.EdgeScan page = scanner.scanEdges(scan, startKey);
+            if (page.cursor() == null) {
+                return page;
+            }
+            ByteWriter cursor = new ByteWriter();
+            cursor.writeBytes(page.cursor());
+            cursor.writeLong(epochs.applyAsLong(page.cursor()));
+            return new ReadResult.EdgeScan(page.edges(), page.examinedCount(), cursor.toByteArray());
+        });
+    }
+
+    private byte[] decodeEdgeCursor(byte[] cursor) {
+        ByteReader reader = new ByteReader(cursor);
+        byte[] startKey = reader.readBytes();
+        edgeLayouts.checkEpoch(startKey, reader.readLong());
+        return startKey;
     }
 }

@@ -1,22 +1,16 @@
 package io.stratagraph.storage.graph;
 
 import io.stratagraph.model.codec.ByteWriter;
-import io.stratagraph.model.codec.KeyPrefixes;
-import io.stratagraph.runtime.KeyValueIterator;
-import io.stratagraph.runtime.KeyValueReader;
 import org.jspecify.annotations.Nullable;
 
-/**
- * One partition's part of the node's {@link ReadCache}. It maps the group key of a vertex row or a claim to its value,
- * and the group key of one direction of a vertex's edges to an {@link AdjacencyHead}. An empty value means absent.
- */
+/** One partition's part of a loop's {@link ReadCache}. It maps the key of a group to its newest value; see {@link GroupKind}. */
 final class GroupCache {
     private final ReadCache cache;
     private final KeyLayout layout;
     private final int firstNamespace;
     private final ByteWriter headWriter = new ByteWriter();
 
-    /** {@code instanceId} is never reused on a node, so the entries of a closed replica are unreachable. */
+    /** {@code instanceId} is never reused on a loop, so the entries of a closed replica are unreachable. */
     GroupCache(ReadCache cache, KeyLayout layout, int instanceId) {
         this.cache = cache;
         this.layout = layout;
@@ -24,12 +18,12 @@ final class GroupCache {
     }
 
     @Nullable
-    Slice get(Slice groupKey) {
-        return cache.get(getNamespace(groupKey), layout.getHeader(groupKey.array()), getOwner(groupKey));
+    Slice get(GroupKind kind, Slice key) {
+        return cache.get(getNamespace(key), getHash(kind, key), getOwner(key));
     }
 
-    boolean contains(Slice groupKey) {
-        return cache.contains(getNamespace(groupKey), layout.getHeader(groupKey.array()), getOwner(groupKey));
+    boolean contains(GroupKind kind, Slice key) {
+        return cache.contains(getNamespace(key), getHash(kind, key), getOwner(key));
     }
 
     /** See {@link ReadCache#probe}; each of {@code headers} is a {@link KeyLayout#getHeader}. */
@@ -49,66 +43,56 @@ final class GroupCache {
         return cache.getValueAt(address);
     }
 
-    void put(Slice groupKey, Slice value) {
-        cache.put(getNamespace(groupKey), layout.getHeader(groupKey.array()), getOwner(groupKey), value);
+    /** Adds a group that was read from the state store, unless it is cached. */
+    void offer(GroupKind kind, Slice key, Slice value) {
+        if (!contains(kind, key)) {
+            put(kind, key, value);
+        }
     }
 
-    /** Keeps the group of {@code key} current if it is cached. Writes never add a group, so a bulk load evicts nothing. Returns whether a cached head changed. */
-    boolean update(byte[] key, byte @Nullable [] value) {
-        int space = layout.getSpaceOrdinal(key);
-        if (layout.isEdgeKey(key)) {
-            Slice groupKey = new Slice(key, 0, layout.getGroupLength(key));
-            Slice head = get(groupKey);
-            if (head != null) {
-                Slice updated = applyChange(head, groupKey.length(), key, value);
-                if (Slice.compare(head, updated) == 0) {
-                    return false;
-                }
-                if (value == null && AdjacencyHead.isDepleted(updated)) {
-                    cache.remove(getNamespace(groupKey), layout.getHeader(key), getOwner(groupKey));
-                } else {
-                    put(groupKey, updated);
-                }
-                return true;
-            }
-        } else if ((space == KeySpace.VERTEX.ordinal() || space == KeySpace.CLAIM.ordinal())
-                && contains(Slice.of(key))) {
-            put(Slice.of(key), value == null ? Slice.EMPTY : Slice.of(value));
+    /** Keeps a row or claim current if it is cached. Writes never add a group, so a bulk load evicts nothing. */
+    void updateValue(byte[] key, byte[] cachedForm) {
+        if (contains(GroupKind.VALUE, Slice.of(key))) {
+            put(GroupKind.VALUE, Slice.of(key), Slice.of(cachedForm));
         }
-        return false;
     }
 
-    /** Returns {@code group} after {@code key} was set to {@code value}. The result is valid until the next call. */
-    Slice applyChange(Slice group, int groupLength, byte[] key, byte @Nullable [] value) {
-        if (!layout.isEdgeKey(key)) {
-            return value == null ? Slice.EMPTY : Slice.of(value);
-        }
+    /** Applies the change of {@code edgeKey} to the head or list {@code key}, and returns whether that changed a cached value. */
+    boolean updateLists(GroupKind kind, Slice key, byte[] edgeKey, int groupLength, byte @Nullable [] value) {
+        Slice head = get(kind, key);
         headWriter.truncate(0);
-        AdjacencyHead.applyChange(headWriter, group, key, groupLength, value);
-        return Slice.of(headWriter);
+        if (head == null || !AdjacencyHead.applyChange(headWriter, kind, head, edgeKey, groupLength, value)) {
+            return false;
+        }
+        if (value == null && AdjacencyHead.isDepleted(kind, Slice.of(headWriter))) {
+            cache.remove(getNamespace(key), getHash(kind, key), getOwner(key));
+        } else {
+            put(kind, key, Slice.of(headWriter));
+        }
+        return true;
     }
 
-    /** Reads the cached form of a group from {@code disk} with one look-up or one scan. Thread-safe. */
-    byte[] load(KeyValueReader disk, byte[] groupKey) {
-        if (!layout.isEdgeKey(groupKey)) {
-            byte[] value = disk.get(groupKey);
-            return value == null ? Slice.EMPTY.array() : value;
-        }
-        try (KeyValueIterator iterator = disk.scan(groupKey, KeyPrefixes.getPrefixEnd(groupKey))) {
-            AdjacencyHeadLoader loader = new AdjacencyHeadLoader(iterator);
-            return loader.loadGroup(groupKey);
-        }
+    private void put(GroupKind kind, Slice key, Slice value) {
+        cache.put(getNamespace(key), getHash(kind, key), getOwner(key), value);
     }
 
-    private int getNamespace(Slice groupKey) {
-        return firstNamespace + layout.getSpaceOrdinal(groupKey.array());
+    private long getHash(GroupKind kind, Slice key) {
+        long hash = layout.getHeader(key.array());
+        for (int index = layout.getOwnerOffset(); kind == GroupKind.LIST && index < key.length(); index++) {
+            hash = hash * 257 + key.array()[index];
+        }
+        return hash;
+    }
+
+    private int getNamespace(Slice key) {
+        return firstNamespace + layout.getSpaceOrdinal(key.array());
     }
 
     private int getNamespace(long header) {
         return firstNamespace + (int) (header >>> Integer.SIZE);
     }
 
-    private Slice getOwner(Slice groupKey) {
-        return new Slice(groupKey.array(), layout.getOwnerOffset(), groupKey.length() - layout.getOwnerOffset());
+    private Slice getOwner(Slice key) {
+        return key.skip(layout.getOwnerOffset());
     }
 }

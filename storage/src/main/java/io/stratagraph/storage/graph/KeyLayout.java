@@ -90,8 +90,20 @@ final class KeyLayout {
         return writer.toByteArray();
     }
 
+    KeyRange getRange(KeySpace space) {
+        return new KeyRange(getFirstKey(space), getEndKey(space));
+    }
+
     int getSpaceOrdinal(byte[] key) {
-        return key[prefix.length];
+        return getSpaceOrdinal(key, 0);
+    }
+
+    int getSpaceOrdinal(byte[] bytes, int keyOffset) {
+        return bytes[keyOffset + prefix.length];
+    }
+
+    boolean isVertexKey(byte[] key) {
+        return getSpaceOrdinal(key) == KeySpace.VERTEX.ordinal();
     }
 
     boolean isEdgeKey(byte[] key) {
@@ -142,11 +154,6 @@ final class KeyLayout {
         int labelHash =
                 bytes[labelOffset] > 0 ? bytes[labelOffset] : bytes[labelOffset] + (bytes[labelOffset + 1] << 8);
         return (groupHash + labelHash) & (LABEL_SLOT_COUNT - 1);
-    }
-
-    /** Returns the label slot of an edge key, which may end after its label. */
-    int getLabelSlot(byte[] key) {
-        return getLabelSlot(getHeader(key), key, getGroupLength(key));
     }
 
     /** Returns the lowest key above {@code key}. */

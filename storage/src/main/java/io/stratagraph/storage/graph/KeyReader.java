@@ -1,15 +1,36 @@
 package io.stratagraph.storage.graph;
 
 import io.stratagraph.model.codec.ByteWriter;
+import java.util.function.Function;
 
-/** A read of vertices, adjacency lists or claims, prepared for any keys. Valid until the dictionary gains a name. */
+/**
+ * A read of vertices, adjacency lists or claims, prepared for any keys. Valid for the commits that were applied before the
+ * dictionary gained another name.
+ */
 public abstract class KeyReader {
+    enum Outcome {
+        WRITTEN,
+        /** The groups in {@link ReadProgress#missingGroups} must be loaded first. */
+        NEEDS_LOAD,
+        /** Only {@link #createScan} can compute the result. */
+        NEEDS_SCAN
+    }
+
     final KeySpace space;
 
     KeyReader(KeySpace space) {
         this.space = space;
     }
 
-    /** Appends the answers for the keys from {@code firstKey} to {@code endKey - 1} of {@code groups}. */
-    abstract void writeAnswers(ProbedGroups groups, int firstKey, int endKey, long timestamp, ByteWriter output);
+    /** Appends the result for {@code key} of {@code groups} from memory, or appends nothing. */
+    abstract Outcome writeResult(
+            ProbedGroups groups, int key, long timestamp, ReadProgress progress, ByteWriter output);
+
+    /** Returns what computes the result on another thread, from a view of the key's group. Directly follows {@link Outcome#NEEDS_SCAN}. */
+    abstract Function<StoreView, byte[]> createScan(ProbedGroups groups, int key, ReadProgress progress);
+
+    /** Returns whether this continues a read that exceeded one page. */
+    boolean isContinuation() {
+        return false;
+    }
 }

@@ -9,6 +9,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.ObjIntConsumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Shortens the labels and property keys of one replica to tokens. A name is encoded as its token, from 1, or as 0 and
@@ -28,6 +29,7 @@ final class NameDictionary {
 
     private final Map<String, byte[]> encodings = new HashMap<>();
     private final ObjIntConsumer<String> onNewToken;
+    private @Nullable NameDictionary readOnlyCopy;
 
     /** {@code names} are the stored names in token order; {@code onNewToken} stores another. */
     NameDictionary(List<String> names, ObjIntConsumer<String> onNewToken) {
@@ -90,11 +92,14 @@ final class NameDictionary {
         return names.size();
     }
 
-    /** Returns a read-only copy, which another thread may use. */
-    NameDictionary copy() {
-        return new NameDictionary(names, (name, token) -> {
-            throw new IllegalStateException("Cannot assign token=" + token + " in a read-only dictionary");
-        });
+    /** Returns a copy with the current tokens, which other threads may share. */
+    NameDictionary getReadOnlyCopy() {
+        if (readOnlyCopy == null || readOnlyCopy.getSize() != getSize()) {
+            readOnlyCopy = new NameDictionary(names, (name, token) -> {
+                throw new IllegalStateException("Cannot assign token=" + token + " in a read-only dictionary");
+            });
+        }
+        return readOnlyCopy;
     }
 
     static void skip(ByteReader reader) {

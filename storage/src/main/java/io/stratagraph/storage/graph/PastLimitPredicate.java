@@ -34,18 +34,13 @@ final class PastLimitPredicate implements Predicate<EdgeRecord> {
     @Override
     public boolean test(EdgeRecord edge) {
         AdjacencyQuery query = read.query();
-        if (read.cursor() != null
-                || query.order() != null
-                || query.neighbor() != null
-                || !query.filters().isEmpty()
-                || query.limit() > AdjacencyHead.MAX_ENTRY_COUNT
-                || ++testCount > MAX_TEST_COUNT) {
+        if (++testCount > MAX_TEST_COUNT) {
             return false;
         }
         ElementId vertex = edge.key().getVertex(query.direction());
         if (!vertex.equals(scannedVertex)) {
             scannedVertex = vertex;
-            limitKey = adjacency.findLimitKey(query, vertex, timestamp);
+            limitKey = adjacency.findLimitKey(read, vertex, timestamp);
         }
         byte[] key = limitKey == null ? null : edges.findKey(query.direction(), edge);
         return key != null && Arrays.compareUnsigned(key, limitKey) > 0;

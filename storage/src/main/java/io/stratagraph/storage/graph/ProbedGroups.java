@@ -1,88 +1,121 @@
 package io.stratagraph.storage.graph;
 
-import io.stratagraph.protocol.storage.ReadBatchDecoder;
+import io.stratagraph.model.ElementId;
+import io.stratagraph.model.codec.ByteWriter;
+import io.stratagraph.model.graph.ClaimKey;
+import java.util.Arrays;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The groups that the keys of one batch of reads refer to. They are looked up together, so that the memory latencies of
- * their cache entries overlap, and by their bytes in the request. Valid until the next batch or commit.
+ * their cache entries overlap, and by their bytes in the request. Keys are numbered in the order of {@link #addKey}.
  */
 final class ProbedGroups {
-    private final ReadBatchDecoder<KeyReader> batch;
     private final VersionedStore store;
     private final GroupCache cache;
     private final KeyLayout layout;
+    private byte[] bytes = Slice.EMPTY.array();
+    private int keyCount;
+    private int[] keyOffsets;
+    private int[] keyLengths;
 
     /** Per key, its {@link KeyLayout#getHeader}. */
-    private long[] headers = new long[0];
+    private long[] headers;
 
     /** Per key, the result of {@link GroupCache#probe}. */
-    private long[] addresses = new long[0];
+    private long[] addresses;
 
-    ProbedGroups(ReadBatchDecoder<KeyReader> batch, VersionedStore store, GroupCache cache, KeyLayout layout) {
-        this.batch = batch;
+    ProbedGroups(VersionedStore store, GroupCache cache, KeyLayout layout, int capacity) {
         this.store = store;
         this.cache = cache;
         this.layout = layout;
+        keyOffsets = new int[capacity];
+        keyLengths = new int[capacity];
+        headers = new long[capacity];
+        addresses = new long[capacity];
     }
 
-    /** Looks up the keys of the batch that was decoded last. */
-    void probeBatch() {
-        int keyCount = batch.getFirstKey(batch.getReadCount());
-        if (keyCount > headers.length) {
-            headers = new long[2 * keyCount];
-            addresses = new long[2 * keyCount];
+    /** Starts another batch, whose encoded ids and claim keys are in {@code newBytes}. */
+    void reset(byte[] newBytes) {
+        bytes = newBytes;
+        keyCount = 0;
+    }
+
+    /** {@code hash} is the hash code of the {@link ElementId} or {@link ClaimKey}. */
+    void addKey(KeySpace space, int hash, int offset, int length) {
+        if (keyCount == headers.length) {
+            int capacity = 2 * keyCount + 1;
+            keyOffsets = Arrays.copyOf(keyOffsets, capacity);
+            keyLengths = Arrays.copyOf(keyLengths, capacity);
+            headers = Arrays.copyOf(headers, capacity);
+            addresses = new long[capacity];
         }
-        for (int read = 0, key = 0; read < batch.getReadCount(); read++) {
-            int spaceOrdinal = batch.getCompiledTemplate(read).space.ordinal();
-            for (int endKey = batch.getFirstKey(read + 1); key < endKey; key++) {
-                headers[key] = KeyLayout.getHeader(spaceOrdinal, batch.getKeyHash(key));
+        keyOffsets[keyCount] = offset;
+        keyLengths[keyCount] = length;
+        headers[keyCount++] = KeyLayout.getHeader(space.ordinal(), hash);
+    }
+
+    /** Replaces the keys by {@code owners}, which are {@link ElementId}s or {@link ClaimKey}s. */
+    void setKeys(KeySpace space, List<?> owners) {
+        ByteWriter writer = new ByteWriter();
+        keyCount = 0;
+        for (Object owner : owners) {
+            int offset = writer.getSize();
+            if (owner instanceof ClaimKey claim) {
+                ClaimKey.CODEC.encode(writer, claim);
+            } else {
+                ((ElementId) owner).writeTo(writer);
             }
+            addKey(space, owner.hashCode(), offset, writer.getSize() - offset);
         }
+        bytes = writer.getBuffer();
+    }
+
+    /** Looks up all keys. From then on, this object is valid only until the next commit. */
+    void probeKeys() {
         cache.probe(headers, keyCount, addresses);
     }
 
-    boolean isProbablyCached(int key) {
-        return addresses[key] != ReadCache.ABSENT;
+    /** Returns the keys from {@code firstKey} to {@code endKey - 1}, not probed. */
+    ProbedGroups copyKeys(int firstKey, int endKey) {
+        ProbedGroups copy = new ProbedGroups(store, cache, layout, endKey - firstKey);
+        ByteWriter writer = new ByteWriter();
+        for (int key = firstKey; key < endKey; key++) {
+            copy.keyOffsets[copy.keyCount] = writer.getSize();
+            copy.keyLengths[copy.keyCount] = keyLengths[key];
+            copy.headers[copy.keyCount++] = headers[key];
+            getOwner(key).writeTo(writer);
+        }
+        copy.bytes = writer.getBuffer();
+        return copy;
     }
 
-    boolean mayHaveChangeAfter(int key, long timestamp) {
-        return store.mayHaveChangeAfter(headers[key], timestamp);
+    int getKeyCount() {
+        return keyCount;
     }
 
     long getHeader(int key) {
         return headers[key];
     }
 
-    /** Returns a row whose label and fields with the encoded {@code usedKeys} (null: all) are those at {@code timestamp}. */
-    Slice getRow(int key, byte @Nullable [][] usedKeys, long timestamp) {
-        Slice row = getNewestGroup(key);
-        return !mayHaveChangeAfter(key, timestamp)
-                        || store.getHistoryFilter().isRowUnchanged(headers[key], row, usedKeys, timestamp)
-                ? row
-                : getValue(key, timestamp);
+    boolean mayHaveChangeAfter(int key, long timestamp) {
+        return store.mayHaveChangeAfter(headers[key], timestamp);
     }
 
-    /** Like {@link VersionedStore#getNewestGroup}. */
-    Slice getNewestGroup(int key) {
-        if (cache.isEntryAt(
-                addresses[key], headers[key], batch.getBytes(), batch.getKeyOffset(key), batch.getKeyLength(key))) {
+    /** Like {@link VersionedStore#findGroup}, and adds a missing group to {@code progress}. */
+    @Nullable
+    Slice findGroup(GroupKind kind, int key, ReadProgress progress) {
+        if (cache.isEntryAt(addresses[key], headers[key], bytes, keyOffsets[key], keyLengths[key])) {
             store.countLookup();
             return cache.getValueAt(addresses[key]);
         }
-        return store.getNewestGroup(Slice.of(createGroupKey(key)));
-    }
-
-    /** Like {@link VersionedStore#getValue}. */
-    Slice getValue(int key, long timestamp) {
-        return mayHaveChangeAfter(key, timestamp)
-                ? store.getValue(Slice.of(createGroupKey(key)), timestamp)
-                : getNewestGroup(key);
+        return progress.findGroup(store, kind, createGroupKey(key));
     }
 
     /** Returns the encoded id or claim key. */
     Slice getOwner(int key) {
-        return new Slice(batch.getBytes(), batch.getKeyOffset(key), batch.getKeyLength(key));
+        return new Slice(bytes, keyOffsets[key], keyLengths[key]);
     }
 
     byte[] createGroupKey(int key) {

@@ -198,6 +198,11 @@ final class ReadCache {
         return ringBytes;
     }
 
+    /** Returns whether the ring has been full. Each eviction frees a whole array, so {@link #getUsedBytes} cannot tell. */
+    boolean hasEvicted() {
+        return oldestAddress > ringBytes;
+    }
+
     private int findSlot(int namespace, long mixedHash, Slice key) {
         int firstSlot = getFirstSlot(mixedHash);
         long tag = mixedHash << ADDRESS_BITS;

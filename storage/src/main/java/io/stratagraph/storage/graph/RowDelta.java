@@ -2,7 +2,12 @@ package io.stratagraph.storage.graph;
 
 import io.stratagraph.model.Version;
 import io.stratagraph.model.codec.ByteWriter;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -19,6 +24,11 @@ final class RowDelta {
         final boolean hasValues;
         boolean isInRow;
 
+        /** The offsets of the field that this replaces in the row. */
+        int storedOffset;
+
+        int storedEnd;
+
         Update(VertexRow field) {
             offset = field.getFieldOffset();
             nameEnd = field.getNameEnd();
@@ -30,6 +40,10 @@ final class RowDelta {
             if (hasValues) {
                 row.writeRaw(delta, offset, end - offset);
             }
+        }
+
+        int getWrittenLength() {
+            return hasValues ? end - offset : 0;
         }
 
         /** Compares the name with the one from {@code fromIndex} to {@code toIndex}. Most names are one byte. */
@@ -47,31 +61,84 @@ final class RowDelta {
      */
     static byte[] apply(byte[] row, byte[] delta) {
         VertexRow fields = VertexRow.openFields(delta);
-        Update[] updates = decodeUpdates(fields);
-        Version version = fields.getVersion();
-        Update[] sortedUpdates = updates.length == 1 ? updates : sortByName(updates, delta);
-        ByteWriter writer = new ByteWriter(row.length + delta.length);
-        VertexRow stored = VertexRow.open(Slice.of(row));
+        return replaceFields(row, delta, decodeUpdates(fields), fields.getVersion());
+    }
+
+    /** Returns a {@linkplain RowStub#isMarked marked} value with the fields of {@code row} that {@code delta} names; an absent one has no values. */
+    static byte[] extractOldFields(byte[] row, byte[] delta) {
+        Update[] updates = decodeUpdates(VertexRow.openFields(delta));
+        ByteWriter writer = RowStub.startMarkedValue();
+        for (Update update : locateUpdates(row, delta, updates, null)) {
+            writer.writeRaw(row, update.storedOffset, update.storedEnd - update.storedOffset);
+        }
+        for (Update update : updates) {
+            if (!update.isInRow) {
+                VertexRow.writeField(writer, Arrays.copyOfRange(delta, update.offset, update.nameEnd), null, List.of());
+            }
+        }
+        return writer.toByteArray();
+    }
+
+    /** Undoes consecutive changes that led to {@code row}, given their {@link #extractOldFields}, oldest first. */
+    static byte[] restoreRow(byte[] row, List<byte[]> oldFields) {
+        ByteWriter earliestFields = new ByteWriter();
+        Set<ByteBuffer> names = new HashSet<>();
+        for (byte[] value : oldFields) {
+            byte[] bytes = RowStub.skipMarker(Slice.of(value)).toByteArray();
+            for (VertexRow field = VertexRow.openFields(bytes); field.nextField(); ) {
+                int offset = field.getFieldOffset();
+                if (names.add(ByteBuffer.wrap(bytes, offset, field.getNameEnd() - offset))) {
+                    earliestFields.writeRaw(bytes, offset, field.getFieldEnd() - offset);
+                }
+            }
+        }
+        byte[] delta = earliestFields.toByteArray();
+        return replaceFields(row, delta, decodeUpdates(VertexRow.openFields(delta)), null);
+    }
+
+    /** Copies {@code row} once. */
+    private static byte[] replaceFields(byte[] row, byte[] delta, Update[] updates, @Nullable Version version) {
+        List<Update> replacements = locateUpdates(row, delta, updates, version);
+        for (Update update : updates) {
+            if (!update.isInRow) {
+                update.storedOffset = row.length;
+                update.storedEnd = row.length;
+                replacements.add(update);
+            }
+        }
+        int length = row.length;
+        for (Update update : replacements) {
+            length += update.getWrittenLength() - (update.storedEnd - update.storedOffset);
+        }
+        ByteWriter writer = new ByteWriter(length);
         int copiedEnd = 0;
+        for (Update update : replacements) {
+            writer.writeRaw(row, copiedEnd, update.storedOffset - copiedEnd);
+            update.writeTo(writer, delta);
+            copiedEnd = update.storedEnd;
+        }
+        writer.writeRaw(row, copiedEnd, row.length - copiedEnd);
+        return writer.getBuffer();
+    }
+
+    /** Returns the updates that replace a field of {@code row}, in its order. A null {@code version} replaces any field. */
+    private static List<Update> locateUpdates(byte[] row, byte[] delta, Update[] updates, @Nullable Version version) {
+        Update[] sortedUpdates = updates.length == 1 ? updates : sortByName(updates, delta);
+        List<Update> replacements = new ArrayList<>(updates.length);
+        VertexRow stored = VertexRow.open(Slice.of(row));
         for (int remainingCount = updates.length; remainingCount > 0 && stored.nextField(); ) {
             Update update = findUpdate(sortedUpdates, delta, row, stored);
             if (update != null) {
                 update.isInRow = true;
+                update.storedOffset = stored.getFieldOffset();
+                update.storedEnd = stored.getFieldEnd();
                 remainingCount--;
-                if (stored.getVersion().compareTo(version) <= 0) {
-                    writer.writeRaw(row, copiedEnd, stored.getFieldOffset() - copiedEnd);
-                    update.writeTo(writer, delta);
-                    copiedEnd = stored.getFieldEnd();
+                if (version == null || stored.getVersion().compareTo(version) <= 0) {
+                    replacements.add(update);
                 }
             }
         }
-        writer.writeRaw(row, copiedEnd, row.length - copiedEnd);
-        for (Update update : updates) {
-            if (!update.isInRow) {
-                update.writeTo(writer, delta);
-            }
-        }
-        return writer.toByteArray();
+        return replacements;
     }
 
     static boolean writesKey(byte[] delta, NameDictionary names, Predicate<String> isKey) {

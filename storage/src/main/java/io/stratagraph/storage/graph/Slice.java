@@ -3,6 +3,7 @@ package io.stratagraph.storage.graph;
 import io.stratagraph.model.codec.ByteReader;
 import io.stratagraph.model.codec.ByteWriter;
 import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 
 /** A range of a byte array. A slice that points into the {@link ReadCache} is valid until the next cache operation. */
 record Slice(byte[] array, int offset, int length) {
@@ -10,6 +11,10 @@ record Slice(byte[] array, int offset, int length) {
 
     static Slice of(byte[] array) {
         return new Slice(array, 0, array.length);
+    }
+
+    static byte[] emptyIfNull(byte @Nullable [] array) {
+        return array == null ? EMPTY.array : array;
     }
 
     /** Returns the current contents of {@code writer} without a copy. */
@@ -38,8 +43,21 @@ record Slice(byte[] array, int offset, int length) {
         return length == 0;
     }
 
+    Slice skip(int byteCount) {
+        return new Slice(array, offset + byteCount, length - byteCount);
+    }
+
+    /** Like {@link #toByteArray}, without a copy if this is a whole array. The caller must not modify the result. */
+    byte[] toSharedArray() {
+        return length == array.length ? array : toByteArray();
+    }
+
     ByteReader newReader() {
         return new ByteReader(array, offset, length);
+    }
+
+    void writeTo(ByteWriter writer) {
+        writer.writeRaw(array, offset, length);
     }
 
     byte[] toByteArray() {

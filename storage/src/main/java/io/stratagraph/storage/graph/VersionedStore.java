@@ -2,14 +2,18 @@ package io.stratagraph.storage.graph;
 
 import io.stratagraph.model.StratagraphException;
 import io.stratagraph.runtime.KeyValueReader;
+import io.stratagraph.runtime.KeyValueSnapshot;
+import io.stratagraph.runtime.KeyValueStore;
+import io.stratagraph.runtime.work.RequestContext;
+import io.stratagraph.runtime.work.WorkClass;
 import java.util.ArrayList;
-import java.util.Iterator;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
-import java.util.function.IntFunction;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import java.util.function.Predicate;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -19,6 +23,8 @@ import org.jspecify.annotations.Nullable;
  * <p>Invariants: the state store has every change below {@link #writtenAddress}, and perhaps later ones; replaying the
  * log from that address on top of it gives the newest state, since replay is idempotent. A cached group is always the
  * newest state. A snapshot is the newest state with the later changes undone.
+ *
+ * <p>The loop reads only memory. Groups are loaded through {@link #createLoadedKeys}, and ranges through {@link #scanAsync}.
  */
 final class VersionedStore {
     /** The timestamp of a change that all snapshots see and that conflicts with no read. */
@@ -26,7 +32,17 @@ final class VersionedStore {
 
     static final byte[][] ALL_LABELS = new byte[0][];
 
-    private final KeyValueReader disk;
+    /** A read that would visit more changes than this runs off the loop. */
+    private static final int MAX_UNDONE_COUNT_ON_LOOP = 1024;
+
+    private final KeyValueStore disk;
+    private final DiskReadQueue diskReads;
+    private final GroupLoads loads;
+    private final UnwrittenRows unwrittenRows = new UnwrittenRows();
+
+    /** Lets the look-ups between two writes of an edge share one traversal of their bucket. */
+    private final Map<Integer, NavigableMap<byte[], byte @Nullable []>> unwrittenEdgesByBucket = new HashMap<>();
+
     private final KeyLayout layout;
     private final GroupCache cache;
     private final ChangeLog log = new ChangeLog();
@@ -38,82 +54,229 @@ final class VersionedStore {
     private long writtenBytes;
     private long lookupCount;
     private long missCount;
+    private long blockingReadCount;
+    private boolean isClosed;
     private final long[] foundMissCounts = new long[KeySpace.COUNT];
     /** The highest timestamp in the state store when it was opened. */
     private final long initialTimestamp;
     /** Snapshots below this are refused. {@code initialTimestamp <= floorTimestamp}. */
     private long floorTimestamp;
 
-    VersionedStore(KeyValueReader disk, KeyLayout layout, GroupCache cache, long initialTimestamp) {
+    VersionedStore(
+            KeyValueStore disk, DiskReadQueue diskReads, KeyLayout layout, GroupCache cache, long initialTimestamp) {
         this.disk = disk;
+        this.diskReads = diskReads;
         this.layout = layout;
         this.cache = cache;
+        this.loads = new GroupLoads(this, layout, diskReads);
         this.initialTimestamp = initialTimestamp;
         this.floorTimestamp = initialTimestamp;
     }
 
     /** Changes {@code key} from {@code before} to {@code after}; null is absent. See {@link Change} for {@code delta}. */
     void write(byte[] key, long timestamp, byte @Nullable [] before, byte @Nullable [] after, byte @Nullable [] delta) {
+        if (layout.isEdgeKey(key)) {
+            writeEdge(key, timestamp, before, after);
+        } else if (layout.isVertexKey(key)) {
+            writeRow(key, timestamp, before, after, delta);
+        } else {
+            log.append(layout.getBucket(key), ChangeLog.NO_LABEL_SLOT, timestamp, key, before, after, null);
+            if (layout.getSpaceOrdinal(key) == KeySpace.CLAIM.ordinal()) {
+                cache.updateValue(key, Slice.emptyIfNull(after));
+                loads.applyWrite(GroupKind.VALUE, Slice.of(key), key, after);
+            }
+        }
+    }
+
+    private void writeRow(
+            byte[] key, long timestamp, byte @Nullable [] before, byte @Nullable [] after, byte @Nullable [] delta) {
         int bucket = layout.getBucket(key);
-        boolean isEdge = layout.isEdgeKey(key);
-        int labelSlot = isEdge ? layout.getLabelSlot(key) : ChangeLog.NO_LABEL_SLOT;
-        log.append(bucket, labelSlot, timestamp, key, before, after, delta);
-        if (isEdge ? after == null : delta == null || RowDelta.removesKey(delta)) {
+        log.append(
+                bucket,
+                ChangeLog.NO_LABEL_SLOT,
+                timestamp,
+                key,
+                before != null && delta != null && UnwrittenRows.isLong(before)
+                        ? RowDelta.extractOldFields(before, delta)
+                        : before,
+                UnwrittenRows.isLong(after) ? Slice.EMPTY.array() : after,
+                delta);
+        unwrittenRows.update(key, after, log.getEndAddress());
+        if (delta == null || RowDelta.removesKey(delta)) {
             historyFilter.recordStructuralChange(bucket, timestamp);
         }
-        if (cache.update(key, after)) {
+        cache.updateValue(key, RowStub.toCachedForm(Slice.emptyIfNull(after)));
+        loads.applyWrite(GroupKind.VALUE, Slice.of(key), key, after);
+        loads.applyWrite(GroupKind.WHOLE_ROW, Slice.of(key), key, after);
+    }
+
+    private void writeEdge(byte[] key, long timestamp, byte @Nullable [] before, byte @Nullable [] after) {
+        unwrittenEdgesByBucket.clear();
+        long header = layout.getHeader(key);
+        int groupLength = layout.getGroupLength(key);
+        int labelSlot = KeyLayout.getLabelSlot(header, key, groupLength);
+        log.append(KeyLayout.getBucket(header), labelSlot, timestamp, key, before, after, null);
+        if (after == null) {
+            historyFilter.recordStructuralChange(KeyLayout.getBucket(header), timestamp);
+        }
+        Slice groupKey = new Slice(key, 0, groupLength);
+        Slice listPrefix = new Slice(key, 0, EdgeFormat.getListEnd(key, groupLength));
+        if (cache.updateLists(GroupKind.HEAD, groupKey, key, groupLength, after)) {
             historyFilter.recordHeadChange(labelSlot, timestamp);
         }
+        cache.updateLists(GroupKind.LIST, listPrefix, key, groupLength, after);
+        loads.applyWrite(GroupKind.HEAD, groupKey, key, after);
+        loads.applyWrite(GroupKind.LIST, listPrefix, key, after);
+        loads.applyWrite(GroupKind.EDGE, Slice.of(key), key, after);
     }
 
     void writeUnversioned(byte[] key, byte @Nullable [] value) {
         write(key, UNVERSIONED, null, value, null);
     }
 
-    /** Returns the newest row, claim or {@link AdjacencyHead} of a group, loading it on a miss. Empty means absent. */
-    Slice getNewestGroup(Slice groupKey) {
+    /** Returns the newest value of a group, or null if it must be loaded first. */
+    @Nullable
+    Slice findGroup(GroupKind kind, Slice key) {
         countLookup();
-        Slice cached = cache.get(groupKey);
+        Slice cached = cache.get(kind, key);
         if (cached != null) {
             return cached;
         }
-        byte[] key = groupKey.toByteArray();
-        byte[] loaded = cache.load(disk, key);
-        countMiss(key, loaded);
-        return Slice.of(cacheLoadedGroup(key, loaded, writtenAddress));
-    }
-
-    /** Caches {@code value}, which was loaded when {@link #getWrittenAddress} was {@code loadAddress} or higher. */
-    void offerLoadedGroup(byte[] groupKey, byte[] value, long loadAddress) {
-        if (log.isRetained(loadAddress) && !cache.contains(Slice.of(groupKey))) {
-            cacheLoadedGroup(groupKey, value, loadAddress);
+        byte[] held = loads.findValue(kind, key);
+        if (held != null && kind == GroupKind.HEAD) {
+            historyFilter.recordHeadLoad(layout.getHeader(key.array()), Slice.of(held));
         }
+        return held == null ? null : Slice.of(held);
     }
 
-    /** Returns the newest value of a row or claim. */
-    byte @Nullable [] getNewestWithoutCaching(byte[] key) {
-        Slice cached = cache.get(Slice.of(key));
+    /** Returns whether a row or claim is cached in full. */
+    boolean isCached(Slice key) {
+        Slice cached = cache.get(GroupKind.VALUE, key);
+        return cached != null && !isStub(key, cached);
+    }
+
+    LoadedKeys createLoadedKeys() {
+        return new LoadedKeys(loads);
+    }
+
+    /** Gives a new {@code load} its value if that is in memory, or else the changes that the state store lacks. */
+    void beginLoad(GroupLoad load) {
+        Slice cached = load.kind.isCacheable() ? cache.get(load.kind, Slice.of(load.key)) : null;
         if (cached != null) {
-            return cached.isEmpty() ? null : cached.toByteArray();
-        }
-        List<Change> changes = log.findChangesFrom(layout.getBucket(key), writtenAddress, KeyRange.ofKey(key));
-        return changes.isEmpty() ? disk.get(key) : changes.getFirst().copyAfter();
-    }
-
-    NewestView createNewestView() {
-        return new NewestView(disk, layout, log, writtenAddress);
-    }
-
-    /** Returns the row or claim {@code key} at {@code timestamp}. Empty means absent. */
-    Slice getValue(Slice key, long timestamp) {
-        if (mayHaveChangeAfter(layout.getHeader(key.array()), timestamp)) {
-            NavigableMap<byte[], byte @Nullable []> undone = undoGroup(key.toByteArray(), ALL_LABELS, timestamp);
-            if (!undone.isEmpty()) {
-                byte[] value = undone.firstEntry().getValue();
-                return value == null ? Slice.EMPTY : Slice.of(value);
+            load.value = cached.toByteArray();
+        } else if (load.kind == GroupKind.EDGE) {
+            NavigableMap<byte[], byte @Nullable []> unwritten = getUnwrittenEdges(load.key);
+            load.value = unwritten.containsKey(load.key) ? load.toLoadedForm(unwritten.get(load.key)) : null;
+        } else if (!load.kind.hasLists()) {
+            byte[] unwritten = findUnwrittenValue(load.key);
+            if (unwritten != null) {
+                load.value = load.toLoadedForm(unwritten);
+                cacheGroup(load.kind, load.key, load.value);
             }
+        } else if (log.hasChangeFrom(layout.getBucket(load.key), writtenAddress)) {
+            load.unwritten = openView(disk, KeyRange.ofKey(load.key), Long.MAX_VALUE);
         }
-        return getNewestGroup(key);
+    }
+
+    /** Returns whether the edge half {@code key} exists now. May block as {@link #getNewestValue} does. */
+    boolean containsEdge(byte[] key) {
+        byte[] held = loads.findValue(GroupKind.EDGE, Slice.of(key));
+        if (held != null) {
+            return held.length > 0;
+        }
+        NavigableMap<byte[], byte @Nullable []> unwritten = getUnwrittenEdges(key);
+        return (unwritten.containsKey(key)
+                        ? unwritten.get(key)
+                        : createBlockingView().disk().get(key))
+                != null;
+    }
+
+    /** Returns the unwritten changes in the bucket of {@code edgeKey}. */
+    private NavigableMap<byte[], byte @Nullable []> getUnwrittenEdges(byte[] edgeKey) {
+        return unwrittenEdgesByBucket.computeIfAbsent(layout.getBucket(edgeKey), bucket -> {
+            NavigableMap<byte[], byte @Nullable []> overlay = Overlay.create();
+            KeyRange space = layout.getRange(KeySpace.fromOrdinal(layout.getSpaceOrdinal(edgeKey)));
+            Overlay.redo(overlay, log.findChangesFrom(bucket, writtenAddress, space));
+            return overlay;
+        });
+    }
+
+    /** Takes the newest {@code value} of a load that read the state store, or null if it failed. */
+    void endLoad(GroupLoad load, byte @Nullable [] value) {
+        if (load.unwritten != null) {
+            load.unwritten = null;
+            log.releaseCopy();
+        }
+        missCount++;
+        if (value != null) {
+            foundMissCounts[layout.getSpaceOrdinal(load.key)] += value.length > 0 ? 1 : 0;
+            cacheGroup(load.kind, load.key, value);
+        }
+    }
+
+    /** Caches {@code value}, which was read when {@link #getWrittenAddress} was {@code loadAddress} or higher, if it is current. */
+    void offerLoadedGroup(GroupKind kind, byte[] key, byte[] value, long loadAddress) {
+        if (log.isRetained(loadAddress) && !hasChangeFrom(loadAddress, KeyRange.ofPrefix(key))) {
+            cacheGroup(kind, key, value);
+        }
+    }
+
+    /** Returns whether a key of {@code range}, which is within one group, changed at or after the retained {@code address}. */
+    boolean hasChangeFrom(long address, KeyRange range) {
+        return log.findNewestChangeFrom(layout.getBucket(range.fromKey()), address, range) != null;
+    }
+
+    boolean isRetained(long address) {
+        return log.isRetained(address);
+    }
+
+    long getEndAddress() {
+        return log.getEndAddress();
+    }
+
+    /**
+     * Returns the whole newest value of a row or claim, which is empty if the key is absent. The caller should have loaded it.
+     * Otherwise this blocks on the state store, because applying a commit can neither wait nor fail.
+     */
+    Slice getNewestValue(Slice key) {
+        Slice value = findGroup(GroupKind.VALUE, key);
+        if (value != null && !isStub(key, value)) {
+            return value;
+        }
+        byte[] whole = loads.findValue(GroupKind.WHOLE_ROW, key);
+        if (whole == null) {
+            whole = findUnwrittenValue(key.toByteArray());
+        }
+        return Slice.of(whole != null ? whole : createBlockingView().getValue(key.toByteArray()));
+    }
+
+    /** Returns the newest state for a read on the loop, until the next write; see {@link #getNewestValue}. */
+    StoreView createBlockingView() {
+        blockingReadCount++;
+        return createLoopView(Long.MAX_VALUE);
+    }
+
+    /** Returns a view for the loop, until the next write. Its {@link StoreView#createOverlay} reads only memory, long rows aside. */
+    StoreView createLoopView(long timestamp) {
+        return new StoreView(
+                disk,
+                layout,
+                log,
+                writtenAddress,
+                unwrittenRows.copyRange(layout.getRange(KeySpace.VERTEX)),
+                timestamp);
+    }
+
+    /** Returns the row or claim {@code key} at {@code timestamp}, given its whole {@code newest} value. See {@link #undoGroup} for null. */
+    @Nullable
+    Slice undoValue(byte[] key, Slice newest, long timestamp) {
+        NavigableMap<byte[], byte @Nullable []> undone = undoGroup(key, ALL_LABELS, newest, timestamp);
+        if (undone == null) {
+            return null;
+        }
+        return undone.isEmpty()
+                ? newest
+                : Slice.of(Slice.emptyIfNull(undone.firstEntry().getValue()));
     }
 
     /** {@code header} is the {@link KeyLayout#getHeader} of a group. */
@@ -125,11 +288,20 @@ final class VersionedStore {
         return historyFilter;
     }
 
-    /** Returns the values at {@code timestamp} of the keys of a group, with the encoded {@code labels}, that changed after it. */
-    NavigableMap<byte[], byte @Nullable []> undoGroup(byte[] groupKey, byte[][] labels, long timestamp) {
+    /**
+     * Returns the values at {@code timestamp} of the keys of a group, with the encoded {@code labels}, that changed after it.
+     * Returns null if there are too many changes for one task on the loop.
+     */
+    @Nullable
+    NavigableMap<byte[], byte @Nullable []> undoGroup(byte[] groupKey, byte[][] labels, Slice newest, long timestamp) {
         List<Change> changes = new ArrayList<>();
-        visitChangesAfter(groupKey, labels, timestamp, changes::add);
-        return Overlay.undo(changes, timestamp);
+        return visitChangesAfter(
+                        groupKey,
+                        labels,
+                        timestamp,
+                        change -> changes.add(change) && changes.size() <= MAX_UNDONE_COUNT_ON_LOOP)
+                ? Overlay.undo(changes, timestamp, _ -> newest.toSharedArray())
+                : null;
     }
 
     /** Tests the changes after {@code timestamp} to a group's keys with the encoded {@code labels}. Returns true if any was collected. */
@@ -150,43 +322,36 @@ final class VersionedStore {
         return timestamp >= floorTimestamp;
     }
 
-    EntryCursor scanNewest(byte[] fromKey, byte[] toKey, boolean reverse) {
-        return scan(fromKey, toKey, reverse, Long.MAX_VALUE);
+    /** Applies {@code reader} to the current state of {@code range} at {@code timestamp}, on another thread. */
+    <T> CompletableFuture<T> scanAsync(
+            KeyRange range,
+            long timestamp,
+            WorkClass workClass,
+            @Nullable RequestContext context,
+            Function<StoreView, T> reader) {
+        KeyValueSnapshot snapshot = disk.createSnapshot();
+        StoreView view = openView(snapshot, range, timestamp);
+        return diskReads.addScan(workClass, context, () -> reader.apply(view)).whenComplete((_, _) -> {
+            snapshot.close();
+            log.releaseCopy();
+        });
     }
 
-    /** Iterates over {@code fromKey <= key < toKey}. The caller must not write while the cursor is open. */
-    EntryCursor scan(byte[] fromKey, byte[] toKey, boolean reverse, long timestamp) {
-        int firstBucket = layout.getBucket(fromKey);
-        int lastBucket = layout.getBucket(toKey);
-        IntFunction<NavigableMap<byte[], byte @Nullable []>> getOverlay = index -> {
-            int bucket = reverse ? lastBucket - index : firstBucket + index;
-            NavigableMap<byte[], byte @Nullable []> overlay = Overlay.create();
-            addChanges(overlay, bucket, fromKey, toKey, timestamp);
-            return reverse ? overlay.descendingMap() : overlay;
-        };
-        Iterator<Map.Entry<byte[], byte @Nullable []>> entries = firstBucket == lastBucket
-                ? getOverlay.apply(0).entrySet().iterator()
-                : IntStream.rangeClosed(0, lastBucket - firstBucket)
-                        .mapToObj(getOverlay)
-                        .flatMap(overlay -> overlay.entrySet().stream())
-                        .iterator();
-        return new OverlayCursor(
-                EntryCursor.of(reverse ? disk.scanReverse(fromKey, toKey) : disk.scan(fromKey, toKey)),
-                entries,
-                reverse);
+    /** See {@link DiskReadQueue#checkCapacity}. */
+    void checkDiskCapacity(WorkClass workClass) {
+        diskReads.checkCapacity(workClass);
     }
 
-    /** Adds to {@code overlay} what turns the state store's current keys of {@code space} into a snapshot. */
-    void addSnapshotChanges(NavigableMap<byte[], byte @Nullable []> overlay, KeySpace space, long timestamp) {
-        byte[] fromKey = layout.getFirstKey(space);
-        byte[] toKey = layout.getEndKey(space);
-        for (int bucket = layout.getBucket(fromKey); bucket <= layout.getBucket(toKey); bucket++) {
-            addChanges(overlay, bucket, fromKey, toKey, timestamp);
-        }
+    /** Refuses all reads from now on, because the state store may be about to lose this graph. */
+    void close() {
+        isClosed = true;
     }
 
     /** Throws {@code RETRYABLE} if {@code timestamp} is below the history floor. */
     void checkReadable(long timestamp) {
+        if (isClosed) {
+            throw StratagraphException.retryable("The replica was closed during the read at timestamp=" + timestamp);
+        }
         if (timestamp < floorTimestamp) {
             throw StratagraphException.retryable(
                     "The snapshot at timestamp=%d is older than the retained history: floorTimestamp=%d"
@@ -204,25 +369,25 @@ final class VersionedStore {
         log.collect(Long.MAX_VALUE, writtenAddress, maxBytes);
     }
 
-    DirtyState captureDirtyState(byte[] headerKey, byte[] header) {
+    DirtyState captureDirtyState(StoredEntry header, LookupKeyWriter lookupKeys) {
+        NavigableMap<byte[], byte @Nullable []> entries = unwrittenRows.copyRange(layout.getRange(KeySpace.VERTEX));
+        entries.put(header.key(), header.value());
         return new DirtyState(
-                log.sliceFrom(writtenAddress), log.getEndAddress(), log.getAppendedBytes(), headerKey, header);
+                log.sliceFrom(writtenAddress), log.getEndAddress(), log.getAppendedBytes(), entries, lookupKeys);
     }
 
     void markWritten(DirtyState state) {
         writtenAddress = Math.max(writtenAddress, state.getEndAddress());
         writtenBytes = Math.max(writtenBytes, state.getAppendedBytes());
+        unwrittenRows.markWritten(writtenAddress);
     }
 
     void countLookup() {
         lookupCount++;
     }
 
-    void countMiss(byte[] groupKey, byte[] loaded) {
-        missCount++;
-        if (loaded.length > 0) {
-            foundMissCounts[layout.getSpaceOrdinal(groupKey)]++;
-        }
+    long getBlockingReadCount() {
+        return blockingReadCount;
     }
 
     /** Returns how many misses in {@code space} found their group in the state store. */
@@ -243,7 +408,7 @@ final class VersionedStore {
     }
 
     long getDirtyBytes() {
-        return log.getAppendedBytes() - writtenBytes;
+        return log.getAppendedBytes() - writtenBytes + unwrittenRows.getByteCount();
     }
 
     long getHistoryBytes() {
@@ -275,27 +440,31 @@ final class VersionedStore {
         return labels.length > 0 || log.visitChangesAfter(bucket, timestamp, KeyRange.ofPrefix(groupKey), visitor);
     }
 
-    private void addChanges(
-            NavigableMap<byte[], byte @Nullable []> overlay, int bucket, byte[] fromKey, byte[] toKey, long timestamp) {
-        Overlay.redo(overlay, log.findChangesFrom(bucket, writtenAddress, new KeyRange(fromKey, toKey)));
-        if (log.hasChangeAfter(bucket, timestamp)) {
-            overlay.putAll(
-                    Overlay.undo(log.findChangesAfter(bucket, timestamp, new KeyRange(fromKey, toKey)), timestamp));
-        }
+    /** The caller must call {@link ChangeLog#releaseCopy}. */
+    private StoreView openView(KeyValueReader reader, KeyRange range, long timestamp) {
+        ChangeChains chains = log.copyChains(layout.getBucket(range.fromKey()), layout.getBucket(range.toKey()));
+        return new StoreView(reader, layout, chains, writtenAddress, unwrittenRows.copyRange(range), timestamp);
     }
 
-    private byte[] cacheLoadedGroup(byte[] groupKey, byte[] loaded, long loadAddress) {
-        byte[] value = loaded;
-        List<Change> changes =
-                log.findChangesFrom(layout.getBucket(groupKey), loadAddress, KeyRange.ofPrefix(groupKey));
-        for (Change change : changes.reversed()) {
-            value = cache.applyChange(Slice.of(value), groupKey.length, change.copyKey(), change.copyAfter())
-                    .toByteArray();
+    /** Returns the value of a row or claim whose last change is unwritten, which is empty after a deletion, or else null. */
+    private byte @Nullable [] findUnwrittenValue(byte[] key) {
+        byte[] row = unwrittenRows.findRow(key);
+        Change change = row != null
+                ? null
+                : log.findNewestChangeFrom(layout.getBucket(key), writtenAddress, KeyRange.ofKey(key));
+        return change == null ? row : Slice.emptyIfNull(change.copyAfter());
+    }
+
+    private boolean isStub(Slice key, Slice value) {
+        return layout.isVertexKey(key.array()) && RowStub.isMarked(value);
+    }
+
+    private void cacheGroup(GroupKind kind, byte[] key, byte[] value) {
+        if (kind.isCacheable()) {
+            cache.offer(kind, Slice.of(key), Slice.of(value));
         }
-        cache.put(Slice.of(groupKey), Slice.of(value));
-        if (layout.isEdgeKey(groupKey)) {
-            historyFilter.recordHeadLoad(layout.getHeader(groupKey), Slice.of(value));
+        if (kind == GroupKind.HEAD) {
+            historyFilter.recordHeadLoad(layout.getHeader(key), Slice.of(value));
         }
-        return value;
     }
 }

@@ -5,11 +5,13 @@ import io.stratagraph.model.query.PropertyFilter;
 import io.stratagraph.model.query.VertexQuery;
 import io.stratagraph.protocol.storage.VertexAnswers;
 import java.util.List;
+import java.util.function.Function;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Answers a {@link VertexQuery} in the format of {@link VertexAnswers}. Returned values are copied, not decoded. */
 final class VertexReader extends KeyReader {
+    private final VersionedStore store;
     private final NameDictionary names;
     private final VertexMatcher matcher;
     private final boolean returnsRecord;
@@ -20,8 +22,9 @@ final class VertexReader extends KeyReader {
     /** The encoded names of the properties that are returned or filtered; null means all. */
     private final byte @Nullable [][] usedKeys;
 
-    VertexReader(VertexQuery query, NameDictionary names) {
+    VertexReader(VertexQuery query, VersionedStore store, NameDictionary names) {
         super(KeySpace.VERTEX);
+        this.store = store;
         this.names = names;
         this.matcher = new VertexMatcher(query, names);
         this.returnsRecord = query.returnsRecord();
@@ -35,14 +38,44 @@ final class VertexReader extends KeyReader {
     }
 
     @Override
-    void writeAnswers(ProbedGroups groups, int firstKey, int endKey, long timestamp, ByteWriter output) {
-        for (int key = firstKey; key < endKey; key++) {
-            Slice row = groups.getRow(key, usedKeys, timestamp);
-            boolean isMatch = matcher.matches(row);
-            output.writeBoolean(isMatch);
-            if (isMatch && returnsRecord) {
-                VertexRow.writeAnswer(row, names, propertyKeys, output);
-            }
+    Outcome writeResult(ProbedGroups groups, int key, long timestamp, ReadProgress progress, ByteWriter output) {
+        Slice row = groups.findGroup(GroupKind.VALUE, key, progress);
+        if (row == null) {
+            return Outcome.NEEDS_LOAD;
+        }
+        if (RowStub.isMarked(row)) {
+            boolean usesOnlyLabel = usedKeys != null && usedKeys.length == 0;
+            row = usesOnlyLabel
+                            && !store.getHistoryFilter().mayHaveStructuralChangeAfter(groups.getHeader(key), timestamp)
+                    ? RowStub.getLabelRow(row)
+                    : null;
+        } else if (groups.mayHaveChangeAfter(key, timestamp)
+                && !store.getHistoryFilter().isRowUnchanged(groups.getHeader(key), row, usedKeys, timestamp)) {
+            row = store.undoValue(groups.createGroupKey(key), row, timestamp);
+        }
+        if (row == null) {
+            return Outcome.NEEDS_SCAN;
+        }
+        writeRow(row, names, output);
+        return Outcome.WRITTEN;
+    }
+
+    @Override
+    Function<StoreView, byte[]> createScan(ProbedGroups groups, int key, ReadProgress progress) {
+        byte[] rowKey = groups.createGroupKey(key);
+        NameDictionary sharedNames = names.getReadOnlyCopy();
+        return view -> {
+            ByteWriter output = new ByteWriter();
+            writeRow(Slice.of(view.getValue(rowKey)), sharedNames, output);
+            return output.toByteArray();
+        };
+    }
+
+    private void writeRow(Slice row, NameDictionary dictionary, ByteWriter output) {
+        boolean isMatch = matcher.matches(row);
+        output.writeBoolean(isMatch);
+        if (isMatch && returnsRecord) {
+            VertexRow.writeAnswer(row, dictionary, propertyKeys, output);
         }
     }
 }

@@ -47,8 +47,10 @@ final class VertexTable {
     void drop(ElementId id, long timestamp, Consumer<IntentRecord> intents) {
         Slice row = getNewestRow(id);
         if (!row.isEmpty()) {
-            derivePostings(schema.indexes(), VertexRow.decode(id, row, names, null), false, timestamp, intents);
-            store.write(getKey(id), timestamp, row.toByteArray(), null, null);
+            List<String> indexedKeys =
+                    schema.indexes().stream().map(IndexDefinition::property).toList();
+            derivePostings(schema.indexes(), VertexRow.decode(id, row, names, indexedKeys), false, timestamp, intents);
+            store.write(getKey(id), timestamp, row.toSharedArray(), null, null);
         }
     }
 
@@ -66,7 +68,7 @@ final class VertexTable {
         if (row.isEmpty()) {
             return endIndex;
         }
-        byte[] before = row.toByteArray();
+        byte[] before = row.toSharedArray();
         String label = names.read(new ByteReader(before));
         ByteWriter deltaWriter = new ByteWriter();
         for (int index = startIndex; index < endIndex; index++) {
@@ -91,20 +93,36 @@ final class VertexTable {
                 derivePostings(schema.indexes(), vertex, true, 0, postings);
             } else if (mutation instanceof Mutation.SetProperty write) {
                 String label = createdLabels.get(write.vertex());
-                if (label == null) {
-                    Slice row = getNewestRow(write.vertex());
-                    label = row.isEmpty() ? null : names.read(row.newReader());
-                }
-                List<IndexDefinition> indexes = label == null ? List.of() : schema.findIndexes(label, write.key());
-                for (IndexDefinition index : indexes) {
+                for (IndexDefinition index :
+                        label == null ? findPossibleIndexes(write) : schema.findIndexes(label, write.key())) {
                     index.deriveIntents(write.vertex(), List.of(), unwrapValues(write.values()), 0, postings);
                 }
             }
         }
     }
 
-    boolean contains(ElementId id) {
-        return !getNewestRow(id).isEmpty();
+    /** Returns the indexes that {@code write} maintains, or those of its key on any label if the row is not in memory. */
+    private List<IndexDefinition> findPossibleIndexes(Mutation.SetProperty write) {
+        Slice row = findCachedRow(write.vertex());
+        if (row == null) {
+            return schema.indexes().stream()
+                    .filter(index -> index.covers(index.label(), write.key()))
+                    .toList();
+        }
+        return row.isEmpty()
+                ? List.of()
+                : schema.findIndexes(names.read(RowStub.getLabelRow(row).newReader()), write.key());
+    }
+
+    /** Returns the length of the newest row, or 0 if the vertex does not exist. */
+    int getRowLength(ElementId id) {
+        Slice row = findCachedRow(id);
+        return row == null ? getNewestRow(id).length() : RowStub.getRowLength(row);
+    }
+
+    boolean isCached(ElementId id) {
+        layout.writeGroupKey(keyWriter, KeySpace.VERTEX, id);
+        return store.isCached(Slice.of(keyWriter));
     }
 
     /** Returns whether the vertex was created or dropped after {@code timestamp}. */
@@ -186,12 +204,18 @@ final class VertexTable {
         return values;
     }
 
-    private Slice getNewestRow(ElementId id) {
+    private @Nullable Slice findCachedRow(ElementId id) {
         layout.writeGroupKey(keyWriter, KeySpace.VERTEX, id);
-        return store.getNewestGroup(Slice.of(keyWriter));
+        return store.findGroup(GroupKind.VALUE, Slice.of(keyWriter));
     }
 
-    private byte[] getKey(ElementId id) {
+    /** See {@link VersionedStore#getNewestValue}. */
+    Slice getNewestRow(ElementId id) {
+        layout.writeGroupKey(keyWriter, KeySpace.VERTEX, id);
+        return store.getNewestValue(Slice.of(keyWriter));
+    }
+
+    byte[] getKey(ElementId id) {
         layout.writeGroupKey(keyWriter, KeySpace.VERTEX, id);
         return keyWriter.toByteArray();
     }

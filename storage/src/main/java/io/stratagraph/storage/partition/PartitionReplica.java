@@ -8,11 +8,11 @@ import io.stratagraph.raft.StateMachine;
 import io.stratagraph.raft.UnanimousElection;
 import io.stratagraph.storage.partition.leader.PartitionLeader;
 import io.stratagraph.storage.partition.state.Command;
+import io.stratagraph.storage.partition.state.EntryPreloader;
 import io.stratagraph.storage.partition.state.OutcomeTable;
 import io.stratagraph.storage.partition.state.PartitionContext;
 import io.stratagraph.storage.partition.state.PartitionKeys;
 import io.stratagraph.storage.partition.state.PartitionState;
-import io.stratagraph.storage.partition.state.PreparedTransaction;
 import io.stratagraph.storage.partition.state.StateWriter;
 import io.stratagraph.storage.partition.state.TimestampSamples;
 import java.util.List;
@@ -34,7 +34,8 @@ final class PartitionReplica implements StateMachine {
     /** Applying pauses above this, so a replica that catches up cannot outrun its disk. */
     private static final long MAX_DIRTY_BYTES = 96 << 20;
 
-    private record Loaded(PartitionState state, StateWriter writer, TimestampSamples commitSamples) {}
+    private record Loaded(
+            PartitionState state, StateWriter writer, EntryPreloader preloader, TimestampSamples commitSamples) {}
 
     private final PartitionContext context;
     private final PartitionKeys keys;
@@ -92,28 +93,32 @@ final class PartitionReplica implements StateMachine {
     }
 
     @Override
+    public boolean prepareToApply(long index, byte[] entry, Runnable onReady) {
+        return entry.length == 0
+                || Objects.requireNonNull(loaded)
+                        .preloader
+                        .prepareEntry(index, () -> getCommands(index, entry), onReady);
+    }
+
+    @Override
     public void apply(long index, long term, byte[] entry) {
         PartitionState state = Objects.requireNonNull(loaded).state;
         state.setAppliedIndex(index);
         if (entry.length == 0) {
             return;
         }
-        if (leader != null) {
-            leader.applyEntry(index);
-            return;
-        }
-        for (Command command : Command.Entries.decode(entry)) {
-            state.apply(command);
-            if (command instanceof Command.Prepare prepare) {
-                prefetchWrittenRows(state, prepare.transaction());
+        loaded.preloader.applyEntry(index, commands -> {
+            if (leader != null) {
+                leader.applyEntry(index);
+            } else {
+                commands.forEach(state::apply);
             }
-        }
+        });
     }
 
-    private static void prefetchWrittenRows(PartitionState state, PreparedTransaction transaction) {
-        if (!transaction.getRecord().hasSingleParticipant()) {
-            state.getGraph().prefetch(List.of(), transaction.getMutations());
-        }
+    private List<Command> getCommands(long index, byte[] entry) {
+        List<Command> proposed = leader == null ? null : leader.findProposed(index);
+        return proposed != null ? proposed : Command.Entries.decode(entry);
     }
 
     @Override
@@ -263,7 +268,7 @@ final class PartitionReplica implements StateMachine {
 
     private void load() {
         PartitionState state = new PartitionState(keys, context);
-        loaded = new Loaded(state, new StateWriter(context, state), new TimestampSamples());
+        loaded = new Loaded(state, new StateWriter(context, state), new EntryPreloader(state), new TimestampSamples());
         durableAppliedIndex = state.getAppliedIndex();
     }
 

@@ -18,6 +18,7 @@ import io.stratagraph.protocol.storage.ReadBatch;
 import io.stratagraph.protocol.storage.ReadBatchDecoder;
 import io.stratagraph.protocol.storage.ReadOperation;
 import io.stratagraph.protocol.storage.ReadResult;
+import io.stratagraph.runtime.work.RequestContext;
 import io.stratagraph.storage.AnswerDecoder;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -25,6 +26,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -145,7 +147,7 @@ class BatchReaderTest {
                     random.nextInt(random.nextBoolean() ? 5 : 200));
             List<EdgeRecord> snapshot = snapshots.get(readTimestamp);
             List<ElementId> expected = selectNeighbors(snapshot.stream(), read.query());
-            assertThat(decodeNeighbors(fixture.graph.read(read, readTimestamp))).isEqualTo(expected);
+            assertThat(decodeNeighbors(fixture.read(read, readTimestamp))).isEqualTo(expected);
             Predicate<EdgeRecord> isPastLimit = fixture.graph.createPastLimitPredicate(read, readTimestamp);
             assertThat(Stream.generate(() -> createEdge(random)).limit(10).filter(isPastLimit))
                     .allMatch(pending -> selectNeighbors(
@@ -160,13 +162,19 @@ class BatchReaderTest {
         reads.forEach(read -> request.writeRaw(ReadBatch.encodeRead(read, timestamp)));
         BatchReader reader = fixture.graph.getBatchReader();
         reader.openBatch(request.toByteArray());
-        List<ReadResult> results = new ArrayList<>();
+        RequestContext context = fixture.createContext();
+        List<CompletableFuture<ReadResult.Answers>> results = new ArrayList<>();
         for (int read = 0; read < reads.size(); read++) {
             ByteWriter output = new ByteWriter();
-            reader.writeAnswers(read, output);
-            results.add(new ReadResult.Answers(output.getBuffer(), 0, output.getSize()));
+            results.add(
+                    reader.tryWriteAnswers(read, output)
+                            ? CompletableFuture.completedFuture(
+                                    new ReadResult.Answers(output.getBuffer(), 0, output.getSize()))
+                            : reader.readLater(read, context));
         }
-        return results;
+        try (context) {
+            return results.stream().<ReadResult>map(fixture.simulation::await).toList();
+        }
     }
 
     private static List<ElementId> chooseIds(Random random, List<ElementId> ids, int count) {

@@ -4,12 +4,19 @@ import io.stratagraph.runtime.KeyValueIterator;
 import io.stratagraph.runtime.KeyValueSnapshot;
 import io.stratagraph.runtime.KeyValueStore;
 import io.stratagraph.runtime.WriteBatch;
+import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 
 /** Counts the look-ups and iterator steps of a store, so that tests can assert a cost without a clock. */
 final class CountingStore implements KeyValueStore {
     private final KeyValueStore store;
     private long accessCount;
+    private int concurrentReadCount;
+    int maxConcurrentReadCount;
+    long loopAccessCount;
+
+    /** Set while code runs that a node runs on another thread than its loop. */
+    boolean isOffLoop;
 
     CountingStore(KeyValueStore store) {
         this.store = store;
@@ -23,7 +30,7 @@ final class CountingStore implements KeyValueStore {
 
     @Override
     public byte[] get(byte[] key) {
-        accessCount++;
+        countAccess();
         return store.get(key);
     }
 
@@ -49,7 +56,48 @@ final class CountingStore implements KeyValueStore {
 
     @Override
     public KeyValueSnapshot createSnapshot() {
-        return store.createSnapshot();
+        KeyValueSnapshot snapshot = store.createSnapshot();
+        return new KeyValueSnapshot() {
+            @Override
+            public byte[] get(byte[] key) {
+                countAccess();
+                return snapshot.get(key);
+            }
+
+            @Override
+            public KeyValueIterator scan(byte[] fromKey, byte[] toKey) {
+                return countSteps(snapshot.scan(fromKey, toKey));
+            }
+
+            @Override
+            public KeyValueIterator scanReverse(byte[] fromKey, byte[] toKey) {
+                return countSteps(snapshot.scanReverse(fromKey, toKey));
+            }
+
+            @Override
+            public void close() {
+                snapshot.close();
+            }
+        };
+    }
+
+    @Override
+    public <T> CompletableFuture<T> readAsync(Callable<T> read) {
+        maxConcurrentReadCount = Math.max(maxConcurrentReadCount, ++concurrentReadCount);
+        return store.readAsync(() -> {
+                    isOffLoop = true;
+                    try {
+                        return read.call();
+                    } finally {
+                        isOffLoop = false;
+                    }
+                })
+                .whenComplete((_, _) -> concurrentReadCount--);
+    }
+
+    private void countAccess() {
+        accessCount++;
+        loopAccessCount += isOffLoop ? 0 : 1;
     }
 
     @Override
@@ -66,7 +114,7 @@ final class CountingStore implements KeyValueStore {
         return new KeyValueIterator() {
             @Override
             public boolean next() {
-                accessCount++;
+                countAccess();
                 return iterator.next();
             }
 

@@ -15,6 +15,7 @@ import io.stratagraph.model.schema.EdgeOrder;
 import io.stratagraph.model.schema.IndexDefinition;
 import io.stratagraph.model.schema.IndexType;
 import io.stratagraph.protocol.storage.ReadOperation;
+import io.stratagraph.runtime.work.RequestContext;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -83,6 +84,9 @@ class GraphStorePropertyTest {
                     default -> checkSnapshot();
                 }
             }
+            assertThat(fixture.disk.loopAccessCount)
+                    .as("state store reads on the loop")
+                    .isZero();
             checkPostings();
         }
 
@@ -109,7 +113,7 @@ class GraphStorePropertyTest {
             pending.remove(commit);
             applied.add(commit);
             applied.sort(Comparator.comparing(Commit::version));
-            fixture.graph.apply(commit.version, commit.mutations, intent -> {
+            fixture.apply(commit.version, commit.mutations, intent -> {
                 if (intent.live()) {
                     livePostings.add(formatPosting(intent));
                 } else {
@@ -140,9 +144,15 @@ class GraphStorePropertyTest {
                     floorTimestamp = getMaxTimestamp();
                 }
                 case 5, 6 -> {
-                    fixture.graph.prefetch(
-                            new ReadOperation.Adjacency(data.createAdjacencyQuery(), RandomGraphData.IDS, null));
-                    fixture.graph.prefetch(new ReadOperation.Vertices(data.createVertexQuery(), RandomGraphData.IDS));
+                    for (ReadOperation read : List.of(
+                            new ReadOperation.Adjacency(data.createAdjacencyQuery(), RandomGraphData.IDS, null),
+                            new ReadOperation.Vertices(data.createVertexQuery(), RandomGraphData.IDS))) {
+                        RequestContext context = fixture.createContext();
+                        fixture.graph
+                                .readAsync(read, getMaxTimestamp(), context)
+                                .whenComplete((_, _) -> context.close());
+                    }
+                    fixture.simulation.runFor(Duration.ofMillis(commitCount % 2));
                     prepareCommit();
                     fixture.writeBack();
                     fixture.simulation.runFor(Duration.ofMillis(2));
@@ -166,7 +176,7 @@ class GraphStorePropertyTest {
 
         private void checkSnapshotAt(long timestamp) {
             SnapshotChecker checker = new SnapshotChecker(replayThrough(timestamp), data);
-            checker.checkPointReads(operation -> fixture.graph.read(operation, timestamp));
+            checker.checkPointReads(operation -> fixture.read(operation, timestamp));
             for (int remaining = 4; remaining > 0; remaining--) {
                 AdjacencyQuery query = data.createAdjacencyQuery();
                 ElementId vertex = data.choose(RandomGraphData.IDS);
@@ -175,11 +185,11 @@ class GraphStorePropertyTest {
                 checkValidation(data.createCondition(), timestamp);
             }
             if (random.nextInt(20) == 0) {
-                checker.checkScans(operation -> fixture.graph.read(operation, timestamp));
+                checker.checkScans(operation -> fixture.read(operation, timestamp));
                 try (GraphSnapshot pinned = fixture.graph.pin(timestamp)) {
                     prepareCommit();
                     runMaintenance();
-                    checker.checkScans(pinned::scan);
+                    fixture.runOffLoop(() -> checker.checkScans(pinned::scan));
                 }
             }
         }

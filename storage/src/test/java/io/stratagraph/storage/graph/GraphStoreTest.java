@@ -131,7 +131,7 @@ class GraphStoreTest {
         keys.forEach(key -> fixture.commit(1, new Mutation.PutClaim(key, new byte[] {1}, 0)));
         fixture.setSchema(List.of(STATUS_INDEX), List.of());
 
-        assertThatThrownBy(() -> fixture.graph.read(new ReadOperation.Claims(keys), 1))
+        assertThatThrownBy(() -> fixture.read(new ReadOperation.Claims(keys), 1))
                 .hasMessageStartingWith("RETRYABLE: The unique index with id=1");
         fixture.reopen();
         fixture.simulation.runFor(Duration.ofSeconds(6));
@@ -210,7 +210,7 @@ class GraphStoreTest {
         store.write(key, 2, staleRow, null, null);
         fixture.writeBack();
 
-        store.offerLoadedGroup(key, staleRow, loadAddress);
+        store.offerLoadedGroup(GroupKind.VALUE, key, staleRow, loadAddress);
 
         assertThat(fixture.graph.containsVertex(CARD)).isFalse();
     }
@@ -239,8 +239,8 @@ class GraphStoreTest {
     private long countReadAccesses(Direction direction, List<ElementId> ids) {
         AdjacencyQuery query = AdjacencyQuery.of(direction, List.of(), 20, AdjacencyQuery.Output.NEIGHBORS);
         return fixture.disk.countAccesses(() -> {
-            fixture.graph.read(new ReadOperation.Vertices(VertexQuery.WHOLE, ids), 1);
-            fixture.graph.read(new ReadOperation.Adjacency(query, ids, null), 1);
+            fixture.read(new ReadOperation.Vertices(VertexQuery.WHOLE, ids), 1);
+            fixture.read(new ReadOperation.Adjacency(query, ids, null), 1);
         });
     }
 
@@ -258,7 +258,7 @@ class GraphStoreTest {
     }
 
     private List<PropertyValue> readStatus(long timestamp) {
-        ReadResult result = fixture.graph.read(new ReadOperation.Vertices(VertexQuery.WHOLE, List.of(CARD)), timestamp);
+        ReadResult result = fixture.read(new ReadOperation.Vertices(VertexQuery.WHOLE, List.of(CARD)), timestamp);
         return AnswerDecoder.decodeVertices(result, List.of(CARD)).getFirst().getValues("status");
     }
 

@@ -104,7 +104,7 @@ class HotKeyCostTest {
     }
 
     private Map<String, List<PropertyValue>> readProperties(VertexQuery query, long timestamp) {
-        ReadResult result = fixture.graph.read(new ReadOperation.Vertices(query, List.of(ACCOUNT)), timestamp);
+        ReadResult result = fixture.read(new ReadOperation.Vertices(query, List.of(ACCOUNT)), timestamp);
         return AnswerDecoder.decodeVertices(result, List.of(ACCOUNT)).getFirst().properties();
     }
 

@@ -138,7 +138,7 @@ class LargeCommitTest {
     }
 
     private VertexRecord readHub(long timestamp) {
-        ReadResult result = fixture.graph.read(new ReadOperation.Vertices(VertexQuery.WHOLE, List.of(HUB)), timestamp);
+        ReadResult result = fixture.read(new ReadOperation.Vertices(VertexQuery.WHOLE, List.of(HUB)), timestamp);
         return AnswerDecoder.decodeVertices(result, List.of(HUB)).getFirst();
     }
 

@@ -15,16 +15,20 @@ import io.stratagraph.protocol.storage.ReadOperation;
 import io.stratagraph.protocol.storage.ReadResult;
 import io.stratagraph.runtime.NodeRuntime;
 import io.stratagraph.runtime.WriteBatch;
+import io.stratagraph.runtime.work.RequestContext;
+import io.stratagraph.runtime.work.WorkClass;
 import io.stratagraph.simulation.Simulation;
 import io.stratagraph.storage.AnswerDecoder;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
 
 /** A {@link GraphStore} on a simulated node, with the calls that a partition replica makes around it. */
 final class StoreFixture {
     static final byte[] PREFIX = {7, (byte) 0xFF};
 
     final Simulation simulation;
+    final NodeRuntime runtime;
     final CountingStore disk;
     final GraphEngine engine;
     private Schema schema = Schema.EMPTY;
@@ -32,10 +36,10 @@ final class StoreFixture {
 
     StoreFixture(long seed, long cacheBytes) {
         simulation = new Simulation(seed);
-        NodeRuntime runtime = simulation.addNode("storage").start();
+        runtime = simulation.addNode("storage").start();
         disk = new CountingStore(runtime.openStore("state"));
         engine = new GraphEngine(runtime, disk, cacheBytes);
-        graph = engine.open(PREFIX);
+        openGraph();
     }
 
     void setSchema(List<IndexDefinition> indexes, List<EdgeOrder> edgeOrders) {
@@ -45,8 +49,39 @@ final class StoreFixture {
 
     List<IntentRecord> commit(long timestamp, Mutation... mutations) {
         List<IntentRecord> intents = new ArrayList<>();
-        graph.apply(new Version(timestamp, 1), List.of(mutations), intents::add);
+        apply(new Version(timestamp, 1), List.of(mutations), intents::add);
         return intents;
+    }
+
+    /** Loads what {@code mutations} read, and then applies them. */
+    void apply(Version version, List<Mutation> mutations, Consumer<IntentRecord> intents) {
+        try (LoadedKeys keys = awaitKeys(graph.loadForApply(mutations));
+                LoadedKeys _ = keys == null ? null : awaitKeys(graph.loadLargeRows(keys))) {
+            graph.apply(version, mutations, intents);
+        }
+    }
+
+    LoadedKeys awaitKeys(LoadedKeys keys) {
+        if (keys != null) {
+            simulation.await(keys.getFuture());
+        }
+        return keys;
+    }
+
+    RequestContext createContext() {
+        return new RequestContext(runtime.getMemoryPool(), WorkClass.SHORT_READ, Long.MAX_VALUE);
+    }
+
+    ReadResult read(ReadOperation operation, long timestamp) {
+        try (RequestContext context = createContext()) {
+            return simulation.await(graph.readAsync(operation, timestamp, context));
+        }
+    }
+
+    void runOffLoop(Runnable action) {
+        disk.isOffLoop = true;
+        action.run();
+        disk.isOffLoop = false;
     }
 
     boolean hasChangedSince(ReadCondition condition, long timestamp) {
@@ -55,13 +90,15 @@ final class StoreFixture {
 
     /** Also finds the claims of a dropped index, which a read refuses. */
     boolean containsClaim(ClaimKey key) {
-        return graph.getVersionedStore().getNewestWithoutCaching(new KeyLayout(PREFIX).getClaimKey(key)) != null;
+        return !graph.getVersionedStore()
+                .getNewestValue(Slice.of(new KeyLayout(PREFIX).getClaimKey(key)))
+                .isEmpty();
     }
 
     DirtyState writeWithoutMarking() {
         DirtyState state = graph.captureDirtyState();
         WriteBatch batch = new WriteBatch();
-        state.writeTo(batch);
+        runOffLoop(() -> state.writeTo(batch));
         disk.write(batch);
         return state;
     }
@@ -78,12 +115,17 @@ final class StoreFixture {
 
     void openWithoutWriteBack() {
         graph.close();
-        graph = engine.open(PREFIX);
+        openGraph();
         graph.setSchema(schema);
     }
 
+    /** Opening a replica reads its metadata before it serves anything, which does not count as a read on the loop. */
+    private void openGraph() {
+        runOffLoop(() -> graph = engine.open(PREFIX));
+    }
+
     AdjacencyPage readPage(AdjacencyQuery query, ElementId vertex, byte[] cursor, long timestamp) {
-        ReadResult result = graph.read(new ReadOperation.Adjacency(query, List.of(vertex), cursor), timestamp);
+        ReadResult result = read(new ReadOperation.Adjacency(query, List.of(vertex), cursor), timestamp);
         return AnswerDecoder.decodeAnswers(result, AdjacencyPage.CODEC).getFirst();
     }
 

@@ -28,8 +28,8 @@ import org.junit.jupiter.api.TestInstance;
 class SupernodeTest {
     private static final int DEGREE = 1_000_000;
     private static final ElementId HUB = ElementId.of("hub");
-    /** Loading the cached head, and a few steps beyond it. */
-    private static final int MAX_ACCESSES = AdjacencyHead.MAX_ENTRY_COUNT + 20;
+    /** Loading the cached head and list, each of which steps over a few entries before it seeks. */
+    private static final int MAX_ACCESSES = AdjacencyHead.Limits.LIST.entryCount() + 64;
 
     private final StoreFixture fixture = new StoreFixture(1, 16 << 20);
     private long timestamp = 1;

@@ -5,6 +5,8 @@ import io.stratagraph.runtime.EventLoop;
 import io.stratagraph.storage.partition.state.Command;
 import io.stratagraph.storage.partition.state.PartitionContext;
 import io.stratagraph.storage.partition.state.PartitionMetrics;
+import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -31,7 +33,7 @@ final class CommandBatcher {
     private final RaftGroup group;
     private final PartitionMetrics metrics;
     private final Deque<Entry> unproposed = new ArrayDeque<>();
-    private final Deque<Entry> unapplied = new ArrayDeque<>();
+    private final Long2ObjectMap<Entry> unapplied = new Long2ObjectOpenHashMap<>();
     private long queuedByteCount;
     private boolean isFlushScheduled;
     private boolean isTimerScheduled;
@@ -74,12 +76,19 @@ final class CommandBatcher {
     /** Returns the commands of the entry at {@code index}, which is being applied, if it was proposed here. */
     @Nullable
     List<Command> takeProposed(long index) {
-        if (unapplied.isEmpty() || unapplied.getFirst().index != index) {
+        Entry entry = unapplied.remove(index);
+        if (entry == null) {
             return null;
         }
-        Entry entry = unapplied.removeFirst();
         queuedByteCount -= entry.byteCount;
         return entry.commands;
+    }
+
+    /** Like {@link #takeProposed}, for an entry that is applied later. */
+    @Nullable
+    List<Command> findProposed(long index) {
+        Entry entry = unapplied.get(index);
+        return entry == null ? null : entry.commands;
     }
 
     void close() {
@@ -118,7 +127,7 @@ final class CommandBatcher {
                 scheduleTimer();
                 return;
             }
-            unapplied.addLast(unproposed.removeFirst());
+            unapplied.put(entry.index, unproposed.removeFirst());
             metrics.logEntries.increment();
         }
     }

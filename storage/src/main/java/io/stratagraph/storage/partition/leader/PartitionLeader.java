@@ -6,6 +6,7 @@ import io.stratagraph.storage.partition.state.PartitionContext;
 import io.stratagraph.storage.partition.state.PartitionState;
 import io.stratagraph.storage.partition.state.TimestampSamples;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A replica's work as the leader of one term. It is created once every entry of earlier terms is applied, so each later
@@ -42,6 +43,11 @@ public final class PartitionLeader {
     private void followMap() {
         term.proposeMapChanges(term.context.view().getMap());
         term.clock.fetchTimestamp();
+    }
+
+    /** Returns the commands of the unapplied entry at {@code index}, if this leader proposed it. */
+    public @Nullable List<Command> findProposed(long index) {
+        return term.batcher.findProposed(index);
     }
 
     /** Applies the entry at {@code index} from the objects that were proposed, and answers their requests. */

@@ -11,6 +11,7 @@ import io.stratagraph.protocol.transaction.TransactionKey;
 import io.stratagraph.protocol.transaction.TransactionStatus;
 import io.stratagraph.protocol.transaction.TransactionStatus.Aborted;
 import io.stratagraph.runtime.RpcPeer;
+import io.stratagraph.storage.graph.LoadedKeys;
 import io.stratagraph.storage.partition.lock.Footprint;
 import io.stratagraph.storage.partition.lock.PendingTransaction;
 import io.stratagraph.storage.partition.lock.PendingTransaction.Phase;
@@ -33,7 +34,7 @@ import org.jspecify.annotations.Nullable;
  * <p>Validation, the choice of {@code minCommitTimestamp} and locking happen in one step of the loop.
  */
 public final class PrepareService {
-    /** Transactions of this size load their keys in the background, and are the first to be refused under overload. */
+    /** Transactions of this size are the first to be refused under overload. */
     static final int LARGE_TRANSACTION_BYTES = 8 << 10;
 
     private static final int MAX_OPEN_VOTE_COUNT = 16_384;
@@ -71,13 +72,12 @@ public final class PrepareService {
         Vote vote = openVote(record.key());
         vote.returnsIntents = returnsIntents;
         Admission admission = new Admission(vote, coordinator, epoch, record, conditions, mutations);
-        CompletableFuture<Void> loaded = record.getByteCount() < LARGE_TRANSACTION_BYTES && !createsVertex(mutations)
-                ? null
-                : term.state.getGraph().prefetch(conditions, mutations);
+        LoadedKeys loaded = term.state.getGraph().loadRows(mutations, Integer.MAX_VALUE);
         if (loaded == null) {
             admission.run();
         } else {
-            loaded.thenRun(() -> term.context.loop().execute(admission));
+            loaded.getFuture().whenComplete((_, _) -> term.context.loop().execute(admission));
+            vote.answer.whenComplete((_, _) -> loaded.close());
         }
         return vote.answer;
     }
@@ -122,16 +122,6 @@ public final class PrepareService {
         }
         TransactionStatus status = term.state.findStatus(key);
         return status == null ? null : CompletableFuture.completedFuture(status);
-    }
-
-    /** The id of a new vertex is rarely cached, so validating it would read the state store on the loop. */
-    private static boolean createsVertex(List<Mutation> mutations) {
-        for (Mutation mutation : mutations) {
-            if (mutation instanceof Mutation.CreateVertex) {
-                return true;
-            }
-        }
-        return false;
     }
 
     private Vote openVote(TransactionKey key) {

@@ -9,6 +9,8 @@ import io.stratagraph.protocol.storage.ReadOperation;
 import io.stratagraph.protocol.storage.ReadRequest;
 import io.stratagraph.protocol.storage.ReadResult;
 import io.stratagraph.runtime.Futures;
+import io.stratagraph.runtime.work.RequestContext;
+import io.stratagraph.runtime.work.WorkClass;
 import io.stratagraph.storage.graph.BatchReader;
 import io.stratagraph.storage.partition.lock.PendingTransaction;
 import io.stratagraph.storage.partition.lock.WaitList;
@@ -16,6 +18,7 @@ import io.stratagraph.storage.partition.state.PartitionMetrics;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.concurrent.TimeUnit;
 import java.util.function.IntConsumer;
 import java.util.function.Supplier;
@@ -49,7 +52,13 @@ public final class ReadService {
             return loadAndRead(operation, readTimestamp);
         }
         metrics.blockedReads.increment();
-        return waitUntilStable(readTimestamp, () -> term.locks.findBlockingWriter(operation, readTimestamp))
+        RequestContext request = createContext();
+        return term.state
+                .getGraph()
+                .loadLimitKeys(operation, request)
+                .thenRun(request::close)
+                .thenCompose(_ ->
+                        waitUntilStable(readTimestamp, () -> term.locks.findBlockingWriter(operation, readTimestamp)))
                 .thenCompose(refusal -> refusal == null
                         ? loadAndRead(operation, readTimestamp)
                         : CompletableFuture.completedFuture(refusal));
@@ -64,20 +73,23 @@ public final class ReadService {
         ReadBatchDecoder<?> batch = reader.openBatch(reads);
         int readCount = batch.getReadCount();
         readCounter.accept(readCount);
-        if (2 * countMisses(reader, readCount) >= readCount || (readCount == 1 && !admitRead(batch, 0))) {
-            return waitAndReadBatch(batch);
-        }
+
         output.truncate(0);
+        int missCount = 0;
         int servedCount = 0;
         int servedKeyCount = 0;
         for (int read = 0; read < readCount; read++) {
-            if (admitRead(batch, read) && reader.isCached(read)) {
-                writeAnswers(reader, read);
+            boolean isAdmitted = admitRead(batch, read);
+            if (isAdmitted && tryWriteAnswers(reader, read)) {
                 servedCount++;
                 servedKeyCount += batch.getFirstKey(read + 1) - batch.getFirstKey(read);
             } else {
+                missCount += isAdmitted ? 1 : 0;
                 ReadBatchResponse.writeResult(output, new ReadResult.Deferred());
             }
+        }
+        if (2 * missCount >= readCount || (readCount == 1 && servedCount == 0)) {
+            return waitAndReadBatch(batch);
         }
         metrics.reads.increment(servedCount);
         metrics.readKeys.increment(servedKeyCount);
@@ -88,24 +100,20 @@ public final class ReadService {
         return CompletableFuture.completedFuture(response);
     }
 
-    private static int countMisses(BatchReader reader, int readCount) {
-        int missCount = 0;
-        for (int read = 0; read < readCount; read++) {
-            missCount += reader.isCached(read) ? 0 : 1;
-        }
-        return missCount;
-    }
-
-    private void writeAnswers(BatchReader reader, int read) {
+    private boolean tryWriteAnswers(BatchReader reader, int read) {
         int resultOffset = output.getSize();
         try {
             int answersOffset = ReadBatchResponse.beginAnswers(output);
-            reader.writeAnswers(read, output);
+            if (!reader.tryWriteAnswers(read, output)) {
+                output.truncate(resultOffset);
+                return false;
+            }
             ReadBatchResponse.endAnswers(output, answersOffset);
         } catch (StratagraphException e) {
             output.truncate(resultOffset);
             ReadBatchResponse.writeResult(output, refuse(e));
         }
+        return true;
     }
 
     private CompletableFuture<ReadBatchResponse> waitAndReadBatch(ReadBatchDecoder<?> batch) {
@@ -216,21 +224,27 @@ public final class ReadService {
     }
 
     private CompletableFuture<ReadResult> loadAndRead(ReadOperation operation, long readTimestamp) {
-        CompletableFuture<Void> loaded = term.state.getGraph().prefetch(operation);
-        return loaded == null
-                ? CompletableFuture.completedFuture(readNow(operation, readTimestamp))
-                : loaded.thenApply(_ -> readNow(operation, readTimestamp));
+        RequestContext request = createContext();
+        return term.state
+                .getGraph()
+                .readAsync(operation, readTimestamp, request)
+                .handle((result, failure) -> {
+                    request.close();
+                    if (term.isEnded()) {
+                        return new ReadResult.NotLeader(term.getLeaderHint());
+                    }
+                    if (failure != null && Futures.unwrap(failure) instanceof StratagraphException refusal) {
+                        return refuse(refusal);
+                    }
+                    if (failure != null) {
+                        throw new CompletionException(failure);
+                    }
+                    return result;
+                });
     }
 
-    private ReadResult readNow(ReadOperation operation, long readTimestamp) {
-        if (term.isEnded()) {
-            return new ReadResult.NotLeader(term.getLeaderHint());
-        }
-        try {
-            return term.state.getGraph().read(operation, readTimestamp);
-        } catch (StratagraphException e) {
-            return refuse(e);
-        }
+    private RequestContext createContext() {
+        return new RequestContext(term.context.runtime().getMemoryPool(), WorkClass.SHORT_READ, Long.MAX_VALUE);
     }
 
     private ReadResult refuse(StratagraphException error) {

@@ -255,6 +255,11 @@ public final class PartitionState implements AutoCloseable {
         return prepared.getAll();
     }
 
+    @Nullable
+    PreparedTransaction findPrepared(long transactionId) {
+        return prepared.find(transactionId);
+    }
+
     public long getAppliedIndex() {
         return appliedIndex;
     }

@@ -1,0 +1,115 @@
+package io.stratagraph.storage.graph;
+
+import io.stratagraph.model.codec.ByteWriter;
+import io.stratagraph.runtime.KeyValueIterator;
+import io.stratagraph.runtime.KeyValueReader;
+import io.stratagraph.runtime.work.WorkClass;
+import java.util.ArrayList;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One group that is being read from the state store, or that {@link LoadedKeys} keep in memory whatever the cache evicts. All
+ * who need the group meanwhile share it.
+ *
+ * <p>Invariant: {@link #value}, once set, is the newest state.
+ */
+final class GroupLoad {
+    /** The value of a {@link GroupKind#EDGE} that exists. */
+    private static final byte[] PRESENT = {1};
+
+    private record Write(byte[] key, byte @Nullable [] value) {}
+
+    final GroupLoads owner;
+    final KeyLayout layout;
+    final GroupKind kind;
+    final byte[] key;
+    final List<LoadedKeys> waiters = new ArrayList<>(1);
+
+    /** The unwritten changes of a head or list when the load was requested, if it may have any. */
+    @Nullable
+    StoreView unwritten;
+
+    byte @Nullable [] value;
+    int holderCount;
+    boolean isStarted;
+
+    /** The most urgent class in which the load is queued. */
+    @Nullable
+    WorkClass workClass;
+
+    /** The writes since the load was requested, which the state store may or may not have. */
+    private final List<Write> concurrentWrites = new ArrayList<>();
+
+    GroupLoad(GroupLoads owner, KeyLayout layout, GroupKind kind, byte[] key) {
+        this.owner = owner;
+        this.layout = layout;
+        this.kind = kind;
+        this.key = key;
+    }
+
+    /** Reads {@code loads} on any thread, with one look-up call and one iterator. */
+    static byte[][] readAll(KeyValueReader disk, List<GroupLoad> loads) {
+        List<byte[]> valueKeys = new ArrayList<>(loads.size());
+        for (GroupLoad load : loads) {
+            if (!load.kind.hasLists()) {
+                valueKeys.add(load.key);
+            }
+        }
+        Iterator<byte @Nullable []> storedValues = disk.getAll(valueKeys).iterator();
+        byte[][] values = new byte[loads.size()][];
+        try (KeyValueIterator iterator = valueKeys.size() == loads.size() ? null : disk.scanPrefixes()) {
+            AdjacencyHeadLoader heads = iterator == null ? null : new AdjacencyHeadLoader(iterator);
+            for (int index = 0; index < values.length; index++) {
+                GroupLoad load = loads.get(index);
+                values[index] = load.kind.hasLists()
+                        ? load.readLists(Objects.requireNonNull(heads))
+                        : load.toLoadedForm(storedValues.next());
+            }
+        }
+        return values;
+    }
+
+    /** Converts the stored value of a group without lists. */
+    byte[] toLoadedForm(byte @Nullable [] stored) {
+        if (stored == null || kind == GroupKind.WHOLE_ROW) {
+            return Slice.emptyIfNull(stored);
+        }
+        if (kind == GroupKind.EDGE) {
+            return PRESENT;
+        }
+        return layout.isVertexKey(key) ? RowStub.toCachedForm(stored) : stored;
+    }
+
+    /** Takes a result of {@link #readAll}, and returns the newest state. Repeating a write that it already has is harmless. */
+    byte[] finish(byte[] loaded) {
+        value = loaded;
+        concurrentWrites.forEach(write -> applyWrite(write.key, write.value));
+        concurrentWrites.clear();
+        return Objects.requireNonNull(value);
+    }
+
+    void applyWrite(byte[] writtenKey, byte @Nullable [] after) {
+        if (value == null) {
+            if (!kind.hasLists()) {
+                concurrentWrites.clear();
+            }
+            concurrentWrites.add(new Write(writtenKey, after));
+        } else if (!kind.hasLists()) {
+            value = toLoadedForm(after);
+        } else {
+            ByteWriter updated = new ByteWriter();
+            if (AdjacencyHead.applyChange(
+                    updated, kind, Slice.of(value), writtenKey, layout.getGroupLength(key), after)) {
+                value = updated.toByteArray();
+            }
+        }
+    }
+
+    private byte[] readLists(AdjacencyHeadLoader heads) {
+        heads.start(key, unwritten == null ? Overlay.create() : unwritten.createOverlay(KeyRange.ofPrefix(key)));
+        return heads.loadLists(kind, key, layout.getGroupLength(key));
+    }
+}

@@ -1,0 +1,182 @@
+package io.stratagraph.storage.graph;
+
+import io.stratagraph.model.codec.ByteWriter;
+import io.stratagraph.protocol.storage.ReadResult;
+import io.stratagraph.runtime.EventLoop;
+import io.stratagraph.runtime.Futures;
+import io.stratagraph.runtime.work.RequestContext;
+import io.stratagraph.runtime.work.WorkClass;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A read of keys that needs the disk or more than one slice of the loop. It evaluates a window of keys at a time, starts all
+ * their loads and scans together, and evaluates the keys without a result again when those have finished.
+ */
+final class PendingRead {
+    /** Bounds the memory of the loaded groups, which are at most tens of kilobytes each. */
+    private static final int WINDOW_KEY_COUNT = 256;
+
+    /** The result of a scan can be as large as a row. */
+    private static final int MAX_CONCURRENT_SCAN_COUNT = 8;
+
+    private final EventLoop loop;
+    private final VersionedStore store;
+    private final KeyReader reader;
+    private final ProbedGroups groups;
+    private final long timestamp;
+    private final RequestContext context;
+    private final LoadedKeys loadedKeys;
+    private final ReadProgress progress = new ReadProgress();
+    private final CompletableFuture<ReadResult.Answers> future = new CompletableFuture<>();
+
+    /** Has the results of the keys below {@link #nextKey}. */
+    private final ByteWriter output = new ByteWriter();
+
+    /** The results of later keys, at their number modulo the length. */
+    private final byte[] @Nullable [] earlyResults;
+
+    /** {@code nextKey <= windowEnd <= nextKey + earlyResults.length}. */
+    private int nextKey;
+
+    private int windowEnd;
+    private int scanCount;
+
+    /** The scans, and the set of loads, that must finish before the next slice. */
+    private int awaitedCount;
+
+    private long unreservedBytes;
+
+    private PendingRead(
+            EventLoop loop,
+            VersionedStore store,
+            KeyReader reader,
+            ProbedGroups groups,
+            long timestamp,
+            RequestContext context) {
+        this.loop = loop;
+        this.store = store;
+        this.reader = reader;
+        this.groups = groups;
+        this.timestamp = timestamp;
+        this.context = context;
+        this.loadedKeys = store.createLoadedKeys();
+        this.earlyResults = new byte[Math.min(WINDOW_KEY_COUNT, groups.getKeyCount())][];
+    }
+
+    /** Reads all keys of {@code groups}, which must not be probed. The first slice runs within this call. */
+    static CompletableFuture<ReadResult.Answers> start(
+            EventLoop loop,
+            VersionedStore store,
+            KeyReader reader,
+            ProbedGroups groups,
+            long timestamp,
+            RequestContext context) {
+        PendingRead read = new PendingRead(loop, store, reader, groups, timestamp, context);
+        read.runSlice();
+        return read.future;
+    }
+
+    private void runSlice() {
+        try {
+            context.throwIfCancelled();
+            store.checkReadable(timestamp);
+            evaluateWindow();
+            context.recordWork(progress.workUnits);
+            context.reserveMemory(unreservedBytes);
+            unreservedBytes = 0;
+            startLoads();
+        } catch (RuntimeException e) {
+            fail(e);
+            return;
+        }
+        if (nextKey == groups.getKeyCount()) {
+            loadedKeys.close();
+            future.complete(new ReadResult.Answers(output.getBuffer(), 0, output.getSize()));
+        } else if (awaitedCount == 0) {
+            loop.execute(context.getWorkClass(), this::runSlice);
+        }
+    }
+
+    private void evaluateWindow() {
+        if (nextKey == windowEnd) {
+            loadedKeys.close();
+            windowEnd = Math.min(groups.getKeyCount(), nextKey + earlyResults.length);
+        }
+        progress.workUnits = 0;
+        scanCount = 0;
+        for (int key = nextKey;
+                key < windowEnd
+                        && progress.workUnits < loop.getSliceWorkUnits()
+                        && scanCount < MAX_CONCURRENT_SCAN_COUNT;
+                key++) {
+            byte[] result = earlyResults[key % earlyResults.length];
+            if (result == null) {
+                evaluateKey(key);
+            } else if (key == nextKey) {
+                output.writeRaw(result);
+                earlyResults[nextKey++ % earlyResults.length] = null;
+            }
+        }
+    }
+
+    private void evaluateKey(int key) {
+        int offset = output.getSize();
+        KeyReader.Outcome outcome = reader.writeResult(groups, key, timestamp, progress, output);
+        progress.recordKey(output.getSize() - offset);
+        unreservedBytes += output.getSize() - offset;
+        if (outcome == KeyReader.Outcome.NEEDS_SCAN) {
+            startScan(key);
+        } else if (outcome == KeyReader.Outcome.WRITTEN && key == nextKey) {
+            nextKey++;
+        } else if (outcome == KeyReader.Outcome.WRITTEN) {
+            earlyResults[key % earlyResults.length] =
+                    Slice.of(output).skip(offset).toByteArray();
+            output.truncate(offset);
+        }
+    }
+
+    private void startScan(int key) {
+        WorkClass workClass = reader.isContinuation() ? WorkClass.BACKGROUND : context.getWorkClass();
+        store.checkDiskCapacity(workClass);
+        scanCount++;
+        KeyRange range = KeyRange.ofKey(groups.createGroupKey(key));
+        await(store.scanAsync(range, timestamp, workClass, context, reader.createScan(groups, key, progress))
+                .thenAccept(result -> {
+                    earlyResults[key % earlyResults.length] = result;
+                    context.reserveMemory(result.length);
+                }));
+    }
+
+    private void startLoads() {
+        if (progress.missingGroups.isEmpty()) {
+            return;
+        }
+        store.checkDiskCapacity(context.getWorkClass());
+        for (ReadProgress.MissingGroup group : progress.missingGroups) {
+            loadedKeys.addKey(group.kind(), group.key(), context.getWorkClass());
+        }
+        progress.missingGroups.clear();
+        if (!loadedKeys.getFuture().isDone()) {
+            await(loadedKeys.getFuture());
+        }
+    }
+
+    private void await(CompletableFuture<Void> work) {
+        awaitedCount++;
+        work.whenComplete((_, failure) -> {
+            if (failure != null) {
+                fail(Futures.unwrap(failure));
+            } else if (--awaitedCount == 0 && !future.isDone()) {
+                loop.execute(context.getWorkClass(), this::runSlice);
+            } else if (future.isDone()) {
+                loadedKeys.close();
+            }
+        });
+    }
+
+    private void fail(Throwable failure) {
+        loadedKeys.close();
+        future.completeExceptionally(failure);
+    }
+}

@@ -1,0 +1,162 @@
+package io.stratagraph.storage.graph;
+
+import io.stratagraph.model.ElementId;
+import io.stratagraph.model.Version;
+import io.stratagraph.model.codec.ByteWriter;
+import io.stratagraph.model.graph.Mutation;
+import io.stratagraph.model.graph.PropertyValue;
+import io.stratagraph.model.graph.VertexRecord;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** Tells a leader what mutations will cost and how large they make their vertices, before it admits them. Changes nothing. */
+final class WriteCosts {
+    /** The decoded mutation, its change log record and its entry in a write batch, apart from their values. */
+    private static final int BYTES_PER_MUTATION = 256;
+
+    /** A written value is held decoded, in the change log, and twice in a write batch. */
+    private static final int COPIES_PER_WRITTEN_BYTE = 4;
+
+    /** A rewritten row is held as loaded, as changed, and twice in a write batch. */
+    private static final int COPIES_PER_ROW = 4;
+
+    /** The rows that one transaction may have loaded in full to compute their exact lengths. */
+    private static final long MAX_INSPECTED_BYTES = 64 << 20;
+
+    /** The net effect of a transaction on one row. */
+    private static final class RowWrites {
+        /** The length of each written field, which is 0 for a removal. */
+        final Map<String, Integer> fieldLengths = new HashMap<>(4);
+
+        /** The length of the label of a created vertex, 0 after a drop, and -1 if the stored row is changed. */
+        int labelLength = -1;
+
+        long sumFieldLengths() {
+            long length = 0;
+            for (int fieldLength : fieldLengths.values()) {
+                length += fieldLength;
+            }
+            return length;
+        }
+    }
+
+    private final VertexTable vertices;
+    private final NameDictionary names;
+
+    WriteCosts(VertexTable vertices, NameDictionary names) {
+        this.vertices = vertices;
+        this.names = names;
+    }
+
+    /** Returns the vertex whose row {@code mutation} writes, or null. */
+    static @Nullable ElementId findVertex(Mutation mutation) {
+        return switch (mutation) {
+            case Mutation.SetProperty write -> write.vertex();
+            case Mutation.CreateVertex create -> create.vertex().id();
+            case Mutation.DropVertex drop -> drop.vertex();
+            default -> null;
+        };
+    }
+
+    long estimateApplyBytes(List<Mutation> mutations, int encodedBytes) {
+        Set<ElementId> ids = new HashSet<>();
+        long rowBytes = 0;
+        for (Mutation mutation : mutations) {
+            ElementId id = findVertex(mutation);
+            if (id != null && ids.add(id)) {
+                rowBytes += vertices.getRowLength(id);
+            }
+        }
+        return rowBytes * COPIES_PER_ROW
+                + (long) encodedBytes * COPIES_PER_WRITTEN_BYTE
+                + (long) mutations.size() * BYTES_PER_MUTATION;
+    }
+
+    /** Returns the vertices whose whole rows {@link #findOversizedVertex} reads. */
+    Set<ElementId> findInspectedVertices(List<Mutation> mutations, int maxBytes) {
+        return selectInspectedVertices(collectWrites(mutations), maxBytes);
+    }
+
+    @Nullable
+    ElementId findOversizedVertex(List<Mutation> mutations, int maxBytes) {
+        Map<ElementId, RowWrites> writesByVertex = collectWrites(mutations);
+        Set<ElementId> inspectedIds = selectInspectedVertices(writesByVertex, maxBytes);
+        for (Map.Entry<ElementId, RowWrites> entry : writesByVertex.entrySet()) {
+            ElementId id = entry.getKey();
+            long excessBytes = computeExcessBytes(id, entry.getValue(), maxBytes);
+            if (excessBytes > (inspectedIds.contains(id) ? sumOverwrittenLengths(id, entry.getValue()) : 0)) {
+                return id;
+            }
+        }
+        return null;
+    }
+
+    private Set<ElementId> selectInspectedVertices(Map<ElementId, RowWrites> writesByVertex, int maxBytes) {
+        Set<ElementId> ids = new LinkedHashSet<>();
+        long byteCount = 0;
+        for (Map.Entry<ElementId, RowWrites> entry : writesByVertex.entrySet()) {
+            if (byteCount < MAX_INSPECTED_BYTES
+                    && entry.getValue().labelLength < 0
+                    && computeExcessBytes(entry.getKey(), entry.getValue(), maxBytes) > 0) {
+                ids.add(entry.getKey());
+                byteCount += vertices.getRowLength(entry.getKey());
+            }
+        }
+        return ids;
+    }
+
+    /** Returns by how much the row would exceed both {@code maxBytes} and its present length, if no field were overwritten. */
+    private long computeExcessBytes(ElementId id, RowWrites writes, int maxBytes) {
+        int baseLength = writes.labelLength < 0 ? vertices.getRowLength(id) : writes.labelLength;
+        return baseLength + writes.sumFieldLengths() - Math.max(maxBytes, baseLength);
+    }
+
+    private long sumOverwrittenLengths(ElementId id, RowWrites writes) {
+        Slice row = vertices.getNewestRow(id);
+        if (row.isEmpty()) {
+            return 0;
+        }
+        long length = 0;
+        for (VertexRow fields = VertexRow.open(row); fields.nextField(); ) {
+            if (writes.fieldLengths.containsKey(fields.readName(names))) {
+                length += fields.getFieldEnd() - fields.getFieldOffset();
+            }
+        }
+        return length;
+    }
+
+    private Map<ElementId, RowWrites> collectWrites(List<Mutation> mutations) {
+        Map<ElementId, RowWrites> writesByVertex = new LinkedHashMap<>(4);
+        for (Mutation mutation : mutations) {
+            ElementId id = findVertex(mutation);
+            if (id == null) {
+                continue;
+            }
+            RowWrites writes = writesByVertex.computeIfAbsent(id, _ -> new RowWrites());
+            if (mutation instanceof Mutation.SetProperty write) {
+                writes.fieldLengths.put(write.key(), computeFieldLength(write.key(), Version.ZERO, write.values()));
+            } else {
+                writes.fieldLengths.clear();
+                writes.labelLength = 0;
+            }
+            if (mutation instanceof Mutation.CreateVertex(VertexRecord vertex)) {
+                writes.labelLength = names.encode(vertex.label()).length;
+                vertex.properties()
+                        .forEach((key, values) -> writes.fieldLengths.put(key, computeFieldLength(key, null, values)));
+            }
+        }
+        return writesByVertex;
+    }
+
+    private int computeFieldLength(String key, @Nullable Version version, List<PropertyValue> values) {
+        ByteWriter field = new ByteWriter();
+        VertexRow.writeField(field, names.encode(key), version, values);
+        return values.isEmpty() ? 0 : field.getSize();
+    }
+}
