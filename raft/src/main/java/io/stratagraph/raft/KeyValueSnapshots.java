@@ -29,7 +29,7 @@ public final class KeyValueSnapshots {
     private final byte[] prefix;
     private final byte[] endKey;
 
-    /** Counts deletions of the state. A sink from before the last one must not write. */
+    /** Counts deletions of the state. A sink from before the last one must not write. Guarded by this object, as sinks write off the loop. */
     private int generation;
 
     private KeyValueSnapshots(EventLoop loop, KeyValueStore store, byte[] prefix) {
@@ -49,7 +49,7 @@ public final class KeyValueSnapshots {
     }
 
     /** Deletes every key under the prefix, and abandons an install in progress. */
-    public void deleteState() {
+    public synchronized void deleteState() {
         generation++;
         store.write(new WriteBatch().deleteRange(prefix, endKey));
     }
@@ -60,14 +60,18 @@ public final class KeyValueSnapshots {
     }
 
     /** Deletes the state and returns a sink that runs {@code reloadState} once the new state is durable. */
-    public SnapshotSink openSink(Runnable reloadState) {
+    public synchronized SnapshotSink openSink(Runnable reloadState) {
         store.write(new WriteBatch().deleteRange(prefix, endKey).put(prefix, new byte[] {1}));
         int sinkGeneration = ++generation;
         return new SnapshotSink() {
             @Override
             public CompletableFuture<Void> writeChunk(byte[] chunk) {
-                CompletableFuture<Void> written = loop.runInBackground(() -> decodeChunk(chunk))
-                        .thenAccept(batch -> runIfCurrent(() -> store.write(batch)));
+                CompletableFuture<Void> written = loop.runInBackground(() -> {
+                            WriteBatch batch = decodeChunk(chunk);
+                            runIfCurrent(() -> store.write(batch));
+                            return batch;
+                        })
+                        .thenRun(() -> {});
                 return store.isOverloaded()
                         ? written.thenCompose(ignored -> loop.delay(OVERLOAD_DELAY_NANOS))
                         : written;
@@ -80,8 +84,10 @@ public final class KeyValueSnapshots {
             }
 
             private void runIfCurrent(Runnable action) {
-                if (sinkGeneration == generation) {
-                    action.run();
+                synchronized (KeyValueSnapshots.this) {
+                    if (sinkGeneration == generation) {
+                        action.run();
+                    }
                 }
             }
         };

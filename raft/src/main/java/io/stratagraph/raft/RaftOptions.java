@@ -5,7 +5,8 @@ package io.stratagraph.raft;
  *
  * @param maxSegmentBytes size up to which write-ahead log segments grow; a node starts with small ones
  * @param retainedLogBytes log size above which state machines are asked to checkpoint and old segments are dropped
- * @param maxRetainedLogBytes log size up to which old segments are kept for a follower that lags
+ * @param maxRetainedLogBytes log size up to which old segments are kept for a follower that lags. For one that is
+ *     rebuilt from a snapshot, the free disk space is the limit
  * @param cacheBytesPerGroup memory for recent entries that are applied but may still be needed by a follower. The
  *     loop's memory pool may lower it
  */

@@ -51,6 +51,15 @@ final class HashChainStateMachine implements StateMachine {
         return hash;
     }
 
+    /** Adds keys without a meaning to the state, which only make its snapshots {@code byteCount} bytes larger. */
+    void addPadding(int byteCount) {
+        byte[] value = new byte[10_000];
+        for (int index = 0; index < byteCount / value.length; index++) {
+            store.write(new WriteBatch()
+                    .put(ByteBuffer.allocate(7).put(stateKey).putInt(index).array(), value));
+        }
+    }
+
     void deleteState() {
         snapshots.deleteState();
     }

@@ -16,6 +16,9 @@ public interface Disk {
     /** Returns the names of all files in ascending order. */
     List<String> listFiles();
 
+    /** Returns how many more bytes the file system can store. */
+    long getFreeBytes();
+
     /**
      * Atomically renames {@code source}, replacing {@code target}. The change is visible at once and durable when the
      * future completes. Open handles of {@code source} stay valid.

@@ -36,6 +36,11 @@ final class SimulatedDisk implements Disk {
     }
 
     @Override
+    public long getFreeBytes() {
+        return Long.MAX_VALUE;
+    }
+
+    @Override
     public CompletableFuture<Void> rename(String source, String target) {
         return changeDirectory(files -> {
             SimulatedInode inode = files.remove(source);

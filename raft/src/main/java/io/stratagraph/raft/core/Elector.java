@@ -220,6 +220,7 @@ final class Elector {
 
     private boolean claimPriority() {
         return !replica.isActive()
+                && replica.hasState()
                 && canLead()
                 && replica.getConfiguration().voters().indexOf(replica.getName()) == 0
                 && priorityDenialCount++ < MAX_PRIORITY_DENIALS;
@@ -228,7 +229,7 @@ final class Elector {
     private boolean canLead() {
         return mayCampaign
                 && !replica.getConfiguration().voters().isEmpty()
-                && replica.hasState()
+                && replica.canReplicateLog()
                 && log.getLastPosition().compareTo(log.getHardState().voteFloor()) >= 0;
     }
 
@@ -340,7 +341,7 @@ final class Elector {
     private int getSuccessorDelayTicks() {
         List<String> voters = replica.getConfiguration().voters();
         int ownIndex = voters.indexOf(replica.getName());
-        if (ownIndex < 0) {
+        if (ownIndex < 0 || !replica.hasState()) {
             return Timing.NON_VOTER_DELAY_TICKS;
         }
         int previousIndex = lastContact == null ? -1 : voters.indexOf(lastContact);

@@ -22,9 +22,11 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>An entry is committed when it is of this term and durable on active replicas that are a majority of all voters.
  * The commit index travels on later appends and heartbeats, never in a message of its own.
+ *
+ * <p>A replica whose state awaits a snapshot may hold the only surviving copy of committed entries. It can therefore lead,
+ * but only to replicate its log and transfer the leadership.
  */
 public final class Leader {
-    private static final int MAX_APPEND_BYTES = 1 << 20;
 
     private final Replica replica;
     private final ReplicaLog log;
@@ -123,11 +125,6 @@ public final class Leader {
                 follower -> mayBeActive(follower) && isResponsive(follower));
     }
 
-    public boolean isResponsive(String nodeName) {
-        Progress follower = findFollower(nodeName);
-        return follower != null && isResponsive(follower);
-    }
-
     public boolean isCaughtUp(String nodeName) {
         Progress follower = findFollower(nodeName);
         return follower != null && isCaughtUp(follower);
@@ -155,7 +152,7 @@ public final class Leader {
         if (transferTarget != null
                 && !isTimeoutNowSent
                 && transferTarget.matchIndex == log.getLastIndex()
-                && replica.getAppliedIndex() == log.getLastIndex()) {
+                && (replica.getAppliedIndex() == log.getLastIndex() || !replica.hasState())) {
             isTimeoutNowSent = true;
             sendHeartbeat(transferTarget, false);
             replica.sendMessage(transferTarget.name, transferTarget.incarnation, new TimeoutNow());
@@ -168,13 +165,30 @@ public final class Leader {
         for (Progress follower : followers) {
             if (onlyStreaming) {
                 index = isResponsive(follower) && !follower.isProbing ? Math.min(index, follower.nextIndex - 1) : index;
-            } else if (follower.snapshotIndex > 0) {
-                index = Math.min(index, follower.snapshotIndex);
-            } else if (follower.nextIndex > log.getBaseIndex()) {
-                index = Math.min(index, follower.isProbing ? follower.nextIndex - 1 : follower.matchIndex);
+            } else {
+                index = Math.min(index, getRetainedIndex(follower));
             }
         }
         return index;
+    }
+
+    /** Returns the index after which a follower that is being rebuilt needs entries, or the last index. */
+    public long getRebuildIndex() {
+        long index = log.getLastIndex();
+        for (Progress follower : followers) {
+            if (follower.isRebuilding && follower.ticksSinceResponse < Timing.REBUILD_SILENCE_TICKS) {
+                index = Math.min(index, getRetainedIndex(follower));
+            }
+        }
+        return index;
+    }
+
+    /** Returns whether the transfer of the snapshot at {@code index} to {@code nodeName} should go on. */
+    public boolean isSnapshotNeeded(String nodeName, long index) {
+        Progress follower = findFollower(nodeName);
+        return follower != null
+                && follower.snapshotIndex == index
+                && follower.ticksSinceResponse < Timing.REBUILD_SILENCE_TICKS;
     }
 
     /** Passes the name of each follower for which {@link #sendEntries} would send an append to {@code action}. */
@@ -197,13 +211,14 @@ public final class Leader {
         if (follower == null || !canSendEntries(follower)) {
             return;
         }
-        List<LogEntry> entries = log.getEntries(follower.nextIndex, log.getLastIndex(), MAX_APPEND_BYTES);
+        List<LogEntry> entries = log.getEntries(follower.nextIndex, log.getLastIndex(), follower.getMaxAppendBytes());
         long byteCount = 0;
         for (LogEntry entry : entries) {
             byteCount += entry.getByteCount();
         }
-        sendAppend(follower, follower.nextIndex - 1, entries, false);
-        follower.onSent(entries.size(), byteCount);
+        long previousIndex = follower.nextIndex - 1;
+        follower.onSent(entries.size(), byteCount, log.getLastIndex(), tickCount);
+        sendAppend(follower, previousIndex, entries, follower.isAwaitingReceipt());
     }
 
     /** Reports the end of a transfer that {@link ReplicaEffects#sendSnapshot} started. */
@@ -229,6 +244,7 @@ public final class Leader {
         for (Progress follower : followers) {
             follower.ticksSinceResponse = Math.min(follower.ticksSinceResponse + 1, Integer.MAX_VALUE - 1);
             follower.snapshotDelayTicks = Math.max(0, follower.snapshotDelayTicks - 1);
+            follower.isRebuilding = follower.isRebuilding && !isCaughtUp(follower);
         }
         boolean wasMajoritySilent = isMajoritySilent;
         isMajoritySilent = !hasHeardMajority();
@@ -246,9 +262,13 @@ public final class Leader {
             transferTarget = null;
             effects.requestFlush();
         }
+        boolean hasState = replica.hasState();
         if (!hasActiveMajority(replica.getConfiguration())) {
-            replica.stepDown();
-        } else if (transferTarget == null && !replica.getConfiguration().isVoter(replica.getName())) {
+            replica.stepDown("it has no responsive, active majority");
+        } else if (!hasState && tickCount > Timing.STATELESS_LEADER_TICKS) {
+            replica.stepDown("it has no state, and no follower has taken over");
+        } else if (transferTarget == null
+                && !(hasState && replica.getConfiguration().isVoter(replica.getName()))) {
             startTransfer(null);
         }
     }
@@ -268,7 +288,7 @@ public final class Leader {
             activationIndex = accepted.activationIndex();
             follower.isStateMissing = accepted.isStateMissing();
             follower.appliedIndex = accepted.appliedIndex();
-            follower.onAccepted(accepted.verifiedIndex(), accepted.matchIndex());
+            follower.onAccepted(accepted.verifiedIndex(), accepted.matchIndex(), tickCount);
         } else if (message.body() instanceof AppendRejected rejected) {
             activationIndex = rejected.activationIndex();
             onRejected(follower, rejected);
@@ -316,6 +336,16 @@ public final class Leader {
                 .toList();
     }
 
+    private long getRetainedIndex(Progress follower) {
+        if (follower.snapshotIndex > 0) {
+            return Math.max(follower.snapshotIndex, follower.matchIndex);
+        }
+        if (follower.nextIndex <= log.getBaseIndex()) {
+            return log.getLastIndex();
+        }
+        return follower.isProbing ? follower.nextIndex - 1 : follower.matchIndex;
+    }
+
     private void tryCommit(long index) {
         if (index <= replica.getCommitIndex() || index < firstIndex) {
             return;
@@ -346,7 +376,9 @@ public final class Leader {
                 && follower.snapshotIndex == 0
                 && follower.snapshotDelayTicks == 0
                 && follower.ticksSinceResponse < Timing.RESPONSE_TICKS
+                && replica.hasState()
                 && replica.getAppliedIndex() > 0) {
+            follower.isRebuilding = true;
             follower.snapshotIndex = replica.getAppliedIndex();
             effects.sendSnapshot(this, follower.name);
         }

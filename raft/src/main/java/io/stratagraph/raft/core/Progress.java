@@ -1,9 +1,11 @@
 package io.stratagraph.raft.core;
 
 import java.util.ArrayDeque;
+import org.jspecify.annotations.Nullable;
 
 /** A leader's knowledge of one incarnation of a follower, and the flow control towards it. */
 final class Progress {
+    private static final int MAX_APPEND_BYTES = 1 << 20;
     private static final int MAX_IN_FLIGHT_BYTES = 8 << 20;
     private static final int MAX_IN_FLIGHT_MESSAGES = 1024;
 
@@ -39,6 +41,17 @@ final class Progress {
 
     int snapshotDelayTicks;
 
+    /** Set from the start of a snapshot until the follower has caught up on the entries after it. */
+    boolean isRebuilding;
+
+    /** Set from a probe until an append reaches the end of the log. */
+    private @Nullable RepairPacer backlogPacer;
+
+    /** The size of the backlog's append that the follower has not yet received, or 0. */
+    private long backlogBytesInTransit;
+
+    private long backlogSentTick;
+
     private final ArrayDeque<InFlight> inFlight = new ArrayDeque<>();
     private long inFlightBytes;
 
@@ -64,20 +77,42 @@ final class Progress {
     }
 
     boolean isWindowOpen() {
-        return !isProbing && inFlightBytes < MAX_IN_FLIGHT_BYTES && inFlight.size() < MAX_IN_FLIGHT_MESSAGES;
+        return !isProbing
+                && backlogBytesInTransit == 0
+                && inFlightBytes < MAX_IN_FLIGHT_BYTES
+                && inFlight.size() < MAX_IN_FLIGHT_MESSAGES;
     }
 
-    void onSent(int entryCount, long byteCount) {
+    int getMaxAppendBytes() {
+        return backlogPacer == null ? MAX_APPEND_BYTES : backlogPacer.getMessageBytes();
+    }
+
+    /** Returns whether the next append waits for the receipt of the last one. */
+    boolean isAwaitingReceipt() {
+        return backlogBytesInTransit > 0;
+    }
+
+    void onSent(int entryCount, long byteCount, long lastLogIndex, long tick) {
         nextIndex += entryCount;
         inFlight.add(new InFlight(nextIndex - 1, byteCount));
         inFlightBytes += byteCount;
+        if (nextIndex > lastLogIndex) {
+            backlogPacer = null;
+        } else if (backlogPacer != null) {
+            backlogBytesInTransit = byteCount;
+            backlogSentTick = tick;
+        }
     }
 
-    void onAccepted(long verifiedIndex, long durableIndex) {
+    void onAccepted(long verifiedIndex, long durableIndex, long tick) {
         matchIndex = Math.max(matchIndex, durableIndex);
         if (verifiedIndex >= nextIndex - 1) {
             nextIndex = verifiedIndex + 1;
             isProbing = false;
+            if (backlogPacer != null && isAwaitingReceipt()) {
+                backlogPacer.recordRoundTrip(backlogBytesInTransit, (tick - backlogSentTick) * Timing.TICK_NANOS);
+                backlogBytesInTransit = 0;
+            }
         }
         while (!inFlight.isEmpty() && inFlight.getFirst().lastIndex() <= matchIndex) {
             inFlightBytes -= inFlight.removeFirst().byteCount();
@@ -89,5 +124,7 @@ final class Progress {
         isProbing = true;
         inFlight.clear();
         inFlightBytes = 0;
+        backlogPacer = new RepairPacer();
+        backlogBytesInTransit = 0;
     }
 }

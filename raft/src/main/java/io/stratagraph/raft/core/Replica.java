@@ -12,6 +12,8 @@ import io.stratagraph.raft.core.Message.VoteRequest;
 import io.stratagraph.raft.core.Message.VoteResponse;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * One incarnation of a Raft replica: the state that all roles share, and the dispatch of messages and ticks to {@link
@@ -28,6 +30,8 @@ import org.jspecify.annotations.Nullable;
  * survivor. A replica whose committed entries are not a prefix of that log discards its log and its state.
  */
 public final class Replica {
+    private static final Logger LOG = LoggerFactory.getLogger(Replica.class);
+
     private final int groupId;
     private final String name;
 
@@ -161,7 +165,7 @@ public final class Replica {
     /** Gives up every role, so that a sync that completes later changes nothing. */
     public void close() {
         follower = null;
-        stepDown();
+        stepDown("its replica is closed");
     }
 
     public void stopCampaigning() {
@@ -207,6 +211,9 @@ public final class Replica {
             return;
         }
         if (!log.contains(snapshot.getIndex(), snapshot.position().term())) {
+            if (leader != null || elector.isCampaigning()) {
+                stepDown("a snapshot replaces its log");
+            }
             log.reset(snapshot);
             reloadMembers();
         }
@@ -220,7 +227,15 @@ public final class Replica {
         return isInstallingSnapshot || isDiscardingState || appliedIndex < log.getBaseIndex();
     }
 
-    /** A leader must be able to apply its log, and to describe its state as a snapshot. */
+    /** Returns whether this replica may lead. Unless it {@link #hasState}, it only passes on its log. */
+    boolean canReplicateLog() {
+        return hasState()
+                || (!isDiscardingState
+                        && appliedIndex <= log.getLastIndex()
+                        && log.getHardState().isIntact());
+    }
+
+    /** To serve, a leader must be able to apply its log, and to describe its state as a snapshot. */
     boolean hasState() {
         return !isStateMissing() && appliedIndex <= log.getLastIndex();
     }
@@ -361,13 +376,14 @@ public final class Replica {
             log.saveHardState(log.getHardState().withTerm(term));
             activationIndex = log.getHardState().isIntact() ? activationIndex : 0;
             follower = null;
-            stepDown();
+            stepDown("term=" + term + " has begun");
         }
         return term == getTerm();
     }
 
-    void stepDown() {
+    void stepDown(String cause) {
         if (leader != null) {
+            LOG.info("Node {} no longer leads group {} in term={}: {}", name, groupId, leader.getTerm(), cause);
             leader = null;
             elector.restartTimer(name);
             effects.requestFlush();

@@ -23,7 +23,7 @@ public final class Timing {
 
     static final int SUCCESSOR_DELAY_TICKS = 2;
 
-    /** A non-voter campaigns only when the voters have had time to fail. */
+    /** A non-voter, or a replica without a state, campaigns only when the others have had time to fail. */
     static final int NON_VOTER_DELAY_TICKS = 40;
 
     static final int MAX_PRE_VOTE_RETRY_TICKS = 10;
@@ -48,6 +48,12 @@ public final class Timing {
 
     static final int TRANSFER_TICKS = 12;
     static final int SNAPSHOT_RETRY_TICKS = 6;
+
+    /** A rebuild continues where it stopped if the follower responds again within this long. */
+    static final int REBUILD_SILENCE_TICKS = 1200;
+
+    /** A leader without a state steps down after this long, if no follower could take over. */
+    static final int STATELESS_LEADER_TICKS = 40;
 
     private Timing() {}
 }

@@ -7,7 +7,7 @@ import io.stratagraph.raft.StateMachine;
 import io.stratagraph.raft.core.Message;
 import io.stratagraph.raft.core.Timing;
 import io.stratagraph.raft.host.RaftMethods.Envelope;
-import io.stratagraph.raft.host.RaftMethods.SnapshotChunk;
+import io.stratagraph.raft.host.RaftMethods.SnapshotFragment;
 import io.stratagraph.raft.host.RaftMethods.SnapshotOffer;
 import io.stratagraph.raft.wal.GroupLog;
 import io.stratagraph.raft.wal.LogDamagedException;
@@ -94,7 +94,7 @@ public final class DefaultRaftHost implements RaftHost {
         this.timer = loop.scheduleRepeating(Timing.TICK_NANOS, () -> runGuarded(this::tick));
         rpc.registerOneWay(RaftMethods.DELIVER, (peer, envelope) -> runGuarded(() -> receiveMessage(peer, envelope)));
         rpc.register(RaftMethods.OFFER_SNAPSHOT, (peer, offer) -> receiveOffer(offer));
-        rpc.register(RaftMethods.WRITE_SNAPSHOT, (peer, chunk) -> receiveChunk(chunk));
+        rpc.register(RaftMethods.WRITE_SNAPSHOT, (peer, fragment) -> receiveFragment(fragment));
         rpc.addInboundCloseListener(this::onInboundClosed);
         rpc.addOutboundCloseListener(transport::onOutboundClosed);
     }
@@ -241,11 +241,18 @@ public final class DefaultRaftHost implements RaftHost {
         long position = writeAheadLog.findDropPosition(options.retainedLogBytes());
         if (position > 0) {
             long forcedPosition = writeAheadLog.findDropPosition(options.maxRetainedLogBytes());
-            List.copyOf(groups.values()).forEach(group -> group.compactLog(position, forcedPosition, isCheckpointTick));
+            long rebuildPosition = forcedPosition == 0 ? 0 : writeAheadLog.findDropPosition(getRebuildLogBytes());
+            List.copyOf(groups.values())
+                    .forEach(group -> group.compactLog(position, forcedPosition, rebuildPosition, isCheckpointTick));
         }
         if (isCheckpointTick) {
             metrics.update(getGroups(), writeAheadLog.getByteCount());
         }
+    }
+
+    /** A rebuild that loses its entries must start again, so the node's logs may grow until they equal the free space. */
+    private long getRebuildLogBytes() {
+        return runtime.getDisk().getFreeBytes() / runtime.getLoopRuntimes().size();
     }
 
     private void receiveMessage(RpcPeer connection, Envelope envelope) {
@@ -259,8 +266,8 @@ public final class DefaultRaftHost implements RaftHost {
         return callGroup(offer.groupId(), group -> CompletableFuture.completedFuture(group.onSnapshotOffer(offer)));
     }
 
-    private CompletableFuture<Boolean> receiveChunk(SnapshotChunk chunk) {
-        return callGroup(chunk.groupId(), group -> group.onSnapshotChunk(chunk));
+    private CompletableFuture<Boolean> receiveFragment(SnapshotFragment fragment) {
+        return callGroup(fragment.groupId(), group -> group.onSnapshotFragment(fragment));
     }
 
     private CompletableFuture<Boolean> callGroup(

@@ -15,10 +15,9 @@ import io.stratagraph.raft.core.Message;
 import io.stratagraph.raft.core.Replica;
 import io.stratagraph.raft.core.ReplicaEffects;
 import io.stratagraph.raft.core.Terms;
-import io.stratagraph.raft.host.RaftMethods.SnapshotChunk;
+import io.stratagraph.raft.host.RaftMethods.SnapshotFragment;
 import io.stratagraph.raft.host.RaftMethods.SnapshotOffer;
 import io.stratagraph.raft.wal.GroupLog;
-import io.stratagraph.runtime.NodeAddress;
 import io.stratagraph.runtime.NodeRuntime;
 import java.util.HashMap;
 import java.util.List;
@@ -228,26 +227,30 @@ final class HostedGroup implements RaftGroup, ReplicaEffects {
 
     @Override
     public void sendSnapshot(Leader leader, String nodeName) {
-        NodeAddress address = host.getAddress(nodeName);
+        long index = replica.getAppliedIndex();
         SnapshotOffer offer = new SnapshotOffer(
                 getGroupId(),
                 createRandomId(),
                 replica.getName(),
                 leader.getTerm(),
                 replica.getIncarnation(),
-                log.describePrefix(replica.getAppliedIndex()));
-        LOGGER.info(
-                "Sending a snapshot of group {} at index={} to {}", getGroupId(), replica.getAppliedIndex(), nodeName);
-        CompletableFuture<Boolean> transfer = address == null
-                ? runtime.getLoop().delay(0).thenApply(ignored -> false)
-                : new SnapshotSender(
-                                runtime.getRpc(),
-                                address,
-                                offer,
-                                stateMachine.openSnapshot(),
-                                () -> isCurrent(leader) && leader.isResponsive(nodeName))
-                        .send();
+                log.describePrefix(index));
+        LOGGER.info("Sending a snapshot of group {} at index={} to {}", getGroupId(), index, nodeName);
+        CompletableFuture<Boolean> transfer = new SnapshotSender(
+                        runtime,
+                        () -> isCurrent(leader) && leader.isSnapshotNeeded(nodeName, index)
+                                ? host.getAddress(nodeName)
+                                : null,
+                        offer,
+                        stateMachine.openSnapshot())
+                .send();
         host.failNodeOnError(transfer.thenAccept(isInstalled -> {
+            LOGGER.info(
+                    "Node {} has {} the snapshot of group {} at index={}",
+                    nodeName,
+                    isInstalled ? "installed" : "not installed",
+                    getGroupId(),
+                    index);
             if (isCurrent(leader)) {
                 leader.onSnapshotEnded(nodeName, isInstalled);
             }
@@ -298,8 +301,8 @@ final class HostedGroup implements RaftGroup, ReplicaEffects {
         return snapshotReceiver.onOffer(offer, this::endOutdatedLeadership);
     }
 
-    CompletableFuture<Boolean> onSnapshotChunk(SnapshotChunk chunk) {
-        return snapshotReceiver.onChunk(chunk);
+    CompletableFuture<Boolean> onSnapshotFragment(SnapshotFragment fragment) {
+        return snapshotReceiver.onFragment(fragment);
     }
 
     void tick(boolean isHeartbeatTick) {
@@ -336,9 +339,9 @@ final class HostedGroup implements RaftGroup, ReplicaEffects {
 
     /**
      * Discards the entries stored before {@code position} as far as the state machine allows, except those stored from
-     * {@code forcedPosition} on that a follower needs.
+     * {@code forcedPosition} on that a follower needs, and those from {@code rebuildPosition} on that a rebuild needs.
      */
-    void compactLog(long position, long forcedPosition, boolean mayRequestCheckpoint) {
+    void compactLog(long position, long forcedPosition, long rebuildPosition, boolean mayRequestCheckpoint) {
         if (replica.isStateMissing()) {
             return;
         }
@@ -346,6 +349,9 @@ final class HostedGroup implements RaftGroup, ReplicaEffects {
         Leader leader = replica.getLeader();
         if (leader != null) {
             index = Math.min(index, Math.max(leader.getRetainedIndex(false), log.findLastIndexBefore(forcedPosition)));
+            long maxEntryCount = runtime.getMemoryPool().getLimitBytes() / GroupLog.INDEX_BYTES_PER_ENTRY;
+            long limitIndex = Math.max(log.findLastIndexBefore(rebuildPosition), log.getLastIndex() - maxEntryCount);
+            index = Math.min(index, Math.max(leader.getRebuildIndex(), limitIndex));
         }
         long durableAppliedIndex = stateMachine.getDurableAppliedIndex();
         log.compactThrough(Math.min(index, durableAppliedIndex));

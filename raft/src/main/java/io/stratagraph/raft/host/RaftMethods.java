@@ -18,11 +18,11 @@ final class RaftMethods {
             .withWorkClass(WorkClass.BACKGROUND)
             .withPartition(SnapshotOffer::groupId);
 
-    /** Returns whether the chunk was stored; false ends the transfer. */
-    static final RpcMethod<SnapshotChunk, Boolean> WRITE_SNAPSHOT = RpcMethod.of(
-                    3, "raft.writeSnapshot", SnapshotChunk.class, Boolean.class)
+    /** Returns whether the fragment was accepted; false ends the transfer. */
+    static final RpcMethod<SnapshotFragment, Boolean> WRITE_SNAPSHOT = RpcMethod.of(
+                    3, "raft.writeSnapshot", SnapshotFragment.class, Boolean.class)
             .withWorkClass(WorkClass.BACKGROUND)
-            .withPartition(SnapshotChunk::groupId);
+            .withPartition(SnapshotFragment::groupId);
 
     /**
      * One message. Groups share no envelope, because the receiver may run them on different loops.
@@ -36,8 +36,12 @@ final class RaftMethods {
     record SnapshotOffer(
             int groupId, long transferId, String leaderName, long term, long leaderIncarnation, LogBase base) {}
 
-    /** Chunks are numbered from 0; empty {@code data} completes the snapshot. */
-    record SnapshotChunk(int groupId, long transferId, int chunkIndex, byte[] data) {}
+    /**
+     * A part of a chunk of the state machine's snapshot. An empty chunk completes the snapshot.
+     *
+     * @param fragmentIndex counts from 0 over the whole transfer
+     */
+    record SnapshotFragment(int groupId, long transferId, long fragmentIndex, byte[] data, boolean endsChunk) {}
 
     private RaftMethods() {}
 }

@@ -1,9 +1,10 @@
 package io.stratagraph.raft.host;
 
+import io.stratagraph.model.codec.ByteWriter;
 import io.stratagraph.raft.StateMachine;
 import io.stratagraph.raft.StateMachine.SnapshotSink;
 import io.stratagraph.raft.core.Replica;
-import io.stratagraph.raft.host.RaftMethods.SnapshotChunk;
+import io.stratagraph.raft.host.RaftMethods.SnapshotFragment;
 import io.stratagraph.raft.host.RaftMethods.SnapshotOffer;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -15,12 +16,12 @@ import org.jspecify.annotations.Nullable;
 final class SnapshotReceiver {
     private static final CompletableFuture<Boolean> REFUSED = CompletableFuture.completedFuture(false);
 
-    private record Transfer(SnapshotOffer offer, SnapshotSink sink) {}
+    private record Transfer(SnapshotOffer offer, SnapshotSink sink, ByteWriter partialChunk) {}
 
     private final Replica replica;
     private final StateMachine stateMachine;
     private @Nullable Transfer transfer;
-    private int nextChunkIndex;
+    private long nextFragmentIndex;
     private CompletableFuture<Boolean> lastWrite = REFUSED;
     private boolean isClosed;
 
@@ -39,25 +40,32 @@ final class SnapshotReceiver {
             return false;
         }
         beforeInstall.run();
-        transfer = new Transfer(offer, stateMachine.installSnapshot(offer.base().getIndex()));
-        nextChunkIndex = 0;
+        transfer = new Transfer(offer, stateMachine.installSnapshot(offer.base().getIndex()), new ByteWriter());
+        nextFragmentIndex = 0;
         return true;
     }
 
-    CompletableFuture<Boolean> onChunk(SnapshotChunk chunk) {
+    CompletableFuture<Boolean> onFragment(SnapshotFragment fragment) {
         Transfer current = transfer;
-        if (current == null || current.offer().transferId() != chunk.transferId()) {
+        if (current == null || current.offer().transferId() != fragment.transferId()) {
             return REFUSED;
         }
-        if (chunk.chunkIndex() == nextChunkIndex - 1) {
+        if (fragment.fragmentIndex() == nextFragmentIndex - 1) {
             return lastWrite;
         }
-        if (chunk.chunkIndex() != nextChunkIndex || !lastWrite.isDone()) {
+        if (fragment.fragmentIndex() != nextFragmentIndex || !lastWrite.isDone()) {
             return REFUSED;
         }
-        nextChunkIndex++;
-        CompletableFuture<Void> written = chunk.data().length > 0
-                ? current.sink().writeChunk(chunk.data())
+        nextFragmentIndex++;
+        current.partialChunk().writeRaw(fragment.data());
+        if (!fragment.endsChunk()) {
+            lastWrite = CompletableFuture.completedFuture(true);
+            return lastWrite;
+        }
+        byte[] chunk = current.partialChunk().toByteArray();
+        transfer = new Transfer(current.offer(), current.sink(), new ByteWriter());
+        CompletableFuture<Void> written = chunk.length > 0
+                ? current.sink().writeChunk(chunk)
                 : current.sink().finish().thenRun(() -> {
                     if (!isClosed) {
                         replica.finishSnapshot(current.offer().base());

@@ -11,6 +11,9 @@ import java.util.List;
 
 /** One group's view of the shared {@link WriteAheadLog}. Every entry that is not yet durable is cached. */
 public final class GroupLog implements ReplicaLog {
+    /** The most memory that an entry takes when it is not cached. */
+    public static final int INDEX_BYTES_PER_ENTRY = 18;
+
     /** One read may yield only one frame's entries, and a follower that catches up must get many frames per append. */
     private static final int MAX_READ_COUNT = 64;
 

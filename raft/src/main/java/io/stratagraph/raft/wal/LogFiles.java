@@ -41,6 +41,11 @@ record LogFiles(Disk disk, int generation, int logIndex) implements Disk {
     }
 
     @Override
+    public long getFreeBytes() {
+        return disk.getFreeBytes();
+    }
+
+    @Override
     public CompletableFuture<Void> rename(String source, String target) {
         return disk.rename(source + getSuffix(), target + getSuffix());
     }

@@ -54,6 +54,11 @@ public final class FileDisk implements Disk {
     }
 
     @Override
+    public long getFreeBytes() {
+        return directory.toFile().getUsableSpace();
+    }
+
+    @Override
     public CompletableFuture<Void> rename(String source, String target) {
         Path path = resolvePath(source);
         run("rename", path, () -> Files.move(path, resolvePath(target), StandardCopyOption.ATOMIC_MOVE));
