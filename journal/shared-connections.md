@@ -45,3 +45,9 @@ operations per core, then the traversals' p50 in ms. A star marks a run that los
 
 The budget therefore falls from 4,000 to 1,100 as the loops go from 20% to 60% busy. A hybrid, with a sleep of at most 0.5 ms on top of
 paced connections, was planned for the second series. Its build had failed unnoticed, so that series varied only the budget.
+
+## Memory
+
+Each loop first had a fixed share of the node's request memory, so that loops shared nothing. A small front server with four lanes then had 21 MB
+per request, and refused sorts that 0.1.0 ran. Each loop now keeps half of its share, and the other halves are lent through one atomic counter,
+which only a loop above its own half touches. Eviction still considers only the accounts of the same loop.

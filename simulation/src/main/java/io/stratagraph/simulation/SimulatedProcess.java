@@ -3,6 +3,7 @@ package io.stratagraph.simulation;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import io.stratagraph.runtime.ClusterMembership;
+import io.stratagraph.runtime.work.MemoryPool;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -24,11 +25,13 @@ final class SimulatedProcess {
     SimulatedProcess(Simulation simulation, SimulatedNode node, int loopCount, SplittableRandom random) {
         this.node = node;
         long clockOriginNanos = random.nextLong(1L << 50);
-        for (int index = 0; index < loopCount; index++) {
+        for (MemoryPool pool :
+                MemoryPool.createPools(loopCount, node.getLoopConditions().requestMemoryBytes())) {
             runtimes.add(new SimulatedRuntime(
                     simulation,
                     this,
-                    new SimulatedLoop(simulation.getScheduler(), node, clockOriginNanos, random.split())));
+                    new SimulatedLoop(simulation.getScheduler(), node, clockOriginNanos, random.split()),
+                    pool));
         }
     }
 

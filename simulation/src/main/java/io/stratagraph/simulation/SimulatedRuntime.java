@@ -16,10 +16,10 @@ final class SimulatedRuntime implements NodeRuntime {
     private final SimulatedRpc rpc;
     private final SimulatedDisk disk;
 
-    SimulatedRuntime(Simulation simulation, SimulatedProcess process, SimulatedLoop loop) {
+    SimulatedRuntime(Simulation simulation, SimulatedProcess process, SimulatedLoop loop, MemoryPool memoryPool) {
         this.process = process;
         this.loop = loop;
-        this.memoryPool = new MemoryPool(process.node.getLoopConditions().requestMemoryBytes());
+        this.memoryPool = memoryPool;
         this.rpc = new SimulatedRpc(simulation, process, loop, memoryPool);
         this.disk = new SimulatedDisk(process.node, loop);
     }

@@ -32,12 +32,12 @@ public final class NettyRuntime implements NodeRuntime, DiskContext {
     private final NodeResources node;
     private final @Nullable Disk disk;
 
-    NettyRuntime(ProcessRuntime process, String name, NodeResources node, long requestMemoryBytes) {
+    NettyRuntime(ProcessRuntime process, String name, NodeResources node, MemoryPool memoryPool) {
         this.process = process;
         this.name = name;
         this.node = node;
         this.disk = node.dataDirectory() == null ? null : node.dataDirectory().openDisk(this);
-        this.memoryPool = new MemoryPool(requestMemoryBytes);
+        this.memoryPool = memoryPool;
         this.loop = process.createLoop(name, this::handleUncaught);
         this.rpc = node.transport().addEndpoint(loop, memoryPool);
     }

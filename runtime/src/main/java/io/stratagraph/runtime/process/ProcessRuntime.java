@@ -13,6 +13,7 @@ import io.stratagraph.runtime.net.NettyLoop;
 import io.stratagraph.runtime.net.RpcMetrics;
 import io.stratagraph.runtime.net.RpcTransport;
 import io.stratagraph.runtime.net.TransportSecurity;
+import io.stratagraph.runtime.work.MemoryPool;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
@@ -99,8 +100,9 @@ public final class ProcessRuntime implements AutoCloseable {
         nodes.add(node);
         double heapShare = dataDirectory == null ? STATELESS_REQUEST_SHARE : STATEFUL_REQUEST_SHARE;
         long requestMemoryBytes = (long) (Runtime.getRuntime().maxMemory() * heapShare / loopCount);
-        for (int index = 0; index < loopCount; index++) {
-            node.runtimes().add(new NettyRuntime(this, name + "-" + index, node, requestMemoryBytes));
+        for (MemoryPool pool : MemoryPool.createPools(loopCount, requestMemoryBytes)) {
+            node.runtimes()
+                    .add(new NettyRuntime(this, name + "-" + node.runtimes().size(), node, pool));
         }
         return node.runtimes().getFirst();
     }

@@ -3,23 +3,45 @@ package io.stratagraph.runtime.work;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The bytes that the requests of one event loop may hold together. When they run out, the largest {@link MemoryAccount}
  * fails, so a small request never fails because of a large one. Confined to its loop.
+ *
+ * <p>Half of each loop's share is its own. The other halves are shared, so that one large request can use most of the node's memory.
  */
 public final class MemoryPool {
     private final long limitBytes;
+    private final long ownBytes;
+    private final SharedMemory shared;
+
+    /** At most {@code max(0, reservedBytes - ownBytes)} between reservations. */
+    private long borrowedBytes;
 
     /** The accounts with {@code reservedBytes > 0}; each knows its index. */
     private final List<MemoryAccount> accounts = new ArrayList<>();
 
-    /** The sum over {@link #accounts}. It exceeds {@code limitBytes} only by {@link MemoryAccount#forceReserve}. */
+    /** The sum over {@link #accounts}. It exceeds {@code ownBytes + borrowedBytes} only by {@link MemoryAccount#forceReserve}. */
     private long reservedBytes;
 
     public MemoryPool(long limitBytes) {
+        this(limitBytes, new SharedMemory(limitBytes / 2));
+    }
+
+    private MemoryPool(long limitBytes, SharedMemory shared) {
         this.limitBytes = limitBytes;
+        this.ownBytes = limitBytes - limitBytes / 2;
+        this.shared = shared;
+    }
+
+    /** Creates the pools of a node's loops, each with a share of {@code limitBytes}. */
+    public static List<MemoryPool> createPools(int loopCount, long limitBytes) {
+        SharedMemory shared = new SharedMemory(limitBytes / 2 * loopCount);
+        return Stream.generate(() -> new MemoryPool(limitBytes, shared))
+                .limit(loopCount)
+                .toList();
     }
 
     /**
@@ -30,6 +52,12 @@ public final class MemoryPool {
         return new MemoryAccount(this, evictionHandler);
     }
 
+    /** Returns the most that the pool can hold, when the other loops need only their own bytes. */
+    public long getMaxBytes() {
+        return ownBytes + shared.getTotalBytes();
+    }
+
+    /** Returns this loop's share of the node's memory. */
     public long getLimitBytes() {
         return limitBytes;
     }
@@ -40,7 +68,7 @@ public final class MemoryPool {
 
     /** Evicts accounts that are larger than {@code requester} would be until {@code byteCount} is free, if that is possible. */
     boolean tryFreeBytes(MemoryAccount requester, long byteCount) {
-        while (byteCount > limitBytes - reservedBytes) {
+        while (!tryEnsureCapacity(byteCount)) {
             MemoryAccount largest = accounts.stream()
                     .filter(MemoryAccount::isEvictable)
                     .max(Comparator.comparingLong(MemoryAccount::getReservedBytes))
@@ -53,9 +81,24 @@ public final class MemoryPool {
         return true;
     }
 
+    private boolean tryEnsureCapacity(long byteCount) {
+        long missingBytes = byteCount - (ownBytes + borrowedBytes - reservedBytes);
+        if (missingBytes <= 0 || byteCount == 0) {
+            return true;
+        }
+        boolean isBorrowed = shared.tryBorrow(missingBytes);
+        borrowedBytes += isBorrowed ? missingBytes : 0;
+        return isBorrowed;
+    }
+
     /** Records that {@code account} has just changed by {@code deltaBytes}, which is not 0. */
     void recordChange(MemoryAccount account, long deltaBytes) {
         reservedBytes += deltaBytes;
+        long surplusBytes = borrowedBytes - Math.max(0, reservedBytes - ownBytes);
+        if (surplusBytes > 0) {
+            borrowedBytes -= surplusBytes;
+            shared.returnBytes(surplusBytes);
+        }
         if (account.getReservedBytes() == deltaBytes) {
             account.poolIndex = accounts.size();
             accounts.add(account);

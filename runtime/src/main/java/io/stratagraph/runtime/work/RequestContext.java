@@ -60,10 +60,10 @@ public final class RequestContext implements AutoCloseable {
         }
         long requiredBytes = memory.getReservedBytes() + byteCount;
         cancel(
-                requiredBytes > pool.getLimitBytes()
+                requiredBytes > pool.getMaxBytes()
                         ? StratagraphException.invalidRequest(
                                 "The request needs at least memoryBytes=%d, above limitBytes=%d. Make it read or write less."
-                                        .formatted(requiredBytes, pool.getLimitBytes()))
+                                        .formatted(requiredBytes, pool.getMaxBytes()))
                         : createMemoryPressureError());
         throwIfCancelled();
     }
@@ -120,6 +120,6 @@ public final class RequestContext implements AutoCloseable {
     private StratagraphException createMemoryPressureError() {
         return StratagraphException.retryable(
                 "The node's requests together reached limitBytes=%d of memory, and this one was the largest"
-                        .formatted(pool.getLimitBytes()));
+                        .formatted(pool.getMaxBytes()));
     }
 }

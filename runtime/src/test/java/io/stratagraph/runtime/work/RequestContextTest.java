@@ -48,6 +48,19 @@ class RequestContextTest {
     }
 
     @Test
+    void lendsHalfOfTheOtherLoopsSharesToALargeRequest() {
+        List<MemoryPool> pools = MemoryPool.createPools(4, 1000);
+        MemoryAccount large = pools.get(0).openAccount(null);
+        MemoryAccount other = pools.get(1).openAccount(null);
+        assertThat(large.tryReserve(2501)).isFalse();
+        assertThat(large.tryReserve(2500)).isTrue();
+        assertThat(other.tryReserve(500)).isTrue();
+        assertThat(other.tryReserve(1)).isFalse();
+        large.close();
+        assertThat(other.tryReserve(2000)).isTrue();
+    }
+
+    @Test
     void demotesAReadByItsWork() {
         RequestContext context = createContext();
         context.recordWork(RequestContext.SHORT_READ_WORK_UNITS);
