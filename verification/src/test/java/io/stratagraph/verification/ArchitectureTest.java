@@ -3,7 +3,10 @@ package io.stratagraph.verification;
 import static com.tngtech.archunit.library.dependencies.SlicesRuleDefinition.slices;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.tngtech.archunit.core.domain.Dependency;
+import com.tngtech.archunit.core.domain.JavaClass;
 import com.tngtech.archunit.core.importer.ClassFileImporter;
+import io.stratagraph.verification.cluster.TestCluster;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -14,9 +17,11 @@ import java.util.Map;
 import java.util.Set;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import javax.xml.parsers.DocumentBuilderFactory;
 import javax.xml.xpath.XPathConstants;
 import javax.xml.xpath.XPathFactory;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.w3c.dom.Document;
 import org.w3c.dom.NodeList;
@@ -54,6 +59,20 @@ class ArchitectureTest {
                 .should()
                 .beFreeOfCycles()
                 .check(new ClassFileImporter().importPaths(classDirectories));
+    }
+
+    @Test
+    void clusterTestsAreTagged() {
+        assertThat(new ClassFileImporter()
+                        .importPath("target/test-classes").get(TestCluster.class).getDirectDependenciesToSelf().stream()
+                                .map(Dependency::getOriginClass)
+                                .filter(test -> test.getName().endsWith("Test") && !test.isEquivalentTo(getClass()))
+                                .distinct()
+                                .filter(test -> Stream.of(test.reflect().getAnnotationsByType(Tag.class))
+                                        .noneMatch(tag -> tag.value().equals("cluster")))
+                                .map(JavaClass::getSimpleName))
+                .as("Tests that use TestCluster without @Tag(\"cluster\")")
+                .isEmpty();
     }
 
     /** Returns the modules that each may use, directly or through another. A row names only modules of earlier rows. */

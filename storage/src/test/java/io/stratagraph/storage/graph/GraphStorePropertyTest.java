@@ -27,11 +27,13 @@ import java.util.Set;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import net.jqwik.api.ShrinkingMode;
+import net.jqwik.api.Tag;
 
 /**
  * Applies random commits, out of version order where locks would allow it, between write-backs, background loads,
  * restarts and changes of the edge order, and compares every kind of read with {@link ReferenceGraph}.
  */
+@Tag("slow")
 class GraphStorePropertyTest {
     private static final List<IndexDefinition> INDEXES =
             List.of(new IndexDefinition(0, "paid", "time", IndexType.LONG, false, 0));

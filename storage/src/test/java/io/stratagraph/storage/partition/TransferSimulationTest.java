@@ -17,10 +17,12 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.random.RandomGenerator;
 import java.util.stream.LongStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
 /** Transfers between accounts under random faults. Every snapshot must hold the initial total. */
+@Tag("slow")
 class TransferSimulationTest {
     private static final int ACCOUNT_COUNT = 9;
     private static final long INITIAL_BALANCE = 100;

@@ -20,11 +20,13 @@ import java.util.List;
 import java.util.random.RandomGenerator;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
 /** The operator's procedures under a write load. Each test ends by reading every acknowledged vertex. */
+@Tag("slow")
 class PlacementSimulationTest {
     private static final String STORE_NAME = "state";
 

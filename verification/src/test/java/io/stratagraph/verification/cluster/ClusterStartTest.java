@@ -11,10 +11,12 @@ import io.stratagraph.verification.cluster.TestCluster.CommandResult;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /** {@code cluster start} on an existing directory. */
+@Tag("cluster")
 class ClusterStartTest {
     @Test
     void appliesOrRefusesEveryOption(@TempDir Path directory) throws Exception {

@@ -6,10 +6,12 @@ import io.stratagraph.verification.cluster.TestCluster.CommandResult;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /** The {@code schema} and {@code index} commands against real processes. */
+@Tag("cluster")
 class IndexCommandsTest {
     private static final String SCHEMA = """
             indexes:

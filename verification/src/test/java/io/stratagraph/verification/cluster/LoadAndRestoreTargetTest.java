@@ -21,10 +21,12 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /** A load writes only to the cluster that it was started on, and a restore continues only where it was interrupted. */
+@Tag("cluster")
 class LoadAndRestoreTargetTest {
     /** Has values of every type. */
     private static final String RELEASE_BACKUP = "stored-data/0.1.0/backup";

@@ -13,12 +13,14 @@ import java.util.Set;
 import java.util.stream.IntStream;
 import org.apache.tinkerpop.gremlin.process.traversal.dsl.graph.GraphTraversalSource;
 import org.apache.tinkerpop.gremlin.structure.T;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
 /** Loses acknowledged writes together with a majority of real processes, and checks the promises for later writes. */
 @Timeout(300)
+@Tag("cluster")
 class MajorityLossTest {
     private static final int COUNT = 100;
     private static final String SCHEMA = """

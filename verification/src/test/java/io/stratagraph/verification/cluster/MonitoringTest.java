@@ -17,9 +17,11 @@ import java.util.Set;
 import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
+@Tag("cluster")
 class MonitoringTest {
     private static final Path DEPLOY_DIRECTORY = Path.of("..", "deploy");
     private static final Pattern METRIC_NAME = Pattern.compile("\\b(stratagraph|process)_[a-z0-9_]+");

@@ -8,9 +8,11 @@ import io.stratagraph.verification.faults.cluster.Commands;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.concurrent.TimeUnit;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
+@Tag("cluster")
 class NodeExitTest {
     @Test
     void logsTheSignalThatEndsANodeAndSurvivesAHangup(@TempDir Path directory) throws Exception {

@@ -9,12 +9,14 @@ import io.stratagraph.client.schema.SchemaFile;
 import java.nio.file.Path;
 import java.util.List;
 import org.apache.tinkerpop.gremlin.driver.Client;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
 /** Opens data of release 0.1.0 with values that it told apart and that are equal now. */
 @Timeout(120)
+@Tag("cluster")
 class StoredEqualValuesTest {
     static final Path FIXTURE = Path.of("stored-data", "0.1.0-equal-values");
 

@@ -13,10 +13,12 @@ import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /** Queries at a vertex whose incoming edges are larger than the front server's heap. */
+@Tag("cluster")
 class SupernodeQueryTest {
     private static final int DEGREE = 400_000;
     private static final int BUYER_COUNT = 1_000;

@@ -9,15 +9,11 @@ import io.stratagraph.runtime.NodeAddress;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.StringWriter;
-import java.net.InetAddress;
-import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.atomic.AtomicInteger;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.tinkerpop.gremlin.driver.Cluster;
 import org.apache.tinkerpop.gremlin.driver.remote.DriverRemoteConnection;
@@ -27,14 +23,6 @@ import picocli.CommandLine;
 
 /** A running cluster of real processes on free loopback ports, with stock drivers connected on demand. */
 public final class TestCluster implements AutoCloseable {
-    /** Below the ephemeral range, so that no outgoing connection takes a port while its node is down. */
-    private static final int FIRST_PORT = Integer.getInteger("cluster.firstPort", 21_000);
-
-    private static final int PORTS_PER_BLOCK = 50;
-    private static final int BLOCK_COUNT = Integer.getInteger("cluster.portCount", 11_000) / PORTS_PER_BLOCK;
-    private static final AtomicInteger NEXT_BLOCK =
-            new AtomicInteger((int) (ProcessHandle.current().pid() * 7 % BLOCK_COUNT));
-
     /** What a command printed and its exit status. */
     public record CommandResult(int exitStatus, String output, String errorOutput) {}
 
@@ -63,22 +51,9 @@ public final class TestCluster implements AutoCloseable {
         }
     }
 
-    /** Returns the first of 50 consecutive free ports. */
+    /** Returns the first of 49 consecutive free ports. */
     public static int findFreeBasePort() {
-        return IntStream.range(0, BLOCK_COUNT)
-                .map(attempt -> FIRST_PORT + NEXT_BLOCK.getAndIncrement() % BLOCK_COUNT * PORTS_PER_BLOCK)
-                .filter(basePort ->
-                        IntStream.range(basePort, basePort + PORTS_PER_BLOCK).allMatch(TestCluster::isFree))
-                .findFirst()
-                .orElseThrow();
-    }
-
-    private static boolean isFree(int port) {
-        try (ServerSocket socket = new ServerSocket(port, 1, InetAddress.getLoopbackAddress())) {
-            return socket.isBound();
-        } catch (IOException e) {
-            return false;
-        }
+        return PortBlocks.reserveBlock();
     }
 
     public LocalCluster getCluster() {

@@ -21,6 +21,7 @@ import org.apache.tinkerpop.gremlin.structure.Transaction;
 import org.apache.tinkerpop.gremlin.structure.VertexProperty.Cardinality;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
@@ -34,6 +35,7 @@ import org.junit.jupiter.params.provider.ValueSource;
  * of a transaction precede its commit. To replay or extend a run, set
  * {@code -Ddifferential.firstSeed} and {@code -Ddifferential.seedCount}.
  */
+@Tag("cluster")
 class DifferentialTest {
     private static final int INITIAL_WRITE_COUNT = 100;
     private static final int ROUND_COUNT = 100;

@@ -6,9 +6,11 @@ import io.stratagraph.verification.cluster.TestCluster;
 import java.io.PrintWriter;
 import java.io.StringWriter;
 import java.nio.file.Path;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
+@Tag("cluster")
 class ObserveTest {
     @Test
     void checksClusterAtGivenEndpoints(@TempDir Path directory) throws Exception {

@@ -20,12 +20,14 @@ import org.apache.tinkerpop.gremlin.structure.T;
 import org.apache.tinkerpop.gremlin.structure.Transaction;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Races the spellings of get-or-create through two front servers. In a script, KEY and VALUE are placeholders. */
+@Tag("cluster")
 class ConcurrentUpsertTest {
     private static final int CLIENT_COUNT = 16;
     private static final AtomicInteger NEXT_VALUE = new AtomicInteger(1);

@@ -14,6 +14,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -22,6 +23,7 @@ import org.junit.jupiter.params.provider.EnumSource;
 
 /** Runs the examples of docs/guide.md on every supported driver, through HAProxy with the shipped configuration. */
 @Timeout(180)
+@Tag("cluster")
 class ExamplesTest {
     private static final int PAYMENT_COUNT = 1_000;
     private static final int FRONT_COUNT = 2;

@@ -19,11 +19,12 @@ import java.util.TreeMap;
 import java.util.regex.Pattern;
 import org.apache.tinkerpop.gremlin.driver.Cluster;
 import org.apache.tinkerpop.gremlin.util.ser.Serializers;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.EnumSource;
 
 /** Runs TinkerPop's Gherkin suite through the stock Java driver on a running cluster. */
+@Tag("cluster")
 class GherkinTest {
     private static final String EXCLUDED_TAGS =
             "not @GraphComputerOnly and not @AllowNullPropertyValues and not @TinkerServiceRegistry and not @StepRead and not @StepWrite";
@@ -32,9 +33,12 @@ class GherkinTest {
 
     private static final Pattern LISTED_SCENARIO = Pattern.compile("^- `(\\w+)`$", Pattern.MULTILINE);
 
-    @ParameterizedTest
-    @EnumSource(names = {"GRAPHBINARY_V1", "GRAPHSON_V3"})
-    void passesEveryScenarioThatIsNotListed(Serializers serializer, @TempDir Path directory) throws Exception {
+    @Test
+    void passesEveryScenarioThatIsNotListed(@TempDir Path directory) throws Exception {
+        checkScenarios(Serializers.GRAPHBINARY_V1, directory);
+    }
+
+    static void checkScenarios(Serializers serializer, Path directory) throws Exception {
         List<TestCaseFinished> results = new ArrayList<>();
         try (TestCluster cluster = TestCluster.start(directory)) {
             NodeAddress endpoint = cluster.getEndpoint(0);

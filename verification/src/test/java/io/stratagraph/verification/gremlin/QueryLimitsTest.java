@@ -26,6 +26,7 @@ import org.apache.tinkerpop.gremlin.driver.Client;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -34,6 +35,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 /** A query past a limit is refused, and the front server, which has a small heap here, goes on serving. */
 @Timeout(120)
+@Tag("cluster")
 class QueryLimitsTest {
     private static final int MAX_CONNECTIONS = 20;
 

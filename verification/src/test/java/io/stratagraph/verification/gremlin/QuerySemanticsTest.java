@@ -11,11 +11,13 @@ import org.apache.tinkerpop.gremlin.driver.Cluster;
 import org.apache.tinkerpop.gremlin.driver.Result;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvFileSource;
 
 /** Queries that TinkerPop's strategies or steps answer wrongly, and the pushdowns that must work without its strategies. */
+@Tag("cluster")
 class QuerySemanticsTest {
     private static final String CREATE_GRAPH = """
             g.V().drop().iterate();

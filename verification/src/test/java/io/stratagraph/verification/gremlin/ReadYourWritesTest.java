@@ -7,11 +7,13 @@ import io.stratagraph.verification.cluster.TestCluster;
 import java.nio.file.Path;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 /** A write must correct everything that the general path has read ahead or cached in the same request. */
+@Tag("cluster")
 class ReadYourWritesTest {
     /** Edges 1 to 2, 1 to 3 and 2 to 3. Several statements in one script always take the general path. */
     private static final String SET_UP = """

@@ -9,11 +9,13 @@ import java.nio.file.Path;
 import org.apache.tinkerpop.gremlin.driver.Client;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
 /** No query shape makes a round trip per element. Nearly all of them touch at least 200 vertices, most thousands. */
+@Tag("cluster")
 class RoundTripTest {
     private static final long MAX_ROUND_TRIPS = 40;
     private static final ShapeGraph GRAPH = new ShapeGraph(false);

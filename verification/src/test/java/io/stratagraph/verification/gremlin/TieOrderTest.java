@@ -21,11 +21,13 @@ import org.apache.tinkerpop.gremlin.structure.T;
 import org.apache.tinkerpop.gremlin.structure.Transaction;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 /** A sort gives one sequence, whatever range follows it and whichever path runs it. */
+@Tag("cluster")
 class TieOrderTest {
     /** Above the limit up to which storage sorts edges without an edge order. */
     private static final int EDGE_COUNT = 2_500;

@@ -18,6 +18,7 @@ import org.apache.tinkerpop.gremlin.driver.Cluster;
 import org.apache.tinkerpop.gremlin.driver.Result;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -29,6 +30,7 @@ import org.junit.jupiter.params.provider.EnumSource;
  * {@code utc}, {@code east} and {@code west} are one instant. Vertices 1 to 3 hold it, vertex 0 an earlier one and vertex
  * 4 a later one; their {@code n} is zero, negative and positive likewise.
  */
+@Tag("cluster")
 class ValueSemanticsTest {
     enum Mode {
         /** The fast path where it supports the query. */

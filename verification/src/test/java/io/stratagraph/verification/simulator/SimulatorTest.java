@@ -3,9 +3,11 @@ package io.stratagraph.verification.simulator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.stream.LongStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /** A failed seed replays with {@code bin/simulate --seed N --trace}. */
+@Tag("slow")
 class SimulatorTest {
     private static final int SEED_COUNT = 300;
 
