@@ -47,7 +47,8 @@ public final class FrontServer implements AutoCloseable {
 
     private static Lane createLane(NettyRuntime runtime, NodeConfig config, ServerOptions options) {
         ClusterView view = new ClusterView(runtime, config);
-        TransactionManager transactions = new TransactionManager(runtime, view, options.forwardsIntents());
+        TransactionManager transactions =
+                new TransactionManager(runtime, view, options.forwardsIntents(), options.readPolicy());
         Map<String, AdminOperation> operations = AdminOperations.create(runtime, view, transactions).stream()
                 .collect(Collectors.toMap(AdminOperation::name, operation -> operation));
         RequestDispatcher dispatcher = new RequestDispatcher(runtime, transactions, options);

@@ -216,8 +216,8 @@ final class IntentPuller {
                 view.getConfig().name(), epoch, readTimestamp, MAX_RECORD_COUNT, nextIndexId, partitions);
         long timeoutNanos = FIRST_TIMEOUT_NANOS + timeoutCount * TIMEOUT_INCREMENT_NANOS;
         metrics.pulls().increment();
-        runtime.getRpc()
-                .call(view.getRouter().getAddress(nodeName), IndexMethods.PULL, request, timeoutNanos)
+        view.getRouter()
+                .callReplica(partitions.getFirst().partitionId(), nodeName, IndexMethods.PULL, request, timeoutNanos)
                 .handle((response, error) -> {
                     if (error != null
                             && Futures.unwrap(error) instanceof RpcException failure

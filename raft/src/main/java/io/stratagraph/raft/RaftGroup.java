@@ -28,6 +28,9 @@ public interface RaftGroup {
     /** Like {@link #propose}; completes with the log index directly after {@link StateMachine#apply} has returned. */
     CompletableFuture<Long> replicate(byte[] command);
 
+    /** Tells a follower, ahead of the next heartbeat, that the leader of {@code term} has committed {@code index}. */
+    void learnCommitIndex(long term, long index);
+
     long getTerm();
 
     /** Returns the name of the node that is believed to lead, or null. */

@@ -25,7 +25,8 @@ public interface Rpc {
 
     /**
      * Like {@link #call}, and passes the partial responses of one run of the handler to {@code partialListener}, in order. If the
-     * future succeeds, none of them is missing. None arrives after the future has completed.
+     * future succeeds, none of them is missing. None arrives after the future has completed. If a message of the call is lost, it
+     * fails as {@code CONNECTION_LOST}.
      */
     <Q, R> CompletableFuture<R> callStreaming(
             NodeAddress address, RpcMethod<Q, R> method, Q request, long timeoutNanos, Consumer<R> partialListener);

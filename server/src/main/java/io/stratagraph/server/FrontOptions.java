@@ -2,6 +2,7 @@ package io.stratagraph.server;
 
 import io.stratagraph.front.server.ServerOptions;
 import io.stratagraph.front.server.access.AccessOptions;
+import io.stratagraph.protocol.cluster.ReadPolicy;
 import java.time.Duration;
 import picocli.CommandLine.Option;
 
@@ -35,6 +36,14 @@ final class FrontOptions {
             description = "Send each commit's index updates to the index replicas ahead of their own pull.")
     private boolean forwardsIntents;
 
+    /** {@link ReadPolicy#ZONE} says what it gains and costs. */
+    @Option(
+            names = "--read-policy",
+            paramLabel = "POLICY",
+            description =
+                    "Read from each partition's `leader` (the default), or from its replica in this node's `zone`.")
+    private ReadPolicy readPolicy = ReadPolicy.LEADER;
+
     ServerOptions toServerOptions(String host, int port, AccessOptions access) {
         return new ServerOptions(
                 host,
@@ -43,6 +52,7 @@ final class FrontOptions {
                 Duration.ofMillis(timeoutMillis),
                 Duration.ofMillis(slowQueryMillis),
                 maxConnections,
-                forwardsIntents);
+                forwardsIntents,
+                readPolicy);
     }
 }

@@ -14,13 +14,17 @@ import org.jspecify.annotations.Nullable;
  */
 final class SimulatedCall<R> extends CompletableFuture<R> {
     private final RpcMethod<?, R> method;
-    private final Consumer<R> partialListener;
+    private final @Nullable Consumer<R> partialListener;
     private @Nullable CallResponder followedRun;
     private int nextResponseIndex;
 
-    SimulatedCall(RpcMethod<?, R> method, Consumer<R> partialListener) {
+    SimulatedCall(RpcMethod<?, R> method, @Nullable Consumer<R> partialListener) {
         this.method = method;
         this.partialListener = partialListener;
+    }
+
+    boolean isStreaming() {
+        return partialListener != null;
     }
 
     /** Returns whether the response with {@code responseIndex} of {@code run} is the next one to deliver. */
@@ -38,10 +42,10 @@ final class SimulatedCall<R> extends CompletableFuture<R> {
 
     void deliverResponse(byte[] payload, boolean isPartial) {
         R response = method.responseCodec().fromBytes(payload);
-        if (isPartial) {
-            partialListener.accept(response);
-        } else {
+        if (!isPartial) {
             complete(response);
+        } else if (partialListener != null) {
+            partialListener.accept(response);
         }
     }
 }

@@ -14,6 +14,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -24,6 +25,8 @@ import org.jspecify.annotations.Nullable;
  * connection delivers nothing.
  */
 final class SimulatedConnection {
+    private static final long LOSS_DETECTION_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
+
     /** One direction of the connection. */
     final class Pipe {
         private final SimulatedRpc sender;
@@ -71,7 +74,7 @@ final class SimulatedConnection {
     }
 
     <Q, R> CompletableFuture<R> call(
-            RpcMethod<Q, R> method, Q request, long timeoutNanos, Consumer<R> partialListener) {
+            RpcMethod<Q, R> method, Q request, long timeoutNanos, @Nullable Consumer<R> partialListener) {
         CallHeader header = CallHeader.createForCall(method, request, ++nextCallId, timeoutNanos);
         sendRequest(method, request, header);
         SimulatedCall<R> call = new SimulatedCall<>(method, partialListener);
@@ -93,7 +96,8 @@ final class SimulatedConnection {
     <Q> void sendRequest(RpcMethod<Q, ?> method, Q request, CallHeader header) {
         byte[] payload = method.requestCodec().toBytes(request);
         Runnable delivery = () -> receiveRequest(method, header, payload);
-        requests.addMessage(new SimulatedMessage(client.getNode(), target, method, true, payload, payload, delivery));
+        requests.addMessage(new SimulatedMessage(client.getNode(), target, method, true, payload, payload, delivery)
+                .withLossHandler(() -> failStreamingCall(header.callId())));
     }
 
     /** Closes both ends; each end learns of it unless its link is blocked. */
@@ -101,6 +105,18 @@ final class SimulatedConnection {
         isRefused |= server == null;
         resetClient();
         resetServer();
+    }
+
+    /** The caller of a streaming call relies on TCP, which delivers a message or, after a while, ends the connection. */
+    private void failStreamingCall(long callId) {
+        SimulatedCall<?> call = pendingCalls.get(callId);
+        if (call != null && call.isStreaming()) {
+            RpcException error =
+                    new RpcException(RpcException.Kind.CONNECTION_LOST, "A message of callId=" + callId + " was lost");
+            client.getLoop()
+                    .execute(() ->
+                            client.getLoop().schedule(LOSS_DETECTION_NANOS, () -> call.completeExceptionally(error)));
+        }
     }
 
     private void sendCancellation(CallHeader header) {
@@ -199,7 +215,8 @@ final class SimulatedConnection {
             responsePipes
                     .computeIfAbsent(endpoint, Pipe::new)
                     .addMessage(new SimulatedMessage(
-                            target, client.getNode(), calledMethod, false, requestPayload, payload, delivery));
+                                    target, client.getNode(), calledMethod, false, requestPayload, payload, delivery)
+                            .withLossHandler(() -> failStreamingCall(callId)));
         }
     }
 

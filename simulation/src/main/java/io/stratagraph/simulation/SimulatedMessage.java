@@ -15,6 +15,7 @@ public final class SimulatedMessage {
     private final byte[] requestPayload;
     private final byte @Nullable [] payload;
     private final Runnable delivery;
+    private Runnable lossHandler = () -> {};
 
     SimulatedMessage(
             SimulatedNode source,
@@ -51,13 +52,23 @@ public final class SimulatedMessage {
 
     /** Returns the decoded request or response; empty for an error response and for {@code Void}. */
     public Optional<Object> decodeBody() {
-        Codec<?> codec = isRequest ? method.requestCodec() : method.responseCodec();
+        return decodeBody(method);
+    }
+
+    /** Like {@link #decodeBody()} with the codecs of {@code typedMethod}. A relay's own method treats messages as bytes. */
+    public Optional<Object> decodeBody(RpcMethod<?, ?> typedMethod) {
+        Codec<?> codec = isRequest ? typedMethod.requestCodec() : typedMethod.responseCodec();
         return Optional.ofNullable(payload == null ? null : codec.fromBytes(payload));
     }
 
     /** Returns this request, or the request that this response answers; empty for {@code Void}. */
     public Optional<Object> decodeRequest() {
-        return Optional.ofNullable(method.requestCodec().fromBytes(requestPayload));
+        return decodeRequest(method);
+    }
+
+    /** Like {@link #decodeRequest()} with the codec of {@code typedMethod}. */
+    public Optional<Object> decodeRequest(RpcMethod<?, ?> typedMethod) {
+        return Optional.ofNullable(typedMethod.requestCodec().fromBytes(requestPayload));
     }
 
     /** Delivers a copy now, whatever the network conditions. May be called at any later time, and repeatedly. */
@@ -71,6 +82,16 @@ public final class SimulatedMessage {
         String body =
                 isRequest ? request : MessageFormatter.format(decodeBody().orElse(null)) + " in response to " + request;
         return "%s -> %s %s %s".formatted(source, target, method, body);
+    }
+
+    /** Makes {@link #reportLoss} run {@code handler}, and returns this message. */
+    SimulatedMessage withLossHandler(Runnable handler) {
+        lossHandler = handler;
+        return this;
+    }
+
+    void reportLoss() {
+        lossHandler.run();
     }
 
     int hashPayload() {

@@ -106,9 +106,11 @@ public final class SimulatedNetwork {
         List<SimulatedMessage> inOrder = new ArrayList<>(frame.size());
         for (SimulatedMessage message : frame) {
             scheduler.addToDigest(message.hashPayload());
-            if (isIntercepted(message)
-                    || isBlocked(message.getSource(), message.getTarget())
-                    || drawEvent(conditions.dropProbability())) {
+            if (isIntercepted(message)) {
+                continue;
+            }
+            if (isBlocked(message.getSource(), message.getTarget()) || drawEvent(conditions.dropProbability())) {
+                message.reportLoss();
                 continue;
             }
             if (drawEvent(conditions.duplicateProbability())) {

@@ -51,6 +51,20 @@ final class SimulatedRpc implements Rpc {
     @Override
     public <Q, R> CompletableFuture<R> callStreaming(
             NodeAddress address, RpcMethod<Q, R> method, Q request, long timeoutNanos, Consumer<R> partialListener) {
+        return startCall(address, method, request, timeoutNanos, partialListener);
+    }
+
+    @Override
+    public <Q, R> CompletableFuture<R> call(NodeAddress address, RpcMethod<Q, R> method, Q request, long timeoutNanos) {
+        return startCall(address, method, request, timeoutNanos, null);
+    }
+
+    private <Q, R> CompletableFuture<R> startCall(
+            NodeAddress address,
+            RpcMethod<Q, R> method,
+            Q request,
+            long timeoutNanos,
+            @Nullable Consumer<R> partialListener) {
         SimulatedConnection connection = openConnection(address);
         if (connection != null) {
             return connection.call(method, request, timeoutNanos, partialListener);

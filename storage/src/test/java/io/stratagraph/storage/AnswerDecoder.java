@@ -6,11 +6,16 @@ import io.stratagraph.model.ElementId;
 import io.stratagraph.model.codec.ByteReader;
 import io.stratagraph.model.codec.Codec;
 import io.stratagraph.model.graph.VertexRecord;
+import io.stratagraph.protocol.cluster.ClusterView;
+import io.stratagraph.protocol.storage.ReadBatchResponse;
+import io.stratagraph.protocol.storage.ReadRequest;
 import io.stratagraph.protocol.storage.ReadResult;
+import io.stratagraph.protocol.storage.StorageMethods;
 import io.stratagraph.protocol.storage.VertexAnswers;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
 
 /** Decodes the answers of keyed reads for tests. */
 public final class AnswerDecoder {
@@ -34,6 +39,26 @@ public final class AnswerDecoder {
             answers.add(codec.decode(reader));
         }
         return answers;
+    }
+
+    /** Returns the first result in {@code response}. */
+    public static ReadResult getFirstResult(ReadBatchResponse response) {
+        List<ReadResult> results = new ArrayList<>();
+        response.forEachResult((result, _) -> results.add(result));
+        return results.getFirst();
+    }
+
+    /** Sends {@code request} until the partition's leader serves or refuses it. */
+    public static CompletableFuture<ReadResult> readFromLeader(
+            ClusterView view, ReadRequest request, long deadlineNanos) {
+        return view.getRouter()
+                .callLeader(
+                        request.partition(),
+                        StorageMethods.READ,
+                        request,
+                        deadlineNanos,
+                        response -> getFirstResult(response) instanceof ReadResult.Refused ? null : response.redirect())
+                .thenApply(AnswerDecoder::getFirstResult);
     }
 
     private static ByteReader openAnswers(ReadResult result) {

@@ -1,6 +1,7 @@
 package io.stratagraph.front.server;
 
 import io.stratagraph.front.server.access.AccessOptions;
+import io.stratagraph.protocol.cluster.ReadPolicy;
 import java.time.Duration;
 
 /**
@@ -18,7 +19,8 @@ public record ServerOptions(
         Duration defaultTimeout,
         Duration slowQueryThreshold,
         int maxConnections,
-        boolean forwardsIntents) {
+        boolean forwardsIntents,
+        ReadPolicy readPolicy) {
 
     public static final Duration DEFAULT_TIMEOUT = Duration.ofSeconds(30);
     public static final Duration DEFAULT_SLOW_QUERY_THRESHOLD = Duration.ofSeconds(1);

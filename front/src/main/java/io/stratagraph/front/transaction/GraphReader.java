@@ -108,7 +108,7 @@ public final class GraphReader {
                             .map(page -> page.mapPages(edges -> List.of(edges.size())))
                             .toList());
         }
-        return firstPages.thenCompose(GraphReader::sumCounts);
+        return firstPages.thenCompose(pages -> new EdgeCounter(pages).countEdges());
     }
 
     /** Returns the whole edge, or null, for each of the ids that clients see. */
@@ -258,19 +258,6 @@ public final class GraphReader {
                                 .filter(edge -> edge.key().equals(key))
                                 .toList())
                         .collectItems(1));
-    }
-
-    private static CompletableFuture<long[]> sumCounts(List<Page<Integer>> pages) {
-        long[] counts = new long[pages.size()];
-        List<CompletableFuture<Void>> visits = new ArrayList<>(pages.size());
-        for (int index = 0; index < counts.length; index++) {
-            int vertexIndex = index;
-            visits.add(pages.get(index).visitPages(pageCounts -> {
-                pageCounts.forEach(count -> counts[vertexIndex] += count);
-                return true;
-            }));
-        }
-        return Futures.collectAll(visits).thenApply(visited -> counts);
     }
 
     private void registerVertices(List<ElementId> ids, VertexQuery query) {

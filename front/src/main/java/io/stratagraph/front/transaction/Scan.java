@@ -129,5 +129,6 @@ final class Scan<T> {
     private void countChunk(Chunk<T> chunk) {
         examinedCount += chunk.examinedCount();
         snapshot.getCounters().keyReadCount += chunk.examinedCount();
+        snapshot.getContext().recordWork(chunk.examinedCount());
     }
 }

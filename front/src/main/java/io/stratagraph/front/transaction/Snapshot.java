@@ -1,5 +1,7 @@
 package io.stratagraph.front.transaction;
 
+import io.stratagraph.front.read.FrontierRead;
+import io.stratagraph.front.read.ReadBatcher;
 import io.stratagraph.model.ElementId;
 import io.stratagraph.model.StratagraphException;
 import io.stratagraph.model.codec.ByteReader;
@@ -18,7 +20,6 @@ import io.stratagraph.protocol.storage.ReadResult;
 import io.stratagraph.protocol.storage.VertexAnswers;
 import io.stratagraph.runtime.Futures;
 import io.stratagraph.runtime.work.RequestContext;
-import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -29,14 +30,12 @@ import org.jspecify.annotations.Nullable;
 /**
  * The stored graph at one timestamp, without any transaction's buffered writes.
  *
- * <p>A batch is split by partition and sent to the leaders in parallel; results come back in the order of the keys.
+ * <p>A batch is split by partition and sent to the replicas in parallel; results come back in the order of the keys.
  * The {@link ReadBatcher} combines the requests of all snapshots of a lane.
  */
 final class Snapshot {
-    /** A larger batch takes several round trips, so that no request holds up a storage node's event loop for long. */
-    private static final int MAX_KEYS_PER_PARTITION = 512;
-
-    private static final int MIN_BATCH_LIMIT = 2048;
+    /** The work of reading a further page of a long list. */
+    private static final int CONTINUATION_WORK_UNITS = 1024;
 
     /** Reading at the source takes a request per target, which costs more than it saves for a large frontier. */
     private static final int MAX_REVERSED_TARGET_COUNT = 256;
@@ -94,16 +93,16 @@ final class Snapshot {
 
     /** Returns, for each of {@code ids}, its record or null if it is absent or does not match. */
     CompletableFuture<List<@Nullable VertexRecord>> readVertices(List<ElementId> ids, VertexQuery query) {
-        BiFunction<ByteReader, ElementId, @Nullable VertexRecord> answerReader = VertexAnswers::readRecord;
-        return readBatch(ids, new ReadOperation.Vertices(query, List.of()), answerReader);
+        BiFunction<ByteReader, ElementId, @Nullable VertexRecord> valueDecoder = VertexAnswers::readRecord;
+        return readBatch(ids, new ReadOperation.Vertices(query, List.of()), valueDecoder, null);
     }
 
     CompletableFuture<List<Boolean>> testVertices(List<ElementId> ids, VertexQuery query) {
-        return readBatch(ids, new ReadOperation.Vertices(query, List.of()), (reader, _) -> reader.readBoolean());
+        return readBatch(ids, new ReadOperation.Vertices(query, List.of()), (reader, _) -> reader.readBoolean(), null);
     }
 
     CompletableFuture<List<byte[]>> readClaims(List<ClaimKey> keys) {
-        return readBatch(keys, new ReadOperation.Claims(List.of()), (reader, _) -> reader.readBytes());
+        return readBatch(keys, new ReadOperation.Claims(List.of()), (reader, _) -> reader.readBytes(), null);
     }
 
     CompletableFuture<List<Page<EdgeRecord>>> readEdges(List<ElementId> ids, AdjacencyQuery query) {
@@ -122,12 +121,12 @@ final class Snapshot {
         return readPages(ids, query, null, itemsOf);
     }
 
-    /** Sends one request to the leader of {@code partition}, and fails if the leader refuses it. */
-    CompletableFuture<ReadResult> readPartition(int partition, ReadOperation operation) {
-        return batcher.readAlone(
-                        new ReadRequest(partition, view.getEpoch(timestamp), timestamp, operation),
-                        context.getDeadlineNanos())
-                .thenApply(FrontierRead::requireServed);
+    /** Reads one page of {@code scan} from {@code partition}. */
+    CompletableFuture<ReadResult> readPartition(int partition, ReadOperation scan) {
+        StratagraphException cancellation = context.getCancellation();
+        return cancellation != null
+                ? CompletableFuture.failedFuture(cancellation)
+                : batcher.readScanPage(new ReadRequest(partition, view.getEpoch(timestamp), timestamp, scan), context);
     }
 
     private boolean hasEdgeOrder(List<String> labels) {
@@ -162,45 +161,43 @@ final class Snapshot {
             AdjacencyQuery query,
             byte @Nullable [] cursor,
             Function<AdjacencyPage, List<T>> itemsOf) {
-        return readBatch(ids, new ReadOperation.Adjacency(query, List.of(), cursor), (reader, id) -> {
-            AdjacencyPage page = AdjacencyPage.CODEC.decode(reader);
-            byte[] nextCursor = page.cursor();
-            return new Page<>(
-                    itemsOf.apply(page),
-                    nextCursor == null
-                            ? null
-                            : () -> readPages(List.of(id), query, nextCursor, itemsOf)
-                                    .thenApply(List::getFirst));
-        });
+        context.recordWork(cursor == null ? 0 : CONTINUATION_WORK_UNITS);
+        return readBatch(
+                ids,
+                new ReadOperation.Adjacency(query, List.of(), cursor),
+                (reader, id) -> {
+                    AdjacencyPage page = AdjacencyPage.CODEC.decode(reader);
+                    byte[] nextCursor = page.cursor();
+                    return new Page<>(
+                            itemsOf.apply(page),
+                            nextCursor == null ? null : () -> readPage(id, query, nextCursor, itemsOf));
+                },
+                id -> new Page<>(List.of(), () -> readPage(id, query, cursor, itemsOf)));
+    }
+
+    private <T> CompletableFuture<Page<T>> readPage(
+            ElementId id, AdjacencyQuery query, byte @Nullable [] cursor, Function<AdjacencyPage, List<T>> itemsOf) {
+        return readPages(List.of(id), query, cursor, itemsOf).thenApply(List::getFirst);
     }
 
     private <K, V extends @Nullable Object> CompletableFuture<List<V>> readBatch(
-            List<K> keys, ReadOperation operation, BiFunction<ByteReader, K, V> answerReader) {
-        int keyCount = keys.size();
-        if (keyCount == 0) {
+            List<K> keys,
+            ReadOperation operation,
+            BiFunction<ByteReader, K, V> valueDecoder,
+            @Nullable Function<K, V> postponedValueFactory) {
+        if (keys.isEmpty()) {
             return CompletableFuture.completedFuture(List.of());
-        }
-        int maxBatchSize = Math.max(MIN_BATCH_LIMIT, MAX_KEYS_PER_PARTITION * partitionCount);
-        if (keyCount > maxBatchSize) {
-            return readBatch(keys.subList(0, maxBatchSize), operation, answerReader)
-                    .thenCompose(head -> readBatch(keys.subList(maxBatchSize, keyCount), operation, answerReader)
-                            .thenApply(tail -> {
-                                List<V> values = new ArrayList<>(keyCount);
-                                values.addAll(head);
-                                values.addAll(tail);
-                                return values;
-                            }));
         }
         StratagraphException cancellation = context.getCancellation();
         if (cancellation != null) {
             return CompletableFuture.failedFuture(cancellation);
         }
-        context.recordWork(keyCount);
+        context.recordWork(keys.size());
         counters.roundTripCount++;
-        counters.keyReadCount += keyCount;
+        counters.keyReadCount += keys.size();
         FrontierRead<K, V> read =
-                new FrontierRead<>(keys, timestamp, context.getDeadlineNanos(), operation, answerReader);
-        read.start(batcher, partitionCount);
+                new FrontierRead<>(batcher, keys, timestamp, context, operation, valueDecoder, postponedValueFactory);
+        read.start(partitionCount);
         return read;
     }
 }

@@ -2,6 +2,9 @@ package io.stratagraph.front.transaction;
 
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.MeterRegistry;
+import io.stratagraph.front.read.ReadBatcher;
+import io.stratagraph.front.read.ReadLoad;
+import io.stratagraph.front.read.StorageRefusedException;
 import io.stratagraph.front.search.IndexClient;
 import io.stratagraph.front.search.SnapshotExpiredException;
 import io.stratagraph.front.transaction.GraphTransaction.Mode;
@@ -11,6 +14,7 @@ import io.stratagraph.model.codec.Codec;
 import io.stratagraph.model.graph.Mutation;
 import io.stratagraph.model.graph.ReadCondition;
 import io.stratagraph.protocol.cluster.ClusterView;
+import io.stratagraph.protocol.cluster.ReadPolicy;
 import io.stratagraph.protocol.transaction.AbortReason;
 import io.stratagraph.protocol.transaction.CommitCoordinator;
 import io.stratagraph.protocol.transaction.CommitRequest;
@@ -61,17 +65,17 @@ public final class TransactionManager {
     private final Counter retryCounter;
 
     public TransactionManager(NodeRuntime runtime, ClusterView view) {
-        this(runtime, view, false);
+        this(runtime, view, false, ReadPolicy.LEADER);
     }
 
     /** With {@code forwardsIntents}, each commit also sends its intent records to the index replicas. */
-    public TransactionManager(NodeRuntime runtime, ClusterView view, boolean forwardsIntents) {
+    public TransactionManager(NodeRuntime runtime, ClusterView view, boolean forwardsIntents, ReadPolicy readPolicy) {
         this.indexClient = new IndexClient(runtime, view);
         this.forwardsIntents = forwardsIntents;
         this.loop = runtime.getLoop();
         this.memoryPool = runtime.getMemoryPool();
         this.view = view;
-        this.batcher = new ReadBatcher(runtime, view);
+        this.batcher = new ReadBatcher(runtime, view, readPolicy);
         this.coordinator = new CommitCoordinator(runtime, view);
         this.contendedWrites = new ContendedWrites(runtime, view, this);
         MeterRegistry registry = runtime.getMeterRegistry();
@@ -93,9 +97,13 @@ public final class TransactionManager {
         return loop;
     }
 
-    /** Returns how many requests for reads have taken so long that their storage node is probably overloaded. */
+    public ReadLoad getReadLoad() {
+        return batcher;
+    }
+
+    /** Returns a count that rises while some storage node is overloaded with reads. */
     public long getSlowReadCount() {
-        return batcher.getSlowBatchCount();
+        return batcher.getCongestedTickCount();
     }
 
     /** Returns a context for work that no client can cancel. */

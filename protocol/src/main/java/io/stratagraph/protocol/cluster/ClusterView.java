@@ -14,7 +14,6 @@ import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -217,8 +216,8 @@ public final class ClusterView implements AutoCloseable {
 
     private <Q, R> CompletableFuture<R> callKnownLeader(RpcMethod<Q, R> method, Q request, long timeoutNanos) {
         String leaderName = timestamps.getLeaderName();
-        return runtime.getRpc()
-                .call(Objects.requireNonNull(addresses.get(leaderName)), method, request, timeoutNanos)
+        return timestamps
+                .callLeader(method, request, timeoutNanos)
                 .exceptionallyCompose(error -> CompletableFuture.failedFuture(
                         Futures.unwrap(error) instanceof RpcException failure
                                 ? StratagraphException.retryable("Metadata leader=%s did not answer method=%s: %s"

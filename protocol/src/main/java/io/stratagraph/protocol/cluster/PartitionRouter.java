@@ -4,7 +4,6 @@ import io.stratagraph.model.StratagraphException;
 import io.stratagraph.runtime.Futures;
 import io.stratagraph.runtime.NodeAddress;
 import io.stratagraph.runtime.NodeRuntime;
-import io.stratagraph.runtime.RpcException;
 import io.stratagraph.runtime.RpcMethod;
 import java.util.ArrayList;
 import java.util.List;
@@ -12,40 +11,25 @@ import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Tracks which replica probably leads each partition. A wrong guess costs a round trip and never an answer, since a
- * replica serves only as leader.
+ * Directs one loop's requests to the replicas of partitions, and through another replica if a link is broken. A wrong guess of
+ * the leader costs a round trip and never changes a result.
  */
 public final class PartitionRouter {
     public static final long FIRST_ATTEMPT_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(400);
     private static final long MIN_RETRY_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(5);
     private static final long MAX_RETRY_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(80);
 
-    /** How long a partition counts as leaderless after the last failure, unless a leader answers. */
-    private static final long LEADERLESS_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
-
-    /** A replica's answer that it does not lead, with the node that it believes to lead. */
+    /** A replica's response that it does not lead, with the node that it believes to lead. */
     public record Redirect(@Nullable String leaderHint) {}
-
-    private static final class Route {
-        List<String> replicas = List.of();
-        String leader = "";
-
-        /** Changes of {@code leader} since a leader last answered. */
-        int failureCount;
-
-        long lastFailureNanos;
-
-        String getReplicaAfter(String nodeName) {
-            return replicas.get((replicas.indexOf(nodeName) + 1) % replicas.size());
-        }
-    }
 
     private final NodeRuntime runtime;
     private final ClusterView view;
-    private final List<Route> routes = new ArrayList<>();
+    private final List<PartitionRoute> routes = new ArrayList<>();
+    private boolean isTickScheduled;
 
     PartitionRouter(NodeRuntime runtime, ClusterView view) {
         this.runtime = runtime;
@@ -55,18 +39,18 @@ public final class PartitionRouter {
     void update(ClusterMap map) {
         for (PartitionPlacement placement : map.partitions()) {
             if (placement.id() == routes.size()) {
-                routes.add(new Route());
+                routes.add(new PartitionRoute(runtime, view, placement.id()));
             }
-            Route route = routes.get(placement.id());
-            route.replicas = placement.replicas();
-            if (!route.replicas.contains(route.leader)) {
-                route.leader = route.replicas.getFirst();
-            }
+            routes.get(placement.id()).update(map, placement.replicas());
         }
     }
 
+    public PartitionRoute getRoute(int partition) {
+        return routes.get(partition);
+    }
+
     public String getLeader(int partition) {
-        return routes.get(partition).leader;
+        return routes.get(partition).getLeaderName();
     }
 
     /** Returns the address of a node that {@link #getLeader} has named. */
@@ -76,39 +60,79 @@ public final class PartitionRouter {
 
     /** Records that {@code nodeName} served a request as the leader of {@code partition}. */
     public void reportSuccess(int partition, String nodeName) {
-        Route route = routes.get(partition);
-        route.leader = nodeName;
-        route.failureCount = 0;
+        routes.get(partition).reportSuccess(nodeName);
     }
 
     /** Records that {@code nodeName} is unreachable, silent or not the leader, and moves on to the hint or next replica. */
     public void reportFailure(int partition, String nodeName, @Nullable String leaderHint) {
-        Route route = routes.get(partition);
-        if (!route.leader.equals(nodeName)) {
-            return;
-        }
-        boolean useHint = leaderHint != null && view.findAddress(leaderHint) != null;
-        route.leader = useHint ? Objects.requireNonNull(leaderHint) : route.getReplicaAfter(nodeName);
-        route.lastFailureNanos = runtime.getLoop().getNanos();
-        if (++route.failureCount % (4 * route.replicas.size()) == 0) {
-            // The replicas may have moved; a timestamp brings the current map.
-            view.getTimestamp();
-        }
+        routes.get(partition).reportFailure(nodeName, leaderHint);
     }
 
     /** Tries another replica first wherever {@code nodeName} is the probable leader, to save a timeout. */
     void avoidNode(String nodeName) {
-        for (Route route : routes) {
-            if (route.leader.equals(nodeName)) {
-                route.leader = route.getReplicaAfter(nodeName);
-            }
-        }
+        routes.forEach(route -> route.avoidLeader(nodeName));
     }
 
     /** Returns whether the latest attempts at {@code partition} found no leader. */
     public boolean isKnownLeaderless(int partition) {
-        Route route = routes.get(partition);
-        return route.failureCount > 1 && runtime.getLoop().getNanos() - route.lastFailureNanos < LEADERLESS_NANOS;
+        return routes.get(partition).isKnownLeaderless();
+    }
+
+    /** Returns the partitions that have no reachable replica, or whose reads are being refused because none serves them. */
+    public List<Integer> listUnavailablePartitions() {
+        return IntStream.range(0, routes.size())
+                .filter(partition -> routes.get(partition).isUnavailable())
+                .boxed()
+                .toList();
+    }
+
+    /** Like {@link Rpc#call} to the replica of {@code partition} on {@code nodeName}, through a relay if it is unreachable. */
+    public <Q, R> CompletableFuture<R> callReplica(
+            int partition, String nodeName, RpcMethod<Q, R> method, Q request, long timeoutNanos) {
+        PartitionRoute route = routes.get(partition);
+        ReplicaMonitor target = route.getMonitor(nodeName);
+        ReplicaMonitor relay = route.findRelay(target);
+        if (relay == null) {
+            target.beginCall();
+            return runtime.getRpc()
+                    .call(target.getAddress(), method, request, timeoutNanos)
+                    .whenComplete((_, error) -> target.endCall(error));
+        }
+        return Forwarding.call(runtime.getRpc(), relay.getAddress(), nodeName, method, request, timeoutNanos)
+                .whenComplete((_, error) -> {
+                    if (error != null && ReplicaMonitor.isLinkFailure(Futures.unwrap(error))) {
+                        route.reportRelayFailure(target, relay);
+                    }
+                });
+    }
+
+    /** Like {@link #callReplica}, without a response. */
+    public <Q> void sendToReplica(int partition, String nodeName, RpcMethod<Q, ?> method, Q request) {
+        PartitionRoute route = routes.get(partition);
+        ReplicaMonitor relay = route.findRelay(route.getMonitor(nodeName));
+        if (relay == null) {
+            runtime.getRpc().send(getAddress(nodeName), method, request);
+        } else {
+            Forwarding.send(runtime.getRpc(), relay.getAddress(), nodeName, method, request);
+        }
+    }
+
+    /** Starts the timer of the {@link ReplicaMonitor}s, which stops when none of them needs it. */
+    void scheduleTick() {
+        if (!isTickScheduled) {
+            isTickScheduled = true;
+            runtime.getLoop().schedule(ReplicaMonitor.TICK_NANOS, this::tick);
+        }
+    }
+
+    private void tick() {
+        isTickScheduled = false;
+        long nowNanos = runtime.getLoop().getNanos();
+        for (PartitionRoute route : routes) {
+            if (route.tick(nowNanos)) {
+                scheduleTick();
+            }
+        }
     }
 
     /** Returns how long to wait before the next attempt, after {@code failedAttemptCount} of them. */
@@ -119,7 +143,7 @@ public final class PartitionRouter {
     }
 
     /**
-     * Sends {@code request} until the leader of {@code partition} answers, so it may be delivered more than once. Fails
+     * Sends {@code request} until the leader of {@code partition} responds, so it may be delivered more than once. Fails
      * with the handler's {@link StratagraphException}, or as retryable at {@code deadlineNanos}.
      *
      * @param redirectOf returns null for a leader's response
@@ -175,12 +199,15 @@ public final class PartitionRouter {
             long remainingNanos = deadlineNanos - runtime.getLoop().getNanos();
             if (remainingNanos <= 0) {
                 completeExceptionally(StratagraphException.retryable(
-                        "No leader of partition=%d answered method=%s before the deadline, after attempts=%d"
-                                .formatted(partition, method, failedAttemptCount)));
+                        "The timeout ended before partition=%d completed method=%s, after attempts=%d; unreachable nodes=%s"
+                                .formatted(
+                                        partition,
+                                        method,
+                                        failedAttemptCount,
+                                        routes.get(partition).listUnreachableNodes())));
                 return;
             }
-            runtime.getRpc()
-                    .call(getAddress(nodeName), method, request, Math.min(attemptTimeoutNanos, remainingNanos))
+            callReplica(partition, nodeName, method, request, Math.min(attemptTimeoutNanos, remainingNanos))
                     .whenComplete((response, error) -> {
                         if (error == null) {
                             onResponse(nodeName, response);
@@ -196,24 +223,28 @@ public final class PartitionRouter {
                 reportSuccess(partition, nodeName);
                 complete(response);
             } else {
-                retryCall(nodeName, redirect.leaderHint());
+                reportFailure(partition, nodeName, redirect.leaderHint());
+                retryCall();
             }
         }
 
         private void onError(String nodeName, Throwable error) {
-            if (!(error instanceof RpcException failure) || failure.getKind() == RpcException.Kind.REMOTE_FAILURE) {
+            if (!ReplicaMonitor.isLinkFailure(error)) {
                 completeExceptionally(error);
                 return;
             }
             // The first timeout ends before an election does, so the second attempt often goes to the same silent node.
-            if (failure.getKind() == RpcException.Kind.TIMEOUT && ++timeoutCount > 1) {
+            if (ReplicaMonitor.isTimeout(error) && ++timeoutCount > 1) {
                 attemptTimeoutNanos *= 2;
             }
-            retryCall(nodeName, null);
+            // A leader that responds to probes is only slow, and the other requests must keep going to it.
+            if (routes.get(partition).getMonitor(nodeName).isUnreachable()) {
+                reportFailure(partition, nodeName, null);
+            }
+            retryCall();
         }
 
-        private void retryCall(String nodeName, @Nullable String leaderHint) {
-            reportFailure(partition, nodeName, leaderHint);
+        private void retryCall() {
             runtime.getLoop().schedule(getRetryDelayNanos(++failedAttemptCount), this::send);
         }
     }

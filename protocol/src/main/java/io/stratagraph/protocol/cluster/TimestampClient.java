@@ -9,11 +9,14 @@ import io.stratagraph.runtime.EventLoop;
 import io.stratagraph.runtime.NodeAddress;
 import io.stratagraph.runtime.NodeRuntime;
 import io.stratagraph.runtime.Rpc;
+import io.stratagraph.runtime.RpcMethod;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -24,9 +27,16 @@ import org.jspecify.annotations.Nullable;
  * <p>A round asks every replica at once, after its callers arrived. It accepts a leader's grant when a majority of that
  * leader's voters is active and reports no higher term. A leader that was elected before the round began would have
  * raised the term of one of them, so the timestamp is above every timestamp issued before the round. No clock is used.
+ *
+ * <p>After a failed round, the replicas that were silent are also asked through one that responded; see {@link Forwarding}.
  */
 final class TimestampClient {
-    private static final int MAX_ROUNDS_IN_FLIGHT = 4;
+    /** Without a send interval, this limit is what makes callers share rounds. */
+    private static final int MAX_UNPACED_ROUND_COUNT = 4;
+
+    /** With one, a round starts with each frame, even if a round trip takes many intervals. */
+    private static final int MAX_PACED_ROUND_COUNT = 32;
+
     private static final long MIN_ROUND_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(150);
     private static final long MAX_ROUND_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(1);
     private static final long MIN_RETRY_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
@@ -45,6 +55,13 @@ final class TimestampClient {
 
     /** The voters of the last grant, which may be ahead of the map. */
     private List<String> knownVoters = List.of();
+
+    /** The replicas that are also asked through {@code relayAddress}, until one responds directly or is not needed. */
+    private final Set<String> silentNames = new HashSet<>();
+
+    private @Nullable NodeAddress relayAddress;
+    private long lastRoundNanos;
+    private boolean hasLastRoundFailed;
 
     private @Nullable String leaderName;
     private long latestTimestamp;
@@ -74,6 +91,14 @@ final class TimestampClient {
         return leaderName;
     }
 
+    /** Calls the leader of the last grant, on the route by which timestamps arrive. */
+    <Q, R> CompletableFuture<R> callLeader(RpcMethod<Q, R> method, Q request, long timeoutNanos) {
+        String name = Objects.requireNonNull(leaderName);
+        return relayAddress != null && silentNames.contains(name)
+                ? Forwarding.call(rpc, relayAddress, name, method, request, timeoutNanos)
+                : rpc.call(Objects.requireNonNull(view.findAddress(name)), method, request, timeoutNanos);
+    }
+
     long getLatestTimestamp() {
         return latestTimestamp;
     }
@@ -96,7 +121,7 @@ final class TimestampClient {
     }
 
     private void scheduleStart() {
-        if (startScheduled || waiting == null || batchesInFlight >= MAX_ROUNDS_IN_FLIGHT) {
+        if (startScheduled || waiting == null || batchesInFlight >= getMaxRoundCount()) {
             return;
         }
         startScheduled = true;
@@ -106,6 +131,10 @@ final class TimestampClient {
         } else {
             rpc.runBeforeSend(leaderAddress, this::startBatch);
         }
+    }
+
+    private int getMaxRoundCount() {
+        return rpc.getSendIntervalNanos() == 0 || hasLastRoundFailed ? MAX_UNPACED_ROUND_COUNT : MAX_PACED_ROUND_COUNT;
     }
 
     private void startBatch() {
@@ -149,6 +178,9 @@ final class TimestampClient {
     private final class Round {
         private final Batch batch;
         private final List<Reply> replies = new ArrayList<>(5);
+        private final List<String> unreachedNames = new ArrayList<>(5);
+        private final long startNanos = loop.getNanos();
+        private boolean hasForwardedReply;
         private int outstandingCount;
         private boolean accepted;
 
@@ -167,13 +199,21 @@ final class TimestampClient {
                     Math.max(batch.floor, latestTimestamp),
                     view.getMap().version(),
                     view.getMap().recovery().epoch());
-            long timeoutNanos = batch.backOff(MIN_ROUND_TIMEOUT_NANOS, MAX_ROUND_TIMEOUT_NANOS);
+            long timeoutNanos =
+                    batch.backOff(Math.max(MIN_ROUND_TIMEOUT_NANOS, 2 * lastRoundNanos), MAX_ROUND_TIMEOUT_NANOS);
             for (String name : replicas) {
                 NodeAddress address = view.findAddress(name);
-                if (address != null) {
-                    outstandingCount++;
-                    rpc.call(address, MetadataProtocol.GET_TIMESTAMP, request, timeoutNanos)
-                            .whenComplete((response, error) -> onResponse(name, response));
+                if (address == null) {
+                    continue;
+                }
+                unreachedNames.add(name);
+                awaitResponse(name, false, rpc.call(address, MetadataProtocol.GET_TIMESTAMP, request, timeoutNanos));
+                if (relayAddress != null && silentNames.contains(name)) {
+                    awaitResponse(
+                            name,
+                            true,
+                            Forwarding.call(
+                                    rpc, relayAddress, name, MetadataProtocol.GET_TIMESTAMP, request, timeoutNanos));
                 }
             }
             if (outstandingCount == 0) {
@@ -181,12 +221,40 @@ final class TimestampClient {
             }
         }
 
-        private void onResponse(String nodeName, @Nullable TimestampResponse response) {
+        private void awaitResponse(String nodeName, boolean isForwarded, CompletableFuture<TimestampResponse> call) {
+            outstandingCount++;
+            call.whenComplete((response, _) -> onResponse(nodeName, isForwarded, response));
+        }
+
+        /** A replica that responds on both routes still confirms only once. */
+        private boolean hasReplyFrom(String nodeName) {
+            for (Reply reply : replies) {
+                if (reply.nodeName.equals(nodeName)) {
+                    return true;
+                }
+            }
+            return false;
+        }
+
+        private List<String> listReachedNames() {
+            return replies.stream()
+                    .map(Reply::nodeName)
+                    .filter(name -> !unreachedNames.contains(name))
+                    .sorted()
+                    .toList();
+        }
+
+        private void onResponse(String nodeName, boolean isForwarded, @Nullable TimestampResponse response) {
             outstandingCount--;
+            if (response != null && !isForwarded) {
+                unreachedNames.remove(nodeName);
+                silentNames.remove(nodeName);
+            }
             if (accepted) {
                 return;
             }
-            if (response != null) {
+            if (response != null && !hasReplyFrom(nodeName)) {
+                hasForwardedReply |= isForwarded;
                 replies.add(new Reply(nodeName, response));
                 view.addReplicaHints(response.replicaHints());
                 for (Reply reply : replies) {
@@ -220,6 +288,12 @@ final class TimestampClient {
 
         private void acceptGrant(String nodeName, Grant grant) {
             accepted = true;
+            hasLastRoundFailed = false;
+
+            lastRoundNanos = Math.min(loop.getNanos() - startNanos, MAX_ROUND_TIMEOUT_NANOS);
+            if (!hasForwardedReply) {
+                silentNames.clear();
+            }
             if (batch.failedRoundCount > 0 && leaderName != null && !leaderName.equals(nodeName)) {
                 // The previous leader has failed, and so has probably lost its other partitions too.
                 view.getRouter().avoidNode(leaderName);
@@ -232,7 +306,7 @@ final class TimestampClient {
             }
             finishBatch();
             if (grant.map() != null) {
-                view.install(grant.map(), replies.stream().map(Reply::nodeName).toList());
+                view.install(grant.map(), listReachedNames());
             }
             // A later round may have installed a newer map. A write under its schema must start above every snapshot of
             // the older schema, or it could commit below a search that relies on an index that the write skips.
@@ -243,6 +317,12 @@ final class TimestampClient {
         }
 
         private void retryRound() {
+            List<String> reachedNames = listReachedNames();
+            if (!reachedNames.isEmpty()) {
+                silentNames.addAll(unreachedNames);
+                relayAddress = view.findAddress(reachedNames.get(batch.failedRoundCount % reachedNames.size()));
+            }
+            hasLastRoundFailed = true;
             batch.failedRoundCount++;
             if (loop.getNanos() - batch.deadlineNanos < 0) {
                 loop.schedule(batch.backOff(MIN_RETRY_DELAY_NANOS, MAX_RETRY_DELAY_NANOS), new Round(batch)::start);

@@ -3,6 +3,7 @@ package io.stratagraph.protocol.storage;
 import io.stratagraph.model.ElementId;
 import io.stratagraph.model.codec.ByteReader;
 import io.stratagraph.model.codec.Codec;
+import io.stratagraph.model.codec.MalformedDataException;
 import io.stratagraph.model.graph.ClaimKey;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -51,8 +52,11 @@ public final class ReadBatchDecoder<T> {
         templates.clear();
         int key = 0;
         for (ByteReader reader = new ByteReader(reads); reader.hasRemaining(); ) {
-            long timestamp = reader.readLong();
-            Template<T> template = readTemplate(reader);
+            int distance = reader.readVarInt();
+            long timestamp = distance == ReadBatch.LITERAL ? reader.readLong() : timestamps[findEarlierRead(distance)];
+            distance = reader.readVarInt();
+            Template<T> template =
+                    distance == ReadBatch.LITERAL ? readTemplate(reader) : templates.get(findEarlierRead(distance));
             int endKey = key + reader.readCount();
             addRead(timestamp, template, endKey);
             boolean hasClaims = template.operation instanceof ReadOperation.Claims;
@@ -76,6 +80,12 @@ public final class ReadBatchDecoder<T> {
 
     public long getTimestamp(int read) {
         return timestamps[read];
+    }
+
+    /** Returns whether each answer of {@code read} is one byte that says whether the vertex matches. */
+    public boolean isFilter(int read) {
+        return templates.get(read).operation instanceof ReadOperation.Vertices vertices
+                && !vertices.query().returnsRecord();
     }
 
     public T getCompiledTemplate(int read) {
@@ -118,6 +128,14 @@ public final class ReadBatchDecoder<T> {
             keys.add(codec.decode(new ByteReader(bytes, keyOffsets[key], keyLengths[key])));
         }
         return template.withKeys(keys);
+    }
+
+    private int findEarlierRead(int distance) {
+        if (distance < 0 || distance > templates.size()) {
+            throw new MalformedDataException(
+                    "The read at index=%d refers to one at distance=%d".formatted(templates.size(), distance));
+        }
+        return templates.size() - distance;
     }
 
     private void addRead(long timestamp, Template<T> template, int endKey) {

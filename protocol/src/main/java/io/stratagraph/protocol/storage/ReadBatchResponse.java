@@ -4,49 +4,87 @@ import io.stratagraph.model.codec.ByteReader;
 import io.stratagraph.model.codec.ByteWriter;
 import io.stratagraph.model.codec.Codec;
 import io.stratagraph.model.codec.typed.Codecs;
-import java.util.ArrayList;
-import java.util.List;
+import io.stratagraph.protocol.cluster.PartitionRouter.Redirect;
+import java.util.concurrent.TimeUnit;
+import java.util.function.ObjIntConsumer;
+import org.jspecify.annotations.Nullable;
 
-/** The encoded {@link ReadResult}s of a {@link ReadBatch}: one per read, in order, or a single {@code NotLeader}. */
-public record ReadBatchResponse(byte[] results) {
+/**
+ * Results of reads. Those of a {@link ReadBatch} that had to wait follow in further responses to the same call.
+ *
+ * @param redirect null if the replica leads the partition
+ * @param queueDelayMicros how long the replica's oldest queued short read has waited
+ * @param results pairs of a read's index in the batch and its {@link ReadResult}
+ */
+public record ReadBatchResponse(@Nullable Redirect redirect, int queueDelayMicros, byte[] results) {
+    /** The index of a result that applies to every read of the batch. */
+    public static final int ALL_READS = -1;
+
     private static final Codec<ReadResult> RESULT_CODEC = Codecs.forType(ReadResult.class);
 
-    /** {@link ReadResult.Answers} is the first subtype. */
-    private static final int ANSWERS_TAG = 0;
+    /** The positions of the subtypes in the {@code permits} clause of {@link ReadResult}. */
+    private static final byte ANSWERS_TAG = 0;
 
-    public static ReadBatchResponse encodeResults(List<ReadResult> results) {
+    private static final byte MATCHES_TAG = 5;
+
+    /** Returns the only response of a replica that serves none of the reads; {@code refusal} has the index {@link #ALL_READS}. */
+    public static ReadBatchResponse refuseAll(ReadResult refusal, @Nullable String leaderHint) {
         ByteWriter writer = new ByteWriter();
-        results.forEach(result -> writeResult(writer, result));
-        return new ReadBatchResponse(writer.toByteArray());
+        writeResult(writer, ALL_READS, refusal);
+        return new ReadBatchResponse(new Redirect(leaderHint), 0, writer.toByteArray());
     }
 
-    public static void writeResult(ByteWriter writer, ReadResult result) {
+    public static int toDelayMicros(long delayNanos) {
+        return Math.clamp(TimeUnit.NANOSECONDS.toMicros(delayNanos), 0, Integer.MAX_VALUE);
+    }
+
+    public static void writeResult(ByteWriter writer, int readIndex, ReadResult result) {
+        writer.writeVarInt(readIndex);
         RESULT_CODEC.encode(writer, result);
     }
 
-    /** Starts a {@link ReadResult.Answers}, whose bytes the caller appends. Returns the argument of {@link #endAnswers}. */
-    public static int beginAnswers(ByteWriter writer) {
+    /** Starts a {@link ReadResult.Answers}, whose bytes the caller appends. Returns the offset for {@link #endAnswers}. */
+    public static int beginAnswers(ByteWriter writer, int readIndex) {
+        writer.writeVarInt(readIndex);
         writer.writeByte(ANSWERS_TAG);
         writer.writeInt(0);
         return writer.getSize();
     }
 
-    public static void endAnswers(ByteWriter writer, int answersOffset) {
-        writer.setInt(answersOffset - Integer.BYTES, writer.getSize() - answersOffset);
+    /** Ends the result at {@code answersOffset}. That of a filter is converted in place to {@link ReadResult.Matches}. */
+    public static void endAnswers(ByteWriter writer, int answersOffset, boolean isFilter) {
+        int length = writer.getSize() - answersOffset;
+        writer.setInt(answersOffset - Integer.BYTES, length);
+        if (!isFilter) {
+            return;
+        }
+        byte[] buffer = writer.getBuffer();
+        buffer[answersOffset - Integer.BYTES - 1] = MATCHES_TAG;
+        for (int index = 0; index < length; index++) {
+            int bitIndex = index % Byte.SIZE;
+            int target = answersOffset + index / Byte.SIZE;
+            buffer[target] = (byte) ((bitIndex == 0 ? 0 : buffer[target]) | buffer[answersOffset + index] << bitIndex);
+        }
+        writer.truncate(answersOffset + Math.ceilDiv(length, Byte.SIZE));
     }
 
-    /** Returns the results, whose answers share this response's array. */
-    public List<ReadResult> decodeResults() {
-        List<ReadResult> decoded = new ArrayList<>();
+    /** Passes each result, which shares this response's array, and the index of its read to {@code action}. */
+    public void forEachResult(ObjIntConsumer<ReadResult> action) {
         for (ByteReader reader = new ByteReader(results); reader.hasRemaining(); ) {
-            if (results[reader.getPosition()] == ANSWERS_TAG) {
-                reader.skip(1);
-                int length = reader.readInt();
-                decoded.add(new ReadResult.Answers(results, reader.skip(length), length));
-            } else {
-                decoded.add(RESULT_CODEC.decode(reader));
-            }
+            int readIndex = reader.readVarInt();
+            action.accept(readResult(reader), readIndex);
         }
-        return decoded;
+    }
+
+    private ReadResult readResult(ByteReader reader) {
+        byte tag = results[reader.getPosition()];
+        if (tag != ANSWERS_TAG && tag != MATCHES_TAG) {
+            return RESULT_CODEC.decode(reader);
+        }
+        reader.skip(1);
+        int size = reader.readInt();
+        return tag == ANSWERS_TAG
+                ? new ReadResult.Answers(results, reader.skip(size), size)
+                : new ReadResult.Matches(results, reader.skip(Math.ceilDiv(size, Byte.SIZE)), size);
     }
 }

@@ -9,21 +9,27 @@ import io.stratagraph.protocol.cluster.PartitionRouter.Redirect;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** The answer to one {@link ReadOperation}. */
+/** The result of one {@link ReadOperation}. */
 public sealed interface ReadResult
         permits ReadResult.Answers,
                 ReadResult.VertexScan,
                 ReadResult.EdgeScan,
                 ReadResult.NotLeader,
                 ReadResult.Refused,
-                ReadResult.Deferred {
+                ReadResult.Matches {
     /** Returns the redirect of a node that does not lead the partition, or null. */
     default @Nullable Redirect toRedirect() {
         return this instanceof NotLeader notLeader ? new Redirect(notLeader.leaderHint()) : null;
     }
 
-    /** One encoded answer per requested key, in order; each {@link ReadOperation} names the format. */
+    /**
+     * One encoded answer for each of the first keys of the read; each {@link ReadOperation} names the format. The caller
+     * asks again for the keys that remain.
+     */
     record Answers(byte[] array, int offset, int length) implements ReadResult {
+        /** A result or response of this size takes no further key. */
+        public static final int FULL_BYTES = 256 << 10;
+
         static final Codec<Answers> CODEC = Codec.of(
                 (writer, answers) -> {
                     writer.writeInt(answers.length);
@@ -45,12 +51,26 @@ public sealed interface ReadResult
     /** A page of a scan; {@code cursor} is null after the last one. */
     record EdgeScan(List<EdgeRecord> edges, int examinedCount, byte @Nullable [] cursor) implements ReadResult {}
 
-    /** The node does not lead the partition. */
+    /** The node does not lead the partition, and cannot serve the read as a follower. */
     record NotLeader(@Nullable String leaderHint) implements ReadResult {}
 
-    /** The leader cannot serve the read, as under overload or for a snapshot below the retained history. */
+    /** The partition cannot serve the read, as under overload or for a snapshot below the retained history. */
     record Refused(ErrorCode code, String detail) implements ReadResult {}
 
-    /** The read would delay the others of its {@link ReadBatch}, and must be sent by itself. */
-    record Deferred() implements ReadResult {}
+    /** The {@link Answers} of a filter as a bit set: whether each of the first {@code count} vertices exists and matches. */
+    record Matches(byte[] array, int offset, int count) implements ReadResult {
+        static final Codec<Matches> CODEC = Codec.of(
+                (writer, matches) -> {
+                    writer.writeInt(matches.count);
+                    writer.writeRaw(matches.array, matches.offset, Math.ceilDiv(matches.count, Byte.SIZE));
+                },
+                reader -> {
+                    int count = reader.readInt();
+                    return new Matches(reader.readRaw(Math.ceilDiv(count, Byte.SIZE)), 0, count);
+                });
+
+        public boolean isMatch(int index) {
+            return (array[offset + index / Byte.SIZE] >> (index % Byte.SIZE) & 1) != 0;
+        }
+    }
 }

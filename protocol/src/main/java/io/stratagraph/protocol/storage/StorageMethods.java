@@ -8,9 +8,9 @@ import org.jspecify.annotations.Nullable;
 
 /** The graph reads that storage nodes serve. */
 public final class StorageMethods {
-    /** Served by the partition's leader, once no write to the same keys is pending at or below the read timestamp. */
-    public static final RpcMethod<ReadRequest, ReadResult> READ = RpcMethod.of(
-                    40, "storage.read", ReadRequest.class, ReadResult.class)
+    /** Served by any replica, once no write to the same keys is pending at or below the read timestamp. Has one response. */
+    public static final RpcMethod<ReadRequest, ReadBatchResponse> READ = RpcMethod.of(
+                    40, "storage.read", ReadRequest.class, ReadBatchResponse.class)
             .withPartition(ReadRequest::partition);
 
     /** Served by the partition's leader. The other replicas do the same work at the same time. */
@@ -24,7 +24,7 @@ public final class StorageMethods {
     /** {@code percent} is 100 only when the move is complete; {@code redirect} is null in a leader's response. */
     public record EdgeOrderProgress(int percent, @Nullable Redirect redirect) {}
 
-    /** Like {@link #READ} for each read that need not wait. */
+    /** Like {@link #READ} for each read. Streaming: the first response is immediate, and the reads that wait follow. */
     public static final RpcMethod<ReadBatch, ReadBatchResponse> READ_BATCH = RpcMethod.of(
                     48, "storage.readBatch", ReadBatch.class, ReadBatchResponse.class)
             .withPartition(ReadBatch::partition);

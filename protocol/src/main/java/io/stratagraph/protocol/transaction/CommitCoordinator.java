@@ -11,7 +11,6 @@ import io.stratagraph.protocol.transaction.TransactionMethods.ResolveRequest;
 import io.stratagraph.runtime.EventLoop;
 import io.stratagraph.runtime.Futures;
 import io.stratagraph.runtime.NodeRuntime;
-import io.stratagraph.runtime.Rpc;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -41,14 +40,14 @@ public final class CommitCoordinator {
     private static final CompletableFuture<List<IntentBatch>> NO_INTENTS = CompletableFuture.completedFuture(List.of());
 
     private final EventLoop loop;
-    private final Rpc rpc;
+
     private final ClusterView view;
     private final PartitionRouter router;
     private final TransactionRecovery recovery;
 
     public CommitCoordinator(NodeRuntime runtime, ClusterView view) {
         this.loop = runtime.getLoop();
-        this.rpc = runtime.getRpc();
+
         this.view = view;
         this.router = view.getRouter();
         this.recovery = new TransactionRecovery(view);
@@ -228,8 +227,9 @@ public final class CommitCoordinator {
 
         private void sendDecision(long commitTimestamp) {
             for (Voter voter : prepared) {
-                rpc.send(
-                        router.getAddress(voter.nodeName),
+                router.sendToReplica(
+                        voter.partition,
+                        voter.nodeName,
                         TransactionMethods.RESOLVE,
                         new ResolveRequest(voter.partition, key.id(), commitTimestamp));
             }

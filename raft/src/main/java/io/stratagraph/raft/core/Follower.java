@@ -16,6 +16,7 @@ final class Follower {
     private long verifiedIndex;
 
     private long reportedMatchIndex;
+    private long leaderCommitIndex;
     private long activationIndex;
     private boolean isResponseDue;
 
@@ -55,9 +56,14 @@ final class Follower {
             }
         }
         verifiedIndex = Math.max(verifiedIndex, index);
-        replica.raiseCommitIndex(Math.min(append.commitIndex(), verifiedIndex));
+        learnCommitIndex(append.commitIndex());
         isResponseDue |= append.isResponseRequired() || !isAddressed;
         effects.requestFlush();
+    }
+
+    void learnCommitIndex(long index) {
+        leaderCommitIndex = Math.max(leaderCommitIndex, index);
+        replica.raiseCommitIndex(Math.min(leaderCommitIndex, verifiedIndex));
     }
 
     void flush() {

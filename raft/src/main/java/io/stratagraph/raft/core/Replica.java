@@ -268,6 +268,13 @@ public final class Replica {
         return incarnations;
     }
 
+    /** Records that the leader of {@code term} has committed {@code index}. Has no effect unless this replica follows it. */
+    public void learnCommitIndex(long term, long index) {
+        if (follower != null && term == getTerm()) {
+            follower.learnCommitIndex(index);
+        }
+    }
+
     public long getCommitIndex() {
         return commitIndex;
     }

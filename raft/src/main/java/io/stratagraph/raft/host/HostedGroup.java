@@ -105,6 +105,11 @@ final class HostedGroup implements RaftGroup, ReplicaEffects {
     }
 
     @Override
+    public void learnCommitIndex(long term, long index) {
+        replica.learnCommitIndex(term, index);
+    }
+
+    @Override
     public long getTerm() {
         return replica.getTerm();
     }

@@ -5,6 +5,7 @@ import io.stratagraph.model.StratagraphException;
 import io.stratagraph.model.codec.KeyPrefixes;
 import io.stratagraph.protocol.cluster.ClusterMap;
 import io.stratagraph.protocol.cluster.ClusterView;
+import io.stratagraph.protocol.cluster.Forwarding;
 import io.stratagraph.protocol.cluster.PartitionPlacement;
 import io.stratagraph.protocol.transaction.TransactionKey;
 import io.stratagraph.protocol.transaction.TransactionStatus;
@@ -102,6 +103,8 @@ public final class PartitionHost implements AutoCloseable {
                                 - state.getIntentLog().getTrimmedPosition()));
         this.maintenanceTimer = runtime.getLoop().scheduleRepeating(MAINTENANCE_PERIOD_NANOS, this::runMaintenance);
         new PartitionServer(this, scans).registerHandlers(runtime);
+        new ReadServer(this, runtime.getLoop()).registerHandlers(runtime.getRpc());
+        Forwarding.registerHandler(runtime, view);
         new BackupServer(view.getConfig().name(), this, scans).registerHandlers(runtime.getRpc());
         runtime.getRpc().addInboundCloseListener(_ -> forEachLeader(PartitionLeader::recoverAbandonedTransactions));
         view.addListener(this::applyMap);

@@ -7,6 +7,8 @@ import io.stratagraph.raft.RaftHost;
 import io.stratagraph.raft.StateMachine;
 import io.stratagraph.raft.UnanimousElection;
 import io.stratagraph.storage.partition.leader.PartitionLeader;
+import io.stratagraph.storage.partition.read.FollowerReads;
+import io.stratagraph.storage.partition.read.ReadService;
 import io.stratagraph.storage.partition.state.Command;
 import io.stratagraph.storage.partition.state.EntryPreloader;
 import io.stratagraph.storage.partition.state.OutcomeTable;
@@ -28,7 +30,7 @@ import org.jspecify.annotations.Nullable;
  * written index, and Raft keeps the log after the durable one.
  */
 final class PartitionReplica implements StateMachine {
-    /** A follower needs history only for the requests that are running when it takes over. */
+    /** A follower that serves no reads needs history only for the requests that are running when it takes over. */
     private static final long FOLLOWER_HISTORY_NANOS = TimeUnit.SECONDS.toNanos(5);
 
     /** Applying pauses above this, so a replica that catches up cannot outrun its disk. */
@@ -42,6 +44,7 @@ final class PartitionReplica implements StateMachine {
     private final KeyValueSnapshots snapshots;
     private final Runnable checkpointRequester;
     private final RaftGroup group;
+    private final FollowerReads followerReads;
 
     /** Null while a snapshot is being installed, and after the replica is closed. */
     private @Nullable Loaded loaded;
@@ -67,6 +70,7 @@ final class PartitionReplica implements StateMachine {
         this.context = context;
         this.keys = new PartitionKeys(partition);
         this.checkpointRequester = checkpointRequester;
+        this.followerReads = new FollowerReads(context);
         this.snapshots = KeyValueSnapshots.open(context.loop(), context.store(), keys.getPrefix());
         load();
         this.group = host.openGroup(partition, initialVoters, this);
@@ -85,6 +89,20 @@ final class PartitionReplica implements StateMachine {
     @Nullable
     PartitionLeader getLeader() {
         return leader;
+    }
+
+    /** Returns the service for reads, as the leader or as a follower, or null if the replica is neither. */
+    @Nullable
+    ReadService findReadService() {
+        if (leader != null) {
+            return leader.reads;
+        }
+        return loaded == null ? null : followerReads.findService(loaded.state, group);
+    }
+
+    /** Returns how long reads have been waiting for this replica to catch up with its leader. */
+    long getReadLagNanos() {
+        return followerReads.getLagNanos();
     }
 
     @Nullable
@@ -130,6 +148,7 @@ final class PartitionReplica implements StateMachine {
     public void onBatchApplied() {
         if (loaded != null) {
             loaded.writer.markChanged();
+            followerReads.onEntriesApplied();
         }
     }
 
@@ -143,6 +162,7 @@ final class PartitionReplica implements StateMachine {
 
     @Override
     public void onLeaderReady(long term) {
+        followerReads.closeGate("it leads now");
         leader = new PartitionLeader(context, Objects.requireNonNull(loaded).state, group);
         leader.start();
     }
@@ -162,12 +182,14 @@ final class PartitionReplica implements StateMachine {
             return;
         }
         PartitionState state = loaded.state;
+        boolean servesReads = followerReads.pollUsage() || leader != null;
+        state.getGraph().setLeader(servesReads);
         long historyNanos = context.options().historyWindow().toNanos();
         state.getGraph()
                 .collectHistory(loaded.commitSamples.addAndGetDelayed(
                         state.getHighestCommitTimestamp(),
                         context.loop().getNanos(),
-                        leader == null ? Math.min(historyNanos, FOLLOWER_HISTORY_NANOS) : historyNanos));
+                        servesReads ? historyNanos : Math.min(historyNanos, FOLLOWER_HISTORY_NANOS)));
         if (state.getOutcomes().collect(state.getLowWatermark(), oracle)
                 || state.getGraph().getDirtyBytes() > 0) {
             loaded.writer.markChanged();
@@ -274,6 +296,7 @@ final class PartitionReplica implements StateMachine {
 
     private CompletableFuture<Void> unload() {
         onStepDown();
+        followerReads.closeGate("its state is discarded");
         Loaded previous = loaded;
         loaded = null;
         if (previous != null) {

@@ -12,10 +12,6 @@ import io.stratagraph.protocol.index.PostingScanRequest;
 import io.stratagraph.protocol.index.PostingScanResponse;
 import io.stratagraph.protocol.index.PullRequest;
 import io.stratagraph.protocol.index.PullResponse;
-import io.stratagraph.protocol.storage.ReadBatch;
-import io.stratagraph.protocol.storage.ReadBatchResponse;
-import io.stratagraph.protocol.storage.ReadRequest;
-import io.stratagraph.protocol.storage.ReadResult;
 import io.stratagraph.protocol.storage.StorageMethods;
 import io.stratagraph.protocol.storage.StorageMethods.EdgeOrderProgress;
 import io.stratagraph.protocol.storage.StorageMethods.EdgeOrderRequest;
@@ -50,8 +46,6 @@ final class PartitionServer {
         AdvisoryLocks advisoryLocks = new AdvisoryLocks(runtime.getLoop());
         rpc.register(TransactionMethods.ACQUIRE_ADVISORY_LOCK, (_, lock) -> advisoryLocks.acquire(lock));
         rpc.registerOneWay(TransactionMethods.RELEASE_ADVISORY_LOCK, (_, lock) -> advisoryLocks.release(lock));
-        rpc.register(StorageMethods.READ, (_, request) -> read(request));
-        rpc.register(StorageMethods.READ_BATCH, (_, batch) -> readBatch(batch));
         rpc.register(
                 TransactionMethods.PREPARE,
                 (peer, request) -> callLeader(
@@ -76,42 +70,6 @@ final class PartitionServer {
         rpc.register(RecoveryMethods.ADVANCE, (_, request) -> completedFuture(advanceRecovery(request)));
         rpc.register(IndexMethods.PULL, (_, request) -> completedFuture(pull(request)));
         rpc.register(IndexMethods.SCAN_POSTINGS, (_, request) -> scanPostings(request));
-    }
-
-    private CompletableFuture<ReadResult> read(ReadRequest request) {
-        return serveRead(
-                request.partition(),
-                request.epoch(),
-                leader -> leader.reads.read(request.operation(), request.readTimestamp()),
-                refusal -> refusal);
-    }
-
-    /** Only a redirect answers a whole batch. Its reads are then sent one by one, and each gets its own refusal. */
-    private CompletableFuture<ReadBatchResponse> readBatch(ReadBatch batch) {
-        return serveRead(
-                batch.partition(),
-                batch.epoch(),
-                leader -> leader.reads.readBatch(
-                        batch.reads(), readCount -> host.countRequests(batch.partition(), readCount - 1)),
-                _ -> ReadBatchResponse.encodeResults(
-                        List.of(new ReadResult.NotLeader(host.getLeaderHint(batch.partition())))));
-    }
-
-    /** Counts one request. */
-    private <R> CompletableFuture<R> serveRead(
-            int partition,
-            long epoch,
-            Function<PartitionLeader, CompletableFuture<R>> read,
-            Function<ReadResult, R> encodeRefusal) {
-        PartitionLeader leader;
-        try {
-            leader = host.findServingLeader(partition, epoch);
-        } catch (StratagraphException e) {
-            return completedFuture(encodeRefusal.apply(new ReadResult.Refused(e.getCode(), e.getDetail())));
-        }
-        return leader == null
-                ? completedFuture(encodeRefusal.apply(new ReadResult.NotLeader(host.getLeaderHint(partition))))
-                : read.apply(leader);
     }
 
     private RecoveryMethods.StepResponse advanceRecovery(RecoveryMethods.StepRequest request) {

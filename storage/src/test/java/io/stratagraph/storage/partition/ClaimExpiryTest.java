@@ -43,7 +43,8 @@ class ClaimExpiryTest {
     private long countStoredClaims(List<ClaimKey> keys) {
         ReadRequest request =
                 new ReadRequest(PARTITION, client.getEpoch(), client.getTimestamp(), new ReadOperation.Claims(keys));
-        ReadResult result = cluster.await(client.call(cluster.getLeader(PARTITION), StorageMethods.READ, request));
+        ReadResult result = AnswerDecoder.getFirstResult(
+                cluster.await(client.call(cluster.getLeader(PARTITION), StorageMethods.READ, request)));
         return AnswerDecoder.decodeAnswers(result, Codecs.forType(byte[].class)).stream()
                 .filter(value -> value.length > 0)
                 .count();

@@ -26,6 +26,7 @@ import io.stratagraph.protocol.transaction.TransactionMethods;
 import io.stratagraph.protocol.transaction.TransactionStatus;
 import io.stratagraph.runtime.Futures;
 import io.stratagraph.simulation.SimulatedNode;
+import io.stratagraph.storage.AnswerDecoder;
 import io.stratagraph.storage.partition.StorageCluster.HeldMessages;
 import java.util.ArrayList;
 import java.util.List;
@@ -119,7 +120,8 @@ class IsolationTest {
                 client.getTimestamp(),
                 new ReadOperation.Vertices(VertexQuery.WHOLE, List.of(first)));
         cluster.simulation.getNetwork().partition(List.of(deposed), cluster.getOtherNodes(deposed));
-        CompletableFuture<ReadResult> read = client.call(deposed, StorageMethods.READ, request);
+        CompletableFuture<ReadResult> read =
+                client.call(deposed, StorageMethods.READ, request).thenApply(AnswerDecoder::getFirstResult);
         cluster.runForMillis(10);
         deposed.resume();
 

@@ -16,13 +16,14 @@ import io.stratagraph.protocol.storage.ReadOperation;
 import io.stratagraph.protocol.storage.ReadResult;
 import io.stratagraph.protocol.transaction.TransactionKey;
 import io.stratagraph.protocol.transaction.TransactionStatus;
+import io.stratagraph.simulation.SimulatedNode;
 import io.stratagraph.storage.AnswerDecoder;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.CompletableFuture;
-import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
-/** Which reads of a batch are served at once, and which pending writes they wait for. */
+/** Which reads of a batch are served at once, and which pending writes they wait for, on a leader and on a follower. */
 class ReadBatchTest {
     private static final int[] BOTH = {0, 1};
     private static final ReadOperation READ_VERTEX = new ReadOperation.Vertices(VertexQuery.WHOLE, List.of());
@@ -32,49 +33,44 @@ class ReadBatchTest {
     private final ElementId first = client.addVertex(0, 10);
     private final ElementId second = client.addVertex(0, 20);
 
-    @Test
-    void defersOnlyTheReadOfAPendingWrite() {
-        client.read(first);
-        client.read(second);
-        client.prepare(client.createKey(), BOTH, setValue(first, 11));
-
-        List<ReadResult> results = cluster.await(client.startBatch(READ_VERTEX, client.getTimestamp(), first, second));
-
-        assertThat(results.getFirst()).isInstanceOf(ReadResult.Deferred.class);
-        assertThat(extractValue(results.getLast())).isEqualTo(20L);
-    }
-
-    @Test
-    void singleReadWaitsForAPendingWrite() {
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void sendsOnlyTheReadOfAPendingWriteLate(boolean isLeader) {
         TransactionKey key = client.createKey();
         TransactionStatus.Prepared prepared =
                 (TransactionStatus.Prepared) client.prepare(key, BOTH, setValue(first, 11));
-        CompletableFuture<List<ReadResult>> read = client.startBatch(READ_VERTEX, client.getTimestamp(), first);
-        cluster.runForMillis(100);
-        assertThat(read).isNotDone();
 
+        Map<Integer, ReadResult> results = readBatch(isLeader, READ_VERTEX, first, second);
+
+        assertThat(results).containsOnlyKeys(1);
+        assertThat(extractValue(results.get(1))).isEqualTo(20L);
         client.resolve(0, key, prepared.minCommitTimestamp());
-
-        assertThat(extractValue(cluster.await(read).getFirst())).isEqualTo(11L);
+        cluster.simulation.runUntil(() -> results.size() == 2);
+        assertThat(extractValue(results.get(0))).isEqualTo(11L);
     }
 
-    @Test
-    void limitedReadWaitsOnlyForAPendingEdgeWithinItsLimit() {
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void limitedReadWaitsOnlyForAPendingEdgeWithinItsLimit(boolean isLeader) {
         client.commit(addEdge(100), addEdge(200), addEdge(400));
+        readBatch(isLeader, readNeighbors(2), first);
         client.prepare(client.createKey(), BOTH, addEdge(300));
 
-        CompletableFuture<List<ReadResult>> two = client.startBatch(readNeighbors(2), client.getTimestamp(), first);
-        CompletableFuture<List<ReadResult>> three = client.startBatch(readNeighbors(3), client.getTimestamp(), first);
-        CompletableFuture<List<ReadResult>> four = client.startBatch(readNeighbors(4), client.getTimestamp(), first);
-        cluster.runForMillis(100);
-
-        assertThat(three).isNotDone();
-        assertThat(four).isNotDone();
-        ReadResult result = cluster.await(two).getFirst();
+        assertThat(readBatch(isLeader, readNeighbors(3), first)).isEmpty();
+        assertThat(readBatch(isLeader, readNeighbors(4), first)).isEmpty();
+        ReadResult result = readBatch(isLeader, readNeighbors(2), first).get(0);
         assertThat(AnswerDecoder.decodeAnswers(result, AdjacencyPage.CODEC)
                         .getFirst()
                         .neighbors())
                 .containsExactly(ElementId.of(100), ElementId.of(200));
+    }
+
+    private Map<Integer, ReadResult> readBatch(boolean isLeader, ReadOperation template, ElementId... ids) {
+        SimulatedNode leader = cluster.getLeader(0);
+        SimulatedNode target = isLeader ? leader : cluster.getOtherNodes(leader).getFirst();
+        Map<Integer, ReadResult> results = client.startBatch(target, template, client.getTimestamp(), ids);
+        cluster.runForMillis(100);
+        return results;
     }
 
     private Mutation addEdge(long target) {

@@ -3,7 +3,6 @@ package io.stratagraph.storage.partition;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.stratagraph.model.ElementId;
-import io.stratagraph.model.codec.ByteWriter;
 import io.stratagraph.model.graph.Mutation;
 import io.stratagraph.model.graph.PropertyValue;
 import io.stratagraph.model.graph.ReadCondition;
@@ -14,6 +13,7 @@ import io.stratagraph.protocol.cluster.ClusterView;
 import io.stratagraph.protocol.cluster.MetadataProtocol;
 import io.stratagraph.protocol.cluster.NodeRole;
 import io.stratagraph.protocol.storage.ReadBatch;
+import io.stratagraph.protocol.storage.ReadBatchEncoder;
 import io.stratagraph.protocol.storage.ReadBatchResponse;
 import io.stratagraph.protocol.storage.ReadOperation;
 import io.stratagraph.protocol.storage.ReadRequest;
@@ -37,8 +37,10 @@ import io.stratagraph.storage.AnswerDecoder;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 
 /** A stand-in for a front server. Test vertices have the label {@link #LABEL} and a number under {@link #KEY}. */
@@ -137,8 +139,7 @@ final class StorageClient {
         int partition = StorageCluster.getPartition(id);
         ReadRequest request =
                 new ReadRequest(partition, getEpoch(), readTimestamp, new ReadOperation.Vertices(query, List.of(id)));
-        return submit(() -> view.getRouter()
-                .callLeader(partition, StorageMethods.READ, request, getDeadlineNanos(), ReadResult::toRedirect));
+        return submit(() -> AnswerDecoder.readFromLeader(view, request, getDeadlineNanos()));
     }
 
     CompletableFuture<ReadResult> startRead(ElementId id, long readTimestamp) {
@@ -153,22 +154,25 @@ final class StorageClient {
         return read(id, getTimestamp());
     }
 
-    /** Sends one batch that reads each of {@code ids}, which share a partition, with {@code template}. */
-    CompletableFuture<List<ReadResult>> startBatch(ReadOperation template, long readTimestamp, ElementId... ids) {
-        ByteWriter reads = new ByteWriter();
+    /**
+     * Sends {@code target} one batch that reads each of {@code ids}, which share a partition, with {@code template}. Returns the
+     * results by index, in a map that gains each when it arrives.
+     */
+    Map<Integer, ReadResult> startBatch(
+            SimulatedNode target, ReadOperation template, long readTimestamp, ElementId... ids) {
+        ReadBatchEncoder encoder = new ReadBatchEncoder();
         for (ElementId id : ids) {
-            ReadBatch.writeRead(reads, readTimestamp, ReadBatch.encodeTemplate(template), 1);
-            ReadBatch.writeKey(reads, id);
+            encoder.writeRead(readTimestamp, ReadBatch.encodeTemplate(template), 1);
+            encoder.writeKey(id);
         }
-        ReadBatch batch = new ReadBatch(StorageCluster.getPartition(ids[0]), getEpoch(), reads.toByteArray());
-        return submit(() -> view.getRouter()
-                .callLeader(
-                        batch.partition(),
-                        StorageMethods.READ_BATCH,
-                        batch,
-                        getDeadlineNanos(),
-                        response -> response.decodeResults().getFirst().toRedirect())
-                .thenApply(ReadBatchResponse::decodeResults));
+        ReadBatch batch = new ReadBatch(StorageCluster.getPartition(ids[0]), getEpoch(), encoder.takeReads());
+        Map<Integer, ReadResult> results = new TreeMap<>();
+        Consumer<ReadBatchResponse> collector =
+                response -> response.forEachResult((result, index) -> results.put(index, result));
+        submit(() -> runtime.getRpc()
+                .callStreaming(target.getAddress(), StorageMethods.READ_BATCH, batch, TIMEOUT_NANOS, collector)
+                .thenAccept(collector));
+        return results;
     }
 
     /** Calls one node, whether it leads or not. */

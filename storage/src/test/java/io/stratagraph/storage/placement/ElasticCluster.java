@@ -22,7 +22,6 @@ import io.stratagraph.protocol.cluster.PartitionPlacement;
 import io.stratagraph.protocol.storage.ReadOperation;
 import io.stratagraph.protocol.storage.ReadRequest;
 import io.stratagraph.protocol.storage.ReadResult;
-import io.stratagraph.protocol.storage.StorageMethods;
 import io.stratagraph.protocol.transaction.CommitCoordinator;
 import io.stratagraph.protocol.transaction.CommitRequest;
 import io.stratagraph.protocol.transaction.CommitResult;
@@ -187,8 +186,7 @@ final class ElasticCluster {
         idsByPartition.forEach((partition, ids) -> {
             ReadRequest request = new ReadRequest(
                     partition, view.getEpoch(timestamp), timestamp, new ReadOperation.Vertices(VertexQuery.WHOLE, ids));
-            ReadResult result = simulation.await(view.getRouter()
-                    .callLeader(partition, StorageMethods.READ, request, getDeadlineNanos(), ReadResult::toRedirect));
+            ReadResult result = simulation.await(AnswerDecoder.readFromLeader(view, request, getDeadlineNanos()));
             assertThat(AnswerDecoder.decodeVertices(result, ids)).hasSameSizeAs(ids);
         });
     }

@@ -32,6 +32,7 @@ import io.stratagraph.protocol.audit.GraphAudit;
 import io.stratagraph.protocol.cluster.ClusterView;
 import io.stratagraph.protocol.cluster.MetadataProtocol;
 import io.stratagraph.protocol.cluster.NodeConfig;
+import io.stratagraph.protocol.cluster.ReadPolicy;
 import io.stratagraph.runtime.EventLoop;
 import io.stratagraph.runtime.Futures;
 import io.stratagraph.runtime.NodeRuntime;
@@ -70,7 +71,7 @@ public final class Front {
         this.node = node;
         runtime = node.start();
         view = new ClusterView(runtime, config);
-        transactions = new TransactionManager(runtime, view, forwardsIntents);
+        transactions = new TransactionManager(runtime, view, forwardsIntents, ReadPolicy.LEADER);
         run(view::getTimestamp);
     }
 

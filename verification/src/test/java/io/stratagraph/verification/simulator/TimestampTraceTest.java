@@ -104,6 +104,31 @@ class TimestampTraceTest {
         assertThat(timestamp).isNotDone();
     }
 
+    @Test
+    void leaderThatRespondsOnTwoRoutesDoesNotConfirmItself() {
+        cluster.waitUntilReady(Duration.ofSeconds(10));
+        SimulatedNode misled = cluster.getNode("front2").getMachine();
+        deposed.adjustClock(Duration.ZERO, 1e-6);
+        simulation.getNetwork().isolate(current);
+        // The restarted node stays recovering, so it is a relay that confirms nothing.
+        simulation
+                .getNetwork()
+                .addInterceptor(message -> message.getMethod().name().startsWith("raft."));
+        restored.crash();
+        cluster.getNode("storage2").start();
+        Map<String, MetadataProtocol.TimestampResponse> answers = recordAnswersTo("front2");
+        simulation.getNetwork().block(misled, deposed);
+
+        CompletableFuture<Long> timestamp =
+                cluster.getReadyFronts().get(1).call(front -> front.view().getTimestamp());
+        simulation.runFor(Duration.ofMillis(700));
+        simulation.getNetwork().unblock(misled, deposed);
+        simulation.runFor(Duration.ofSeconds(1));
+
+        assertThat(answers.get("storage1").grant()).isNotNull();
+        assertThat(timestamp).isNotDone();
+    }
+
     private Map<String, MetadataProtocol.TimestampResponse> recordAnswersTo(String frontName) {
         Map<String, MetadataProtocol.TimestampResponse> answers = new HashMap<>();
         simulation.getNetwork().addInterceptor(message -> {

@@ -3,8 +3,8 @@ package io.stratagraph.verification.transaction;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.stratagraph.front.read.StorageRefusedException;
 import io.stratagraph.front.search.SnapshotExpiredException;
-import io.stratagraph.front.transaction.StorageRefusedException;
 import io.stratagraph.front.transaction.TransactionLimits;
 import io.stratagraph.model.ElementId;
 import io.stratagraph.verification.index.Front;

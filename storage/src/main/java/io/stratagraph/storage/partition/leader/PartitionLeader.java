@@ -1,6 +1,7 @@
 package io.stratagraph.storage.partition.leader;
 
 import io.stratagraph.raft.RaftGroup;
+import io.stratagraph.storage.partition.read.ReadService;
 import io.stratagraph.storage.partition.state.Command;
 import io.stratagraph.storage.partition.state.PartitionContext;
 import io.stratagraph.storage.partition.state.PartitionState;
@@ -15,6 +16,7 @@ import org.jspecify.annotations.Nullable;
 public final class PartitionLeader {
     public final LeaderTerm term;
     public final ReadService reads;
+    public final BarrierService barriers;
     public final PrepareService prepares;
     public final ResolveService resolutions;
     public final PullService pulls;
@@ -25,7 +27,8 @@ public final class PartitionLeader {
 
     public PartitionLeader(PartitionContext context, PartitionState state, RaftGroup group) {
         term = new LeaderTerm(context, state, group, this::recoverAbandonedTransactions);
-        reads = new ReadService(term);
+        reads = new ReadService(context, state, new LeaderReadGate(term));
+        barriers = new BarrierService(term, reads, group.getTerm());
         prepares = new PrepareService(term);
         resolutions = new ResolveService(term);
         pulls = new PullService(term);

@@ -12,6 +12,7 @@ import java.util.Objects;
 public final class PartitionMetrics {
     public final Counter reads;
     public final Counter readKeys;
+    public final Counter followerReads;
     public final Counter blockedReads;
     public final Counter refusedReads;
     public final Counter prepares;
@@ -25,6 +26,9 @@ public final class PartitionMetrics {
                 .register(registry);
         readKeys = Counter.builder("stratagraph.storage.read.keys")
                 .description("Keys in read requests")
+                .register(registry);
+        followerReads = Counter.builder("stratagraph.storage.reads.follower")
+                .description("Read requests that arrived at a follower")
                 .register(registry);
         blockedReads = Counter.builder("stratagraph.storage.reads.blocked")
                 .description("Reads that waited for a pending write")

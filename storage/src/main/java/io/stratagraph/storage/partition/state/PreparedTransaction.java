@@ -8,7 +8,7 @@ import org.jspecify.annotations.Nullable;
 
 /** A prepare record with the lowest commit timestamp that its leader accepted. */
 public final class PreparedTransaction {
-    static final Codec<PreparedTransaction> CODEC = Codec.of(
+    public static final Codec<PreparedTransaction> CODEC = Codec.of(
             (writer, transaction) -> {
                 PrepareRecord.CODEC.encode(writer, transaction.record);
                 writer.writeVarLong(transaction.minCommitTimestamp - transaction.record.startTimestamp());

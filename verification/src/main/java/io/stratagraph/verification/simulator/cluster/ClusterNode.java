@@ -115,7 +115,8 @@ public final class ClusterNode {
 
     private BooleanSupplier startFront(NodeRuntime runtime) {
         ClusterView view = new ClusterView(runtime, config);
-        front = new FrontProcess(runtime, view, new TransactionManager(runtime, view, layout.forwardsIntents()));
+        front = new FrontProcess(
+                runtime, view, new TransactionManager(runtime, view, layout.forwardsIntents(), layout.readPolicy()));
         view.start(() -> NodeStatus.of(view.isReady()));
         return view::isReady;
     }

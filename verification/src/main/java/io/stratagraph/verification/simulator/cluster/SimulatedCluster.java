@@ -49,7 +49,8 @@ public final class SimulatedCluster {
                         .filter(other -> other.getRole() == role)
                         .count();
         SimulatedNode machine = simulation.addNode(role.toString() + number);
-        NodeInfo info = new NodeInfo(machine.getName(), role, machine.getAddress(), machine.getAddress(), "");
+        NodeInfo info = new NodeInfo(
+                machine.getName(), role, machine.getAddress(), machine.getAddress(), layout.getZone(number));
         ClusterNode node = new ClusterNode(
                 machine,
                 new NodeConfig(info, metadataVoters, layout.shape(), layout.cacheBytes()),

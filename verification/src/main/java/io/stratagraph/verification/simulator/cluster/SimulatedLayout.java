@@ -1,6 +1,7 @@
 package io.stratagraph.verification.simulator.cluster;
 
 import io.stratagraph.protocol.cluster.ClusterShape;
+import io.stratagraph.protocol.cluster.ReadPolicy;
 import io.stratagraph.raft.RaftOptions;
 import io.stratagraph.simulation.LoopConditions;
 import io.stratagraph.storage.StorageNode;
@@ -17,7 +18,9 @@ public record SimulatedLayout(
         Duration rebuildDelay,
         long cacheBytes,
         LoopConditions loopConditions,
-        boolean forwardsIntents) {
+        boolean forwardsIntents,
+        int zoneCount,
+        ReadPolicy readPolicy) {
     /** Three storage nodes with two partitions, one index shard with two replicas, and the production limits. */
     public static final SimulatedLayout SMALL = new SimulatedLayout(
             2,
@@ -27,7 +30,9 @@ public record SimulatedLayout(
             StorageNode.DEFAULT_REBUILD_DELAY,
             16 << 20,
             LoopConditions.DEFAULT,
-            false);
+            false,
+            0,
+            ReadPolicy.LEADER);
 
     /** Draws 3 or 5 replicas, and often limits so low that a short run truncates, collects, evicts and rebuilds. */
     public static SimulatedLayout draw(RandomGenerator random) {
@@ -53,7 +58,14 @@ public record SimulatedLayout(
                         : StorageNode.DEFAULT_REBUILD_DELAY,
                 random.nextBoolean() ? 16 << 20 : random.nextInt(1 << 10, 32 << 10),
                 random.nextBoolean() ? LoopConditions.DEFAULT : drawLoopConditions(random),
-                random.nextBoolean());
+                random.nextBoolean(),
+                random.nextInt(4) == 0 ? 0 : replicaCount,
+                random.nextInt(3) == 0 ? ReadPolicy.LEADER : ReadPolicy.ZONE);
+    }
+
+    /** Returns the zone of the node with {@code number} among those of its role, which is empty if there are no zones. */
+    public String getZone(long number) {
+        return zoneCount == 0 ? "" : "zone" + number % zoneCount;
     }
 
     /** Draws loops on which queues form, long tasks yield often and reads wait for their frames. */

@@ -7,6 +7,7 @@ import io.stratagraph.protocol.cluster.Recovery;
 import io.stratagraph.protocol.transaction.PrepareRecord;
 import io.stratagraph.protocol.transaction.TransactionMethods;
 import io.stratagraph.protocol.transaction.TransactionStatus;
+import io.stratagraph.runtime.RpcMethod;
 import io.stratagraph.simulation.SimulatedMessage;
 import io.stratagraph.simulation.SimulatedNetwork;
 import io.stratagraph.storage.StorageNode;
@@ -17,6 +18,8 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,6 +29,13 @@ import org.jspecify.annotations.Nullable;
  * addition, all participants of a transaction must report the same decision.
  */
 public final class CommitObserver implements SimulatedNetwork.Interceptor {
+    private static final Map<Integer, RpcMethod<?, ?>> METHODS_BY_ID = Stream.<RpcMethod<?, ?>>of(
+                    TransactionMethods.PREPARE,
+                    TransactionMethods.RESOLVE,
+                    TransactionMethods.RESOLVE_WITH_INTENTS,
+                    TransactionMethods.FENCE)
+            .collect(Collectors.toMap(RpcMethod::id, method -> method));
+
     private static final class Transaction {
         private final Map<Integer, Long> minCommitTimestamps = new HashMap<>();
         private int participantCount;
@@ -49,12 +59,13 @@ public final class CommitObserver implements SimulatedNetwork.Interceptor {
 
     @Override
     public boolean intercept(SimulatedMessage message) {
-        int methodId = message.getMethod().id();
-        if (methodId < TransactionMethods.PREPARE.id() || methodId > TransactionMethods.FENCE.id()) {
+        RpcMethod<?, ?> method = METHODS_BY_ID.get(message.getMethod().id());
+        if (method == null) {
             return false;
         }
-        Object response = message.isRequest() ? null : message.decodeBody().orElse(null);
-        switch (message.decodeRequest().orElseThrow()) {
+        Object response =
+                message.isRequest() ? null : message.decodeBody(method).orElse(null);
+        switch (message.decodeRequest(method).orElseThrow()) {
             case TransactionMethods.PrepareRequest prepare -> {
                 if (prepare.epoch() < firstCheckedEpoch) {
                     ignoredIds.add(prepare.record().key().id());

@@ -1,4 +1,4 @@
-package io.stratagraph.front.transaction;
+package io.stratagraph.front.read;
 
 import io.stratagraph.model.ErrorCode;
 import io.stratagraph.model.StratagraphException;

@@ -1,0 +1,291 @@
+package io.stratagraph.protocol.cluster;
+
+import io.stratagraph.runtime.Futures;
+import io.stratagraph.runtime.NodeRuntime;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** What one loop knows about the replicas of one partition: which probably leads, and which are reachable and fast. */
+public final class PartitionRoute {
+    private static final Logger LOG = LoggerFactory.getLogger(PartitionRoute.class);
+
+    /** How long a partition counts as leaderless after the last failure, unless a leader responds. */
+    private static final long LEADERLESS_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+
+    /** How long a partition counts as unavailable after the last refused read, unless a replica serves one. */
+    private static final long UNAVAILABLE_NANOS = TimeUnit.SECONDS.toNanos(2);
+
+    /** How long reads avoid a follower that has redirected one. */
+    private static final long REDIRECT_NANOS = TimeUnit.SECONDS.toNanos(1);
+
+    private static final long LATENCY_ROUND_PERIOD_NANOS = TimeUnit.MILLISECONDS.toNanos(300);
+    private static final int FAILURES_PER_MAP_REQUEST = 12;
+
+    private static final class Replica {
+        final ReplicaMonitor monitor;
+        final SlowReplicaDetector detector = new SlowReplicaDetector();
+        boolean isInOwnZone;
+        long lastRedirectNanos;
+
+        Replica(ReplicaMonitor monitor, long nowNanos) {
+            this.monitor = monitor;
+            this.lastRedirectNanos = nowNanos - REDIRECT_NANOS;
+        }
+
+        String getName() {
+            return monitor.getNodeName();
+        }
+    }
+
+    private final NodeRuntime runtime;
+    private final ClusterView view;
+    private final int partition;
+
+    /** Those of the cluster map, in its order, and any other node that was named as leader since. */
+    private List<Replica> replicas = new ArrayList<>();
+
+    private String leaderName = "";
+
+    /** Changes of {@code leaderName} since a leader last responded. */
+    private int failureCount;
+
+    private long lastFailureNanos;
+    private int readFailureCount;
+    private int relayIndex;
+    private long unavailableUntilNanos;
+    private long meanReadLatencyNanos;
+    private boolean hasReadSinceRound;
+    private boolean isLatencyRoundRunning;
+    private long nextLatencyRoundNanos;
+
+    PartitionRoute(NodeRuntime runtime, ClusterView view, int partition) {
+        this.runtime = runtime;
+        this.view = view;
+        this.partition = partition;
+        this.unavailableUntilNanos = runtime.getLoop().getNanos();
+        this.nextLatencyRoundNanos = unavailableUntilNanos;
+    }
+
+    /** Returns the replica for the next reads, or null if none is reachable. */
+    public @Nullable ReplicaMonitor chooseReadReplica(ReadPolicy policy, long nowNanos) {
+        Replica best = null;
+        long bestRank = Long.MAX_VALUE;
+        for (Replica replica : replicas) {
+            long rank = getReadRank(replica, policy, nowNanos);
+            if (rank < bestRank) {
+                best = replica;
+                bestRank = rank;
+            }
+        }
+        return best == null ? null : best.monitor;
+    }
+
+    /** Records that {@code nodeName} served a read: as the leader if {@code redirect} is null, and else as a follower. */
+    public void reportRead(String nodeName, PartitionRouter.@Nullable Redirect redirect, long nowNanos) {
+        unavailableUntilNanos = nowNanos;
+        if (redirect == null) {
+            reportSuccess(nodeName);
+        } else {
+            tryFollowHint(redirect.leaderHint());
+        }
+    }
+
+    /** Records the time from sending a batch of short reads to its last result. */
+    public void reportReadLatency(long latencyNanos) {
+        meanReadLatencyNanos += (latencyNanos - meanReadLatencyNanos) / 8;
+        hasReadSinceRound = true;
+    }
+
+    /** Records that {@code nodeName} could serve a read neither as the leader nor as a follower. */
+    public void reportReadRedirect(String nodeName, @Nullable String leaderHint) {
+        getReplica(nodeName).lastRedirectNanos = getNanos();
+        if (nodeName.equals(leaderName)) {
+            reportFailure(nodeName, leaderHint);
+        } else {
+            tryFollowHint(leaderHint);
+        }
+    }
+
+    /** Records an attempt to read that no replica served. */
+    public void reportReadFailure() {
+        requestMapPeriodically(++readFailureCount);
+    }
+
+    /** Records that a read was refused because no replica served it. */
+    public void reportUnavailable() {
+        unavailableUntilNanos = getNanos() + UNAVAILABLE_NANOS;
+    }
+
+    /** Returns the nodes whose replicas this loop cannot reach. */
+    public List<String> listUnreachableNodes() {
+        return replicas.stream()
+                .filter(replica -> replica.monitor.isUnreachable())
+                .map(Replica::getName)
+                .toList();
+    }
+
+    void update(ClusterMap map, List<String> replicaNames) {
+        replicas = new ArrayList<>(replicaNames.stream().map(this::getReplica).toList());
+        String ownZone = view.getConfig().node().zone();
+        for (Replica replica : replicas) {
+            NodeInfo node = map.findNode(replica.getName());
+            replica.isInOwnZone = node != null && !ownZone.isEmpty() && ownZone.equals(node.zone());
+        }
+        if (!replicaNames.contains(leaderName)) {
+            leaderName = replicaNames.getFirst();
+        }
+    }
+
+    String getLeaderName() {
+        return leaderName;
+    }
+
+    ReplicaMonitor getMonitor(String nodeName) {
+        return getReplica(nodeName).monitor;
+    }
+
+    void reportSuccess(String nodeName) {
+        leaderName = getReplica(nodeName).getName();
+        failureCount = 0;
+    }
+
+    void reportFailure(String nodeName, @Nullable String leaderHint) {
+        if (!leaderName.equals(nodeName)) {
+            return;
+        }
+        if (!tryFollowHint(leaderHint)) {
+            avoidLeader(nodeName);
+        }
+        lastFailureNanos = getNanos();
+        requestMapPeriodically(++failureCount);
+    }
+
+    /** Makes the next replica the probable leader if that is {@code nodeName} now. */
+    void avoidLeader(String nodeName) {
+        if (leaderName.equals(nodeName)) {
+            int index = replicas.indexOf(getReplica(nodeName));
+            leaderName = replicas.get((index + 1) % replicas.size()).getName();
+        }
+    }
+
+    boolean isKnownLeaderless() {
+        return failureCount > 1 && getNanos() - lastFailureNanos < LEADERLESS_NANOS;
+    }
+
+    boolean isUnavailable() {
+        return unavailableUntilNanos - getNanos() > 0 || listUnreachableNodes().size() == replicas.size();
+    }
+
+    /** Returns the replica through which to call {@code target}, or null for a direct call. */
+    @Nullable
+    ReplicaMonitor findRelay(ReplicaMonitor target) {
+        for (int count = 0; target.isUnreachable() && count < replicas.size(); count++, relayIndex++) {
+            relayIndex %= replicas.size();
+            if (!replicas.get(relayIndex).monitor.isUnreachable()) {
+                return replicas.get(relayIndex).monitor;
+            }
+        }
+        return null;
+    }
+
+    /** Moves on to the next relay, unless a concurrent call has done so. */
+    void reportRelayFailure(ReplicaMonitor target, ReplicaMonitor relay) {
+        if (relay.equals(findRelay(target))) {
+            relayIndex++;
+        }
+    }
+
+    /** Returns whether the route needs another tick. */
+    boolean tick(long nowNanos) {
+        boolean needsTick = false;
+        boolean hasSlowReplica = false;
+        for (Replica replica : replicas) {
+            needsTick |= replica.monitor.tick();
+            hasSlowReplica |= replica.detector.isSlow();
+        }
+        if ((hasSlowReplica || meanReadLatencyNanos > SlowReplicaDetector.MARGIN_NANOS)
+                && hasReadSinceRound
+                && !isLatencyRoundRunning
+                && nowNanos - nextLatencyRoundNanos >= 0) {
+            nextLatencyRoundNanos = nowNanos + LATENCY_ROUND_PERIOD_NANOS;
+            startLatencyRound();
+        }
+        return needsTick;
+    }
+
+    private void startLatencyRound() {
+        isLatencyRoundRunning = true;
+        hasReadSinceRound = false;
+        List<Replica> measured = List.copyOf(replicas);
+        List<CompletableFuture<Long>> probes = measured.stream()
+                .map(replica -> replica.monitor.isUnreachable()
+                        ? CompletableFuture.completedFuture(ReplicaMonitor.PROBE_TIMEOUT_NANOS)
+                        : replica.monitor.measureLatency())
+                .toList();
+        Futures.collectAll(probes).thenAccept(latencies -> finishLatencyRound(measured, latencies));
+    }
+
+    private void finishLatencyRound(List<Replica> measured, List<Long> latencies) {
+        isLatencyRoundRunning = false;
+        long medianNanos = latencies.stream().sorted().toList().get(latencies.size() / 2);
+        for (int index = 0; index < measured.size(); index++) {
+            Replica replica = measured.get(index);
+            if (replica.detector.recordRound(latencies.get(index), medianNanos, getNanos())) {
+                LOG.info(
+                        "Reads of partition={} {} node={}: latencyMillis={}, medianLatencyMillis={}",
+                        partition,
+                        replica.detector.isSlow() ? "avoid" : "no longer avoid",
+                        replica.getName(),
+                        TimeUnit.NANOSECONDS.toMillis(latencies.get(index)),
+                        TimeUnit.NANOSECONDS.toMillis(medianNanos));
+            }
+        }
+    }
+
+    /** Orders the replicas: by the policy, then the slow ones, then the followers by how recently they redirected a read. */
+    private long getReadRank(Replica replica, ReadPolicy policy, long nowNanos) {
+        if (replica.monitor.isUnreachable()) {
+            return Long.MAX_VALUE;
+        }
+        boolean isLeader = replica.getName().equals(leaderName);
+        long redirectRank = isLeader ? 0 : Math.max(0, replica.lastRedirectNanos + REDIRECT_NANOS - nowNanos);
+        int leaderRank = isLeader ? 0 : 1;
+        int zoneRank = replica.isInOwnZone ? 0 : 1;
+        int policyRank = policy == ReadPolicy.ZONE ? 2 * zoneRank + leaderRank : 2 * leaderRank + zoneRank;
+        return 8 * redirectRank + (replica.detector.isSlow() ? 4 : 0) + policyRank;
+    }
+
+    private boolean tryFollowHint(@Nullable String leaderHint) {
+        if (leaderHint == null || view.findAddress(leaderHint) == null) {
+            return false;
+        }
+        leaderName = getReplica(leaderHint).getName();
+        return true;
+    }
+
+    /** The replicas may have moved; a timestamp brings the current map. */
+    private void requestMapPeriodically(int count) {
+        if (count % FAILURES_PER_MAP_REQUEST == 0) {
+            view.getTimestamp();
+        }
+    }
+
+    private Replica getReplica(String nodeName) {
+        for (Replica replica : replicas) {
+            if (replica.getName().equals(nodeName)) {
+                return replica;
+            }
+        }
+        replicas.add(new Replica(new ReplicaMonitor(runtime, view, partition, nodeName), getNanos()));
+        return replicas.getLast();
+    }
+
+    private long getNanos() {
+        return runtime.getLoop().getNanos();
+    }
+}

@@ -1,0 +1,137 @@
+package io.stratagraph.protocol.cluster;
+
+import io.stratagraph.model.StratagraphException;
+import io.stratagraph.runtime.NodeAddress;
+import io.stratagraph.runtime.NodeRuntime;
+import io.stratagraph.runtime.RpcException;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Whether one loop can reach one replica of a partition. A slow call proves nothing, since its handler may be waiting. So while
+ * calls are open and nothing arrives, the monitor sends probes, and only their silence makes the replica unreachable. Silence is
+ * counted in ticks, so a pause of this node does not add to it.
+ */
+public final class ReplicaMonitor {
+    static final long TICK_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
+    static final long PROBE_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(2);
+
+    private static final Logger LOG = LoggerFactory.getLogger(ReplicaMonitor.class);
+    private static final int PROBE_PERIOD_TICKS = 2;
+
+    /** Less than {@link PartitionRouter#FIRST_ATTEMPT_TIMEOUT_NANOS}, so that a second attempt takes another route. */
+    private static final int MAX_SILENT_TICKS = 7;
+
+    private final NodeRuntime runtime;
+    private final ClusterView view;
+    private final int partition;
+    private final String nodeName;
+
+    /** At least 0. */
+    private int openCallCount;
+
+    private long silentTickCount;
+    private long probeRoundTripNanos;
+    private boolean isUnreachable;
+
+    ReplicaMonitor(NodeRuntime runtime, ClusterView view, int partition, String nodeName) {
+        this.runtime = runtime;
+        this.view = view;
+        this.partition = partition;
+        this.nodeName = nodeName;
+    }
+
+    /** Returns whether a call failed with {@code error} because no response arrived. */
+    public static boolean isLinkFailure(Throwable error) {
+        return error instanceof RpcException failure && failure.getKind() != RpcException.Kind.REMOTE_FAILURE;
+    }
+
+    public static boolean isTimeout(Throwable error) {
+        return error instanceof RpcException failure && failure.getKind() == RpcException.Kind.TIMEOUT;
+    }
+
+    public String getNodeName() {
+        return nodeName;
+    }
+
+    public NodeAddress getAddress() {
+        return view.getRouter().getAddress(nodeName);
+    }
+
+    public boolean isUnreachable() {
+        return isUnreachable;
+    }
+
+    /** Records a call to the replica. {@link #endCall} must follow. */
+    public void beginCall() {
+        openCallCount++;
+        view.getRouter().scheduleTick();
+    }
+
+    /** Records the end of a call, which failed or was cancelled unless {@code error} is null. */
+    public void endCall(@Nullable Throwable error) {
+        if (--openCallCount < 0) {
+            throw new IllegalStateException(
+                    "Node=%s has openCallCount=%d for partition=%d".formatted(nodeName, openCallCount, partition));
+        }
+        recordOutcome(error);
+    }
+
+    /** Records a response, which may be a partial one. */
+    public void recordResponse() {
+        silentTickCount = 0;
+        if (isUnreachable) {
+            isUnreachable = false;
+            LOG.info("The replica of partition={} on node={} responds again", partition, nodeName);
+        }
+    }
+
+    /** Returns whether the monitor needs another tick. */
+    boolean tick() {
+        if (openCallCount == 0 && silentTickCount < PROBE_PERIOD_TICKS && !isUnreachable) {
+            silentTickCount = 0;
+            return false;
+        }
+        if (++silentTickCount % PROBE_PERIOD_TICKS == 0) {
+            measureLatency();
+        }
+        if (silentTickCount >= MAX_SILENT_TICKS + probeRoundTripNanos / TICK_NANOS) {
+            markUnreachable("it does not respond to probes");
+        }
+        return true;
+    }
+
+    /** Sends a probe, and returns its round trip plus the delay that it reports, or the probe's timeout if it fails. */
+    CompletableFuture<Long> measureLatency() {
+        long startNanos = runtime.getLoop().getNanos();
+        return runtime.getRpc()
+                .call(getAddress(), RoutingMethods.PROBE, partition, PROBE_TIMEOUT_NANOS)
+                .handle((delayMicros, error) -> {
+                    recordOutcome(error);
+                    if (error != null) {
+                        return PROBE_TIMEOUT_NANOS;
+                    }
+                    long roundTripNanos = runtime.getLoop().getNanos() - startNanos;
+                    probeRoundTripNanos = Math.min(roundTripNanos, PROBE_TIMEOUT_NANOS);
+                    return roundTripNanos + TimeUnit.MICROSECONDS.toNanos(delayMicros);
+                });
+    }
+
+    private void recordOutcome(@Nullable Throwable error) {
+        if (error == null || error instanceof StratagraphException) {
+            recordResponse();
+        } else if (isLinkFailure(error) && !isTimeout(error)) {
+            markUnreachable(String.valueOf(error.getMessage()));
+        }
+    }
+
+    private void markUnreachable(String cause) {
+        if (!isUnreachable) {
+            isUnreachable = true;
+            LOG.info("The replica of partition={} on node={} is unreachable: {}", partition, nodeName, cause);
+        }
+    }
+}

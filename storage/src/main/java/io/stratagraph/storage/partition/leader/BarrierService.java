@@ -1,0 +1,59 @@
+package io.stratagraph.storage.partition.leader;
+
+import io.stratagraph.model.StratagraphException;
+import io.stratagraph.storage.partition.lock.PendingTransaction;
+import io.stratagraph.storage.partition.read.ReadBarrier;
+import io.stratagraph.storage.partition.read.ReadService;
+import io.stratagraph.storage.partition.state.PreparedTransaction;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/** Gives followers the {@link ReadBarrier}s with which they serve reads. A barrier counts as a read of this leader. */
+public final class BarrierService {
+    /** With more pending, as during a bulk load, reading from the leader costs less than copying its lock table. */
+    private static final int MAX_PENDING_BYTES = 1 << 20;
+
+    private final LeaderTerm term;
+    private final ReadService reads;
+    private final long raftTerm;
+
+    BarrierService(LeaderTerm term, ReadService reads, long raftTerm) {
+        this.term = term;
+        this.reads = reads;
+        this.raftTerm = raftTerm;
+    }
+
+    public CompletableFuture<ReadBarrier> getBarrier(ReadBarrier.Request request) {
+        if (request.term() != raftTerm) {
+            throw createRefusal("leads in term=%d, not in requestTerm=%d".formatted(raftTerm, request.term()));
+        }
+        return reads.waitForAdmission(request.timestamp(), request.awaitedTransactionId())
+                .thenApply(refusal -> {
+                    if (refusal != null) {
+                        throw createRefusal("has no lease for timestamp=" + request.timestamp());
+                    }
+                    return new ReadBarrier(term.state.getAppliedIndex(), listPendingWrites(request));
+                });
+    }
+
+    private List<PreparedTransaction> listPendingWrites(ReadBarrier.Request request) {
+        List<PreparedTransaction> writes = new ArrayList<>();
+        long byteCount = 0;
+        for (PendingTransaction pending : term.locks.getAll()) {
+            if (pending.mayBeVisibleAt(request.timestamp()) && !pending.mayBeVisibleAt(request.knownTimestamp())) {
+                writes.add(pending.prepared);
+                byteCount += pending.prepared.getRecord().getByteCount();
+            }
+        }
+        if (byteCount > MAX_PENDING_BYTES) {
+            throw createRefusal("has pendingBytes=%d above maxBytes=%d".formatted(byteCount, MAX_PENDING_BYTES));
+        }
+        return writes;
+    }
+
+    private StratagraphException createRefusal(String cause) {
+        return StratagraphException.retryable(
+                "The leader of partition=%d %s".formatted(term.state.getPartition(), cause));
+    }
+}

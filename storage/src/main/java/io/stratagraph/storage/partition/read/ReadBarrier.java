@@ -1,0 +1,36 @@
+package io.stratagraph.storage.partition.read;
+
+import io.stratagraph.runtime.RpcMethod;
+import io.stratagraph.runtime.work.WorkClass;
+import io.stratagraph.storage.partition.state.PreparedTransaction;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What a follower must apply before it serves reads at or below the requested timestamp. The leader captures it in one step,
+ * under its lease and after raising {@code maxTimestamp}, so no other write can commit at or below that timestamp.
+ *
+ * @param appliedIndex the leader's applied index
+ * @param pendingWrites the unresolved writes in the requested range, replicated or not, by {@code minCommitTimestamp}
+ */
+public record ReadBarrier(long appliedIndex, List<PreparedTransaction> pendingWrites) {
+    /** Fails as retryable unless the node leads the partition in the request's term and serves its epoch. */
+    public static final RpcMethod<Request, ReadBarrier> METHOD = RpcMethod.of(
+                    58, "storage.getReadBarrier", Request.class, ReadBarrier.class)
+            .withWorkClass(WorkClass.COMMIT)
+            .withPartition(Request::partition);
+
+    /**
+     * Asks for the barrier at {@code timestamp}.
+     *
+     * @param knownTimestamp that of a barrier of the same {@code term} whose writes the follower still tracks, or 0
+     * @param awaitedTransactionId if not null, the leader first waits until it has applied the outcome of this transaction
+     */
+    public record Request(
+            int partition,
+            long epoch,
+            long term,
+            long knownTimestamp,
+            long timestamp,
+            @Nullable Long awaitedTransactionId) {}
+}

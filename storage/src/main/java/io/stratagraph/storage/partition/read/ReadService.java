@@ -1,0 +1,213 @@
+package io.stratagraph.storage.partition.read;
+
+import io.stratagraph.model.ErrorCode;
+import io.stratagraph.model.StratagraphException;
+import io.stratagraph.model.codec.ByteWriter;
+import io.stratagraph.protocol.cluster.PartitionRouter;
+import io.stratagraph.protocol.storage.ReadBatchDecoder;
+import io.stratagraph.protocol.storage.ReadBatchResponse;
+import io.stratagraph.protocol.storage.ReadOperation;
+import io.stratagraph.protocol.storage.ReadResult;
+import io.stratagraph.protocol.storage.StorageMethods;
+import io.stratagraph.runtime.EventLoop;
+import io.stratagraph.runtime.Futures;
+import io.stratagraph.runtime.RpcPeer;
+import io.stratagraph.runtime.work.RequestContext;
+import io.stratagraph.runtime.work.WorkClass;
+import io.stratagraph.storage.graph.BatchReader;
+import io.stratagraph.storage.partition.lock.LockTable;
+import io.stratagraph.storage.partition.lock.PendingTransaction;
+import io.stratagraph.storage.partition.lock.WaitList;
+import io.stratagraph.storage.partition.state.PartitionContext;
+import io.stratagraph.storage.partition.state.PartitionMetrics;
+import io.stratagraph.storage.partition.state.PartitionState;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.TimeUnit;
+import java.util.function.IntConsumer;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** Serves the snapshot reads that one {@link ReadGate} admits. A read that must wait stays here until it can be served. */
+public final class ReadService {
+    private static final int MAX_BLOCKED_READ_COUNT = 16_384;
+
+    /** Longer than a failover of another participant plus the recovery of its transactions. */
+    private static final long MAX_BLOCKED_NANOS = TimeUnit.SECONDS.toNanos(2);
+
+    final EventLoop loop;
+    final ReadGate gate;
+
+    /** Holds the first response of one {@link BatchCall} at a time. */
+    ByteWriter sharedBuffer = new ByteWriter();
+
+    private final PartitionMetrics metrics;
+    private final PartitionState state;
+
+    private int blockedReadCount;
+
+    public ReadService(PartitionContext context, PartitionState state, ReadGate gate) {
+        this.loop = context.loop();
+        this.metrics = context.metrics();
+        this.state = state;
+        this.gate = gate;
+    }
+
+    /** Serves {@link StorageMethods#READ}. */
+    public CompletableFuture<ReadBatchResponse> read(
+            ReadOperation operation, long readTimestamp, RequestContext context) {
+        countReads(1, Math.max(1, operation.getKeys().size()));
+        return waitAndRead(operation, readTimestamp, context).thenApply(result -> {
+            ByteWriter results = new ByteWriter();
+            ReadBatchResponse.writeResult(results, 0, result);
+            return createResponse(results);
+        });
+    }
+
+    /** Serves {@link StorageMethods#READ_BATCH}. {@code readCounter} receives the number of reads. */
+    public CompletableFuture<ReadBatchResponse> readBatch(RpcPeer peer, byte[] reads, IntConsumer readCounter) {
+        BatchReader reader = state.getGraph().getBatchReader();
+        ReadBatchDecoder<?> batch = reader.openBatch(reads);
+        int readCount = batch.getReadCount();
+        readCounter.accept(readCount);
+        countReads(readCount, batch.getFirstKey(readCount));
+        return new BatchCall(this, reader, peer, reads).start(batch);
+    }
+
+    /**
+     * Completes with null once the applied state holds every write of the partition at or below {@code readTimestamp},
+     * or with {@link ReadResult.NotLeader} or {@link ReadResult.Refused}.
+     */
+    public CompletableFuture<@Nullable ReadResult> waitForAllWrites(long readTimestamp) {
+        return waitUntilStable(readTimestamp, () -> gate.getLocks().findAnyWriter(readTimestamp));
+    }
+
+    /** Like {@link #waitForAllWrites}, but waits only for the gate to admit {@code readTimestamp}, and for {@code transactionId}. */
+    public CompletableFuture<@Nullable ReadResult> waitForAdmission(long readTimestamp, @Nullable Long transactionId) {
+        return waitUntilStable(
+                readTimestamp,
+                () -> transactionId == null ? null : gate.getLocks().find(transactionId));
+    }
+
+    private void countReads(int readCount, int keyCount) {
+        metrics.reads.increment(readCount);
+        metrics.readKeys.increment(keyCount);
+        if (!gate.isLeader()) {
+            metrics.followerReads.increment(readCount);
+        }
+    }
+
+    ReadBatchResponse createResponse(ByteWriter results) {
+        return new ReadBatchResponse(
+                gate.isLeader() && !gate.isClosed() ? null : new PartitionRouter.Redirect(gate.getLeaderHint()),
+                ReadBatchResponse.toDelayMicros(loop.getQueueDelayNanos(WorkClass.SHORT_READ)),
+                results.toByteArray());
+    }
+
+    /** Returns whether a pending write could change the result of {@code read}, whose timestamp the gate has admitted. */
+    boolean isBlocked(ReadBatchDecoder<?> batch, int read) {
+        LockTable locks = gate.getLocks();
+        for (int key = batch.getFirstKey(read), endKey = batch.getFirstKey(read + 1); key < endKey; key++) {
+            if (locks.mayHaveWriter(batch.getKeyHash(key))
+                    && findBlocker(batch.createOperation(read, key, key + 1), batch.getTimestamp(read)) != null) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    private @Nullable PendingTransaction findBlocker(ReadOperation operation, long readTimestamp) {
+        return gate.getLocks().findBlockingWriter(operation, readTimestamp);
+    }
+
+    CompletableFuture<ReadResult> waitAndRead(ReadOperation operation, long readTimestamp, RequestContext context) {
+        return state.getGraph()
+                .loadLimitKeys(operation, context)
+                .thenCompose(_ -> waitUntilStable(readTimestamp, () -> findBlocker(operation, readTimestamp)))
+                .thenCompose(refusal -> refusal == null
+                        ? convertOutcome(state.getGraph().readAsync(operation, readTimestamp, context))
+                        : CompletableFuture.completedFuture(refusal));
+    }
+
+    /** The state may have been discarded since the read began, unless the gate is still open. */
+    CompletableFuture<ReadResult> convertOutcome(CompletableFuture<? extends ReadResult> read) {
+        return read.handle((result, error) -> {
+            if (error != null && !(Futures.unwrap(error) instanceof StratagraphException)) {
+                throw new CompletionException(error);
+            }
+            if (gate.isClosed()) {
+                return new ReadResult.NotLeader(gate.getLeaderHint());
+            }
+            return error == null ? result : convertFailure((StratagraphException) Futures.unwrap(error));
+        });
+    }
+
+    /** The leader may have the history, the cursor's edge order or the capacity that a follower lacks. */
+    ReadResult convertFailure(StratagraphException error) {
+        if (!gate.isLeader() && error.getCode() == ErrorCode.RETRYABLE) {
+            return new ReadResult.NotLeader(gate.getLeaderHint());
+        }
+        metrics.refusedReads.increment();
+        return new ReadResult.Refused(error.getCode(), error.getDetail());
+    }
+
+    private CompletableFuture<@Nullable ReadResult> waitUntilStable(
+            long readTimestamp, Supplier<@Nullable PendingTransaction> blockerFinder) {
+        BlockedRead read = new BlockedRead(readTimestamp, blockerFinder);
+        blockedReadCount++;
+        read.run();
+        return read.result;
+    }
+
+    private final class BlockedRead implements WaitList.Waiter {
+        final CompletableFuture<@Nullable ReadResult> result = new CompletableFuture<>();
+        private final long readTimestamp;
+        private final Supplier<@Nullable PendingTransaction> blockerFinder;
+        private final long deadlineNanos = loop.getNanos() + MAX_BLOCKED_NANOS;
+        private boolean hasWaitedForWrite;
+
+        BlockedRead(long readTimestamp, Supplier<@Nullable PendingTransaction> blockerFinder) {
+            this.readTimestamp = readTimestamp;
+            this.blockerFinder = blockerFinder;
+        }
+
+        @Override
+        public void run() {
+            if (gate.isClosed()) {
+                finish(new ReadResult.NotLeader(gate.getLeaderHint()));
+                return;
+            }
+            boolean isAdmitted = gate.admitTimestamp(readTimestamp);
+            PendingTransaction blocker = isAdmitted ? blockerFinder.get() : null;
+            if (isAdmitted && blocker == null) {
+                finish(null);
+            } else if (blockedReadCount > MAX_BLOCKED_READ_COUNT) {
+                refuse("has more than maxBlockedReads=" + MAX_BLOCKED_READ_COUNT);
+            } else if (loop.getNanos() - deadlineNanos >= 0) {
+                refuse(isAdmitted ? "has an unresolved write to the same keys" : "cannot renew its lease");
+            } else if (blocker != null) {
+                metrics.blockedReads.increment(hasWaitedForWrite ? 0 : 1);
+                hasWaitedForWrite = true;
+                gate.waitForTransaction(blocker, this);
+            } else {
+                gate.waitForTimestamp(this);
+            }
+        }
+
+        @Override
+        public long getDeadlineNanos() {
+            return deadlineNanos;
+        }
+
+        private void refuse(String cause) {
+            metrics.refusedReads.increment();
+            finish(new ReadResult.Refused(
+                    ErrorCode.RETRYABLE, "Partition=%d %s".formatted(state.getPartition(), cause)));
+        }
+
+        private void finish(@Nullable ReadResult refusal) {
+            blockedReadCount--;
+            result.complete(refusal);
+        }
+    }
+}

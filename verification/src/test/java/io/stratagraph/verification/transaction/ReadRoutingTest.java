@@ -1,0 +1,245 @@
+package io.stratagraph.verification.transaction;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.stratagraph.front.transaction.GraphTransaction;
+import io.stratagraph.model.ElementId;
+import io.stratagraph.model.StratagraphException;
+import io.stratagraph.model.graph.PropertyValue;
+import io.stratagraph.model.graph.VertexRecord;
+import io.stratagraph.model.query.VertexQuery;
+import io.stratagraph.protocol.storage.ReadBatch;
+import io.stratagraph.protocol.storage.StorageMethods;
+import io.stratagraph.runtime.Cancellable;
+import io.stratagraph.runtime.RpcMethod;
+import io.stratagraph.runtime.work.RequestContext;
+import io.stratagraph.runtime.work.WorkClass;
+import io.stratagraph.simulation.SimulatedMessage;
+import io.stratagraph.simulation.SimulatedNode;
+import io.stratagraph.simulation.Simulation;
+import io.stratagraph.verification.simulator.cluster.FrontProcess;
+import io.stratagraph.verification.simulator.cluster.SimulatedCluster;
+import io.stratagraph.verification.simulator.cluster.SimulatedLayout;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** What a front server's reads and commits do when nodes or links fail partly, in virtual time. */
+class ReadRoutingTest {
+    private static final Duration TIMEOUT = Duration.ofSeconds(30);
+    private static final String KEY = "value";
+
+    private final Simulation simulation = new Simulation(1);
+    private final SimulatedCluster cluster = new SimulatedCluster(simulation, SimulatedLayout.SMALL);
+    private final SimulatedNode frontNode = cluster.getNode("front1").getMachine();
+    private final List<SimulatedMessage> readRequests = new ArrayList<>();
+    private final FrontProcess front;
+    private final List<ElementId> ids;
+
+    ReadRoutingTest() {
+        cluster.waitUntilReady(TIMEOUT);
+        simulation.runFor(Duration.ofSeconds(3));
+        front = cluster.getReadyFronts().getFirst();
+        ids = List.of(findIds(0, 1).getFirst(), findIds(1, 1).getFirst());
+        ids.forEach(id -> addVertex(id, 0L));
+        simulation.await(startRead(createContext(TIMEOUT), ids));
+        simulation.getNetwork().addInterceptor(message -> {
+            if (isReadRequest(message)) {
+                readRequests.add(message);
+            }
+            return false;
+        });
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"storage1", "storage2", "storage3"})
+    void readsAndCommitsWithoutALinkToOneStorageNode(String nodeName) {
+        simulation
+                .getNetwork()
+                .partition(List.of(frontNode), List.of(cluster.getNode(nodeName).getMachine()));
+
+        for (long value = 1; value <= 20; value++) {
+            long startNanos = simulation.getNanos();
+            setValues(value);
+            assertThat(readValues(ids)).containsExactly(value, value);
+            if (value > 2) {
+                assertThat(getTimeSince(startNanos)).isLessThan(Duration.ofMillis(100));
+            }
+            simulation.runFor(Duration.ofMillis(300));
+        }
+    }
+
+    @Test
+    void refusesReadsOfAnUnavailablePartitionAtOnceAndServesTheOthers() {
+        Cancellable outage = simulation
+                .getNetwork()
+                .addInterceptor(message -> message.getSource().equals(frontNode) && getPartition(message) == 1);
+        long startNanos = simulation.getNanos();
+        assertThatThrownBy(() -> readValues(ids)).hasMessageContainingAll("RETRYABLE", "Partition=1 is unavailable");
+        assertThat(getTimeSince(startNanos)).isBetween(Duration.ofSeconds(1), Duration.ofSeconds(2));
+
+        List<CompletableFuture<List<VertexRecord>>> reads = Stream.generate(
+                        () -> startRead(createContext(TIMEOUT), ids))
+                .limit(1000)
+                .toList();
+        simulation.runFor(Duration.ofMillis(50));
+
+        assertThat(reads.stream().filter(read -> !read.isCompletedExceptionally()))
+                .hasSizeBetween(1, 20);
+        assertThat(front.view().getRouter().listUnavailablePartitions()).containsExactly(1);
+        assertThat(readValues(ids.subList(0, 1))).containsExactly(0L);
+        outage.cancel();
+        simulation.runUntil(() -> reads.stream().allMatch(CompletableFuture::isDone));
+        assertThat(readValues(ids)).containsExactly(0L, 0L);
+        assertThat(front.view().getRouter().listUnavailablePartitions()).isEmpty();
+    }
+
+    @Test
+    void sendsASlowReadOnceAndReportsItsTimeoutTruthfully() {
+        simulation.getNetwork().addInterceptor(this::isReadRequest);
+
+        assertThatThrownBy(() -> simulation.await(startRead(createContext(Duration.ofSeconds(3)), ids.subList(0, 1))))
+                .hasMessageContaining("reached its timeout during a read of partition=0");
+
+        assertThat(readRequests).hasSize(1);
+    }
+
+    @Test
+    void earlyDeadlineAndCancellationEndOnlyTheirOwnReadsOfABatch() {
+        Cancellable hold = simulation.getNetwork().addInterceptor(this::isReadRequest);
+        RequestContext cancelled = createContext(TIMEOUT);
+        List<CompletableFuture<List<VertexRecord>>> reads = new ArrayList<>();
+        front.runtime()
+                .getLoop()
+                .execute(() -> Stream.of(createContext(Duration.ofMillis(100)), cancelled, createContext(TIMEOUT))
+                        .forEach(context -> reads.add(readVertices(context, ids.subList(0, 1)))));
+        simulation.runUntil(() -> !readRequests.isEmpty());
+
+        cancelled.cancel(StratagraphException.retryable("cancelled"));
+        simulation.runFor(Duration.ofMillis(200));
+
+        assertThat(reads.get(0).exceptionNow()).hasMessageContaining("timeout");
+        assertThat(reads.get(1).exceptionNow()).hasMessageContaining("cancelled");
+        hold.cancel();
+        readRequests.getFirst().deliver();
+        assertThat(simulation.await(reads.get(2))).hasSize(1).doesNotContainNull();
+        assertThat(readRequests).hasSize(1);
+    }
+
+    @Test
+    void readsLeaveASlowReplicaAndReturn() {
+        SimulatedNode slowNode =
+                cluster.getNode(front.view().getRouter().getLeader(1)).getMachine();
+        Cancellable delay = simulation.getNetwork().addInterceptor(message -> {
+            boolean isDelayed =
+                    message.getSource().equals(slowNode) && message.getTarget().equals(frontNode);
+            if (isDelayed) {
+                simulation.schedule(Duration.ofMillis(60).toNanos(), message::deliver);
+            }
+            return isDelayed;
+        });
+
+        readFor(Duration.ofSeconds(3));
+        assertThat(readFor(Duration.ofSeconds(10))).isNotEmpty().doesNotContain(slowNode);
+        delay.cancel();
+        readFor(Duration.ofSeconds(3));
+
+        assertThat(readFor(Duration.ofSeconds(1))).containsOnly(slowNode);
+    }
+
+    @Test
+    void largeFrontierIsBackgroundWork() {
+        List<ElementId> frontier = findIds(0, (int) (2 * RequestContext.SHORT_READ_WORK_UNITS));
+
+        List<VertexRecord> records = simulation.await(startRead(createContext(TIMEOUT), frontier));
+
+        assertThat(records)
+                .hasSameSizeAs(frontier)
+                .filteredOn(Objects::nonNull)
+                .extracting(VertexRecord::id)
+                .containsExactly(ids.getFirst());
+        assertThat(readRequests)
+                .hasSizeGreaterThan(10)
+                .allMatch(message -> message.getMethod().workClass() == WorkClass.BACKGROUND);
+    }
+
+    /** Reads partition 1 repeatedly, and returns the target of each request. */
+    private List<SimulatedNode> readFor(Duration duration) {
+        readRequests.clear();
+        for (long startNanos = simulation.getNanos(); getTimeSince(startNanos).compareTo(duration) < 0; ) {
+            assertThat(readValues(ids.subList(1, 2))).containsExactly(0L);
+            simulation.runFor(Duration.ofMillis(20));
+        }
+        return readRequests.stream().map(SimulatedMessage::getTarget).toList();
+    }
+
+    private boolean isReadRequest(SimulatedMessage message) {
+        return message.getSource().equals(frontNode) && message.getMethod().id() == StorageMethods.READ_BATCH.id();
+    }
+
+    private static int getPartition(SimulatedMessage message) {
+        return switch (message.decodeRequest().orElse(null)) {
+            case ReadBatch batch -> batch.partition();
+            case Integer probedPartition -> probedPartition;
+            case null, default -> RpcMethod.NO_PARTITION;
+        };
+    }
+
+    private Duration getTimeSince(long startNanos) {
+        return Duration.ofNanos(simulation.getNanos() - startNanos);
+    }
+
+    private List<ElementId> findIds(int partition, int count) {
+        return LongStream.iterate(1, id -> id + 1)
+                .mapToObj(ElementId::of)
+                .filter(id -> front.view().getMap().getPartitionOfSlot(id.getSlot()) == partition)
+                .limit(count)
+                .toList();
+    }
+
+    private RequestContext createContext(Duration timeout) {
+        return front.transactions().createContext(front.getDeadlineNanos(timeout));
+    }
+
+    private CompletableFuture<List<VertexRecord>> readVertices(RequestContext context, List<ElementId> vertexIds) {
+        return front.transactions()
+                .runRead(context, transaction -> transaction.getReader().readVertices(vertexIds, VertexQuery.WHOLE));
+    }
+
+    private CompletableFuture<List<VertexRecord>> startRead(RequestContext context, List<ElementId> vertexIds) {
+        return front.call(_ -> readVertices(context, vertexIds));
+    }
+
+    private List<Object> readValues(List<ElementId> vertexIds) {
+        return simulation.await(startRead(createContext(TIMEOUT), vertexIds)).stream()
+                .map(record -> record.getValues(KEY).getFirst().value())
+                .toList();
+    }
+
+    private void addVertex(ElementId id, Object value) {
+        commitWrites(transaction -> transaction.addVertex(
+                new VertexRecord(id, "account", Map.of(KEY, List.of(PropertyValue.of(value)))), false));
+    }
+
+    private void setValues(long value) {
+        commitWrites(
+                transaction -> ids.forEach(id -> transaction.setProperty(id, KEY, List.of(PropertyValue.of(value)))));
+    }
+
+    private void commitWrites(Consumer<GraphTransaction> writes) {
+        simulation.await(front.call(_ -> front.transactions().runWrite(createContext(TIMEOUT), transaction -> {
+            writes.accept(transaction);
+            return CompletableFuture.completedFuture(true);
+        })));
+    }
+}
