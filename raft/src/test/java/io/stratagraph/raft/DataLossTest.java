@@ -15,8 +15,10 @@ import java.util.TreeMap;
 import java.util.random.RandomGenerator;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
+import net.jqwik.api.Tag;
 
 /** Repeatedly continues with a lagging replica, while the replicas of the older history return and crash. */
+@Tag("slow")
 class DataLossTest {
     private static final int EPOCH_COUNT = 3;
 

@@ -29,12 +29,14 @@ import org.apache.tinkerpop.gremlin.process.traversal.strategy.optimization.GVal
 import org.apache.tinkerpop.gremlin.process.traversal.util.ConnectiveP;
 import org.apache.tinkerpop.gremlin.process.traversal.util.TraversalHelper;
 import org.apache.tinkerpop.gremlin.structure.util.empty.EmptyGraph;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /**
  * Compares the traversals that scripts become with those of TinkerPop's parser: their steps, and the values and types of
  * their arguments. {@code -Dscripts.seed} and {@code -Dscripts.count} select other generated scripts.
  */
+@Tag("slow")
 class ScriptGrammarTest {
     private static final long SEED = Long.getLong("scripts.seed", 1);
     private static final int SCRIPT_COUNT = Integer.getInteger("scripts.count", 40_000);

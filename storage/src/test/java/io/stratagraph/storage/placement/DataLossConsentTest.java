@@ -12,9 +12,11 @@ import io.stratagraph.simulation.SimulatedNode;
 import java.time.Duration;
 import java.util.List;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /** A partition whose majority is lost or empty is named to the operator, and resumes only with their consent. */
+@Tag("slow")
 class DataLossConsentTest {
     private static final int WRITE_SNAPSHOT_METHOD_ID = 3;
 

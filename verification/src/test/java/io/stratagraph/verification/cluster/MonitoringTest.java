@@ -40,6 +40,8 @@ class MonitoringTest {
             assertThat(cluster.runCommand("query", insert).errorOutput()).startsWith("CONSTRAINT_VIOLATION:");
             assertThat(cluster.runCommand("query", "g.V().has('" + value).errorOutput())
                     .startsWith("INVALID_REQUEST:");
+            // The counter of fallbacks exists only after the first.
+            cluster.runSuccessfully("query", "g.V().match(__.as('a').out().as('b'))");
             Path root = cluster.getCluster().getDirectory();
             secret = Files.readString(root.resolve("secret")).strip();
             for (LocalNode node : cluster.getCluster().getNodes()) {
