@@ -51,3 +51,17 @@ tests:
             exp_annotations:
               summary: "The disk of a has less than 15% free."
               action: "Enlarge it or add nodes. A node with a full disk goes out of service."
+  - interval: 15s
+    input_series:
+      - series: 'stratagraph_certificate_expiry_timestamp_seconds{instance="a"}'
+        values: 1814700+0x40
+    alert_rule_test:
+      - alertname: StratagraphCertificateExpiry
+        eval_time: 4m
+      - alertname: StratagraphCertificateExpiry
+        eval_time: 7m
+        exp_alerts:
+          - exp_labels: {severity: warning, instance: a}
+            exp_annotations:
+              summary: "A TLS certificate of a expires within 21 days, or has expired."
+              action: "Replace the file that the node's log names, and restart the node."

@@ -81,3 +81,10 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} rejects connections from other nodes."
           action: "Compare the cluster secret, certificates and release of the nodes."
+      - alert: StratagraphCertificateExpiry
+        expr: stratagraph_certificate_expiry_timestamp_seconds - time() < 21 * 86400
+        labels:
+          severity: warning
+        annotations:
+          summary: "A TLS certificate of {{ $labels.instance }} expires within 21 days, or has expired."
+          action: "Replace the file that the node's log names, and restart the node."

@@ -87,6 +87,10 @@ final class SecurityOptions {
         return null;
     }
 
+    CertificateMonitor createCertificateMonitor() throws IOException {
+        return new CertificateMonitor(certificateFile, authorityFile);
+    }
+
     AccessOptions getClientAccess() {
         return new AccessOptions(
                 userFile, certificateFile, privateKeyFile, trustedNetwork, allowedOrigins, allowedHosts);

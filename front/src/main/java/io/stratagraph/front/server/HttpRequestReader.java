@@ -1,5 +1,6 @@
 package io.stratagraph.front.server;
 
+import io.stratagraph.front.server.wire.DriverProfile;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.buffer.UnpooledByteBufAllocator;
@@ -72,6 +73,10 @@ final class HttpRequestReader extends ChannelInboundHandlerAdapter {
         return request.headers().containsValue(HttpHeaderNames.UPGRADE, HttpHeaderValues.WEBSOCKET, true);
     }
 
+    private static boolean isDriverHandshake(HttpRequest request) {
+        return isUpgrade(request) && DriverProfile.isStockDriver(request.headers().get(HttpHeaderNames.USER_AGENT, ""));
+    }
+
     @Override
     public void handlerAdded(ChannelHandlerContext context) {
         authenticator.startTimeout();
@@ -141,7 +146,7 @@ final class HttpRequestReader extends ChannelInboundHandlerAdapter {
             HttpHeaders headers = head.headers();
             String violation =
                     browserGuard.findViolation(headers.get(HttpHeaderNames.HOST), headers.get(HttpHeaderNames.ORIGIN));
-            if (violation != null) {
+            if (violation != null && !isDriverHandshake(head)) {
                 refuseFromHeaders(ClientError.forbidden(violation));
                 return;
             }

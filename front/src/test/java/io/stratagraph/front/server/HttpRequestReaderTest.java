@@ -1,5 +1,6 @@
 package io.stratagraph.front.server;
 
+import org.junit.jupiter.params.provider.CsvSource;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.netty.buffer.Unpooled;
@@ -108,5 +109,19 @@ class HttpRequestReaderTest {
         assertThat(sendText("POST / HTTP/1.1\r\n\r\n").login()).isNotNull();
         passTimeout();
         assertThat(channel.isOpen()).isTrue();
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "NotAvailable Gremlin-Java.3.8.1 25 Linux.6 amd64, websocket, true",
+        "NotAvailable Gremlin-Java.3.8.1 25 Linux.6 amd64, none, false",
+        "Mozilla/5.0 (X11; Linux x86_64), websocket, false"
+    })
+    void acceptsARewrittenHostOnlyInTheHandshakeOfADriver(String userAgent, String upgrade, boolean isAccepted) {
+        openConnection(null);
+        ReceivedRequest request = sendText(
+                "GET /gremlin HTTP/1.1\r\nHost: upstream\r\nOrigin: http://proxy.example:8100\r\nUser-Agent: %s\r\nUpgrade: %s\r\n\r\n"
+                        .formatted(userAgent, upgrade));
+        assertThat(request.refusal() == null).isEqualTo(isAccepted);
     }
 }

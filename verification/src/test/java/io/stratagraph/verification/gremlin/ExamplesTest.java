@@ -45,6 +45,7 @@ class ExamplesTest {
                 .redirectOutput(directory.resolve("haproxy.log").toFile());
         Map<String, String> environment = builder.environment();
         environment.put("GREMLIN_ADDRESS", LocalNode.HOST + ":" + proxyPort);
+        environment.put("STICKY_ADDRESS", LocalNode.HOST + ":" + (proxyPort + 1));
         for (int number = 1; number <= FRONT_COUNT; number++) {
             LocalNode front = cluster.getCluster().getNode("front" + number);
             environment.put("FRONT" + number + "_ADDRESS", front.toAddress().toString());

@@ -12,6 +12,9 @@ import org.jspecify.annotations.Nullable;
  * {@code Host}; the server has no pages of its own, so that value is safe. DNS rebinding makes a foreign page's origin
  * equal to {@code Host}, so without authentication {@code Host} must also be an IP address or a known name.
  *
+ * <p>The WebSocket handshake of a stock driver is exempt, because a proxy may have rewritten its {@code Host}. A page cannot
+ * set the {@code User-Agent} of a handshake, although some browsers let it set that of other requests.
+ *
  * @param allowedOrigins further accepted {@code Origin} values, such as {@code https://explorer.example.com}
  * @param allowedHosts further accepted host names, without ports
  */

@@ -42,6 +42,11 @@ public record DriverProfile(Language language, boolean readsOffsetDateTime) {
                 : UNKNOWN;
     }
 
+    /** Returns whether {@code userAgent} names one of TinkerPop's drivers, and not just a JavaScript runtime. */
+    public static boolean isStockDriver(String userAgent) {
+        return STOCK_USER_AGENT.matcher(userAgent).find();
+    }
+
     /** Returns whether this may be the Python driver, whose {@code tx.commit()} does not read the response. */
     public boolean mayIgnoreCommitResponse() {
         return language == Language.PYTHON || language == Language.UNKNOWN;
