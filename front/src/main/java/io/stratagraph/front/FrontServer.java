@@ -25,7 +25,10 @@ import java.util.stream.Collectors;
  * on the thread that read it. Construct, start and close it off the lanes' loops.
  */
 public final class FrontServer implements AutoCloseable {
-    private static final long DRAIN_SECONDS = 3;
+    private static final long DRAIN_SECONDS = 5;
+
+/** Lets commits end, and the errors of cancelled requests reach their clients. */
+private static final long CANCELLATION_MILLIS = 500;
 
     private record Lane(NettyRuntime runtime, ClusterView view, ServerLane serverLane, IndexUpgrader upgrader) {}
 
@@ -40,6 +43,10 @@ public final class FrontServer implements AutoCloseable {
                 .toList();
         this.server =
                 new GremlinServer(options, lanes.stream().map(Lane::serverLane).toList());
+        // This reads a counter of each lane without synchronization, so it may lag.
+        Gauge.builder("stratagraph.front.memory.reserved.bytes", () -> runtimes.stream().mapToLong(runtime -> runtime.getMemoryPool().getReservedBytes()).sum())
+                .description("Memory that requests, open transactions and unread output hold")
+                .register(runtimes.getFirst().getMeterRegistry());
         Gauge.builder("stratagraph.front.connections", server, GremlinServer::getConnectionCount)
                 .description("Open client connections")
                 .register(runtimes.getFirst().getMeterRegistry());
@@ -55,7 +62,7 @@ public final class FrontServer implements AutoCloseable {
         return new Lane(
                 runtime,
                 view,
-                new ServerLane(runtime.getLoop(), dispatcher, operations, () -> AdminOperations.getClusterId(view)),
+                new ServerLane(runtime.getLoop(), runtime.getMemoryPool(), dispatcher, operations, () -> AdminOperations.getClusterId(view)),
                 new IndexUpgrader(runtime, view, transactions));
     }
 
@@ -84,12 +91,10 @@ public final class FrontServer implements AutoCloseable {
     public void close() {
         listening = false;
         lanes.getFirst().runtime().getLoop().execute(lanes.getFirst().upgrader()::close);
-        CompletableFuture.allOf(lanes.stream()
-                        .map(lane -> Futures.callOnLoop(
-                                lane.runtime().getLoop(), lane.serverLane().dispatcher()::drain))
-                        .toArray(CompletableFuture[]::new))
-                .completeOnTimeout(null, DRAIN_SECONDS, TimeUnit.SECONDS)
-                .join();
+        CompletableFuture<Void> drained = server.drainConnections();
+        drained.copy().completeOnTimeout(null, DRAIN_SECONDS, TimeUnit.SECONDS).join();
+        lanes.forEach(lane -> lane.runtime().getLoop().execute(lane.serverLane().dispatcher()::cancelRequests));
+        drained.completeOnTimeout(null, CANCELLATION_MILLIS, TimeUnit.MILLISECONDS).join();
         server.close();
         lanes.forEach(lane -> lane.runtime().getLoop().execute(lane.view()::close));
     }

@@ -1,5 +1,10 @@
 package io.stratagraph.front.fallback;
 
+import io.stratagraph.runtime.Futures;
+import java.util.List;
+import io.stratagraph.runtime.work.RequestContext;
+import io.stratagraph.front.execution.ResultSink;
+import io.stratagraph.front.fallback.structure.WorkThrottle;
 import io.stratagraph.front.fallback.process.StorageStrategy;
 import io.stratagraph.front.fallback.structure.TransactionBridge;
 import io.stratagraph.front.fallback.structure.TransactionFailure;
@@ -20,44 +25,68 @@ import org.jspecify.annotations.Nullable;
  * transaction's loop. Once the future is complete, the thread no longer affects the transaction.
  */
 public final class TraversalTask {
-    private final TransactionBridge bridge;
-    private final Thread thread;
-    private final CompletableFuture<Void> completion = new CompletableFuture<>();
+    /** Estimates of a thread with its traversal, and of what a query holds when it becomes heavy or streams. */
+    private static final long BASE_BYTES = 32 << 10;
 
-    private TraversalTask(
-            EventLoop loop, GraphTransaction transaction, Query query, String cause, ResultConsumer consumer) {
-        this.bridge = new TransactionBridge(loop, transaction);
+    private static final long HEAVY_BYTES = 2 << 20;
+
+    private final EventLoop loop;
+    private final RequestContext request;
+    private final ResultSink sink;
+    private final WorkThrottle.Permit permit;
+    private final TransactionBridge bridge;
+    private final CompletableFuture<Void> completion = new CompletableFuture<>();
+    private boolean isDemoted;
+
+    /** Written by the query's thread before it ends. */
+    private List<@Nullable Object> lastResults = List.of();
+
+    public TraversalTask(EventLoop loop, GraphTransaction transaction, RequestContext request, WorkThrottle throttle, ResultSink sink) {
+        this.loop = loop;
+        this.request = request;
+        this.sink = sink;
+        this.permit = throttle.createPermit(() -> loop.execute(this::demoteRequest));
+        this.bridge = new TransactionBridge(loop, transaction, permit);
+    }
+
+    /**
+     * Starts {@code query}. The future succeeds when the sink has all results and the transaction holds all writes, and fails
+     * as soon as the request is cancelled. {@code explain()} and {@code profile()} report {@code cause} as the reason for the fallback.
+     */
+    public CompletableFuture<Void> start(Query query, String cause) {
+        request.reserveMemory(BASE_BYTES);
         long seed = loop.getRandom().nextLong();
-        this.thread = Thread.ofVirtual().unstarted(() -> {
-            Throwable failure = runQuery(query, cause, consumer, seed);
+        Thread thread = Thread.startVirtualThread(() -> {
+            Throwable failure = runQuery(query, cause, new SinkAdapter(), seed);
             loop.execute(() -> completeTask(failure));
+        });
+        Runnable canceller = () -> {
+            bridge.close();
+            thread.interrupt();
+            completion.completeExceptionally(request.getCancellation());
+        };
+        request.addCancelListener(canceller);
+        return completion.whenComplete((_, _) -> {
+            request.removeCancelListener(canceller);
+            request.getMemory().release(BASE_BYTES + (isDemoted ? HEAVY_BYTES : 0));
         });
     }
 
-    /** Starts {@code query}. {@code explain()} and {@code profile()} report {@code cause} as the reason for the fallback. */
-    public static TraversalTask start(
-            EventLoop loop, GraphTransaction transaction, Query query, String cause, ResultConsumer consumer) {
-        TraversalTask task = new TraversalTask(loop, transaction, query, cause, consumer);
-        task.thread.start();
-        return task;
-    }
-
-    /** Returns a future that succeeds when the transaction holds all writes of the query. It is not committed. */
-    public CompletableFuture<Void> getCompletion() {
-        return completion;
-    }
-
-    /** Fails the task at once with {@code reason} and interrupts its thread, unless it has ended. */
-    public void cancel(Throwable reason) {
-        if (!completion.isDone()) {
-            bridge.close();
-            thread.interrupt();
-            completion.completeExceptionally(reason);
+    private void demoteRequest() {
+        if (isDemoted || completion.isDone()) {
+            return;
+        }
+        request.recordWork(RequestContext.SHORT_READ_WORK_UNITS + 1);
+        try {
+            request.reserveMemory(HEAVY_BYTES);
+            isDemoted = true;
+        } catch (StratagraphException e) {
+            request.cancel(e);
         }
     }
 
     private @Nullable Throwable runQuery(Query query, String cause, ResultConsumer consumer, long seed) {
-        try {
+        try (permit) {
             TransactionGraph graph = new TransactionGraph(
                     bridge, new SplittableRandom(seed), StorageStrategy.LOOKUP_STRATEGIES, query.isMutating());
             StatementRunner runner = new StatementRunner(graph, cause, consumer);
@@ -104,11 +133,35 @@ public final class TraversalTask {
             completion.completeExceptionally(failure);
             return;
         }
-        try {
+        Futures.forward(Futures.callSafely(() -> {
             bridge.applyRemainingOperations();
-        } catch (RuntimeException e) {
-            completion.completeExceptionally(e);
+            return sink.offerResults(lastResults, true);
+        }), completion);
+    }
+
+    /** Passes results from the query's thread to the loop. The last ones go with the thread's end, which saves a switch. */
+    private final class SinkAdapter implements ResultConsumer {
+        @Override
+        public boolean acceptsBulk() {
+            return sink.acceptsBulk();
         }
-        completion.complete(null);
+
+        @Override
+        public boolean materializesProperties() {
+            return sink.materializesProperties();
+        }
+
+        @Override
+        public void acceptResults(List<@Nullable Object> results, boolean last) {
+            if (last) {
+                lastResults = results;
+                return;
+            }
+            bridge.await(Futures.callOnLoop(loop, () -> {
+                demoteRequest();
+                request.throwIfCancelled();
+                return sink.offerResults(results, false);
+            }));
+        }
     }
 }

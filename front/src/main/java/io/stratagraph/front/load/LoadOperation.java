@@ -1,5 +1,6 @@
 package io.stratagraph.front.load;
 
+import io.stratagraph.runtime.work.RequestContext;
 import io.stratagraph.front.server.AdminOperation;
 import io.stratagraph.front.server.access.Role;
 import io.stratagraph.front.transaction.GraphTransaction;
@@ -15,26 +16,22 @@ import java.util.function.Function;
  * replicates and indexes the writes, exactly as for a Gremlin request.
  */
 public final class LoadOperation {
-    private static final Duration TIMEOUT = Duration.ofSeconds(20);
+    
 
     private LoadOperation() {}
 
     public static AdminOperation create(TransactionManager transactions) {
-        return new AdminOperation(LoadBatch.OPERATION, Role.WRITE, request -> applyBatch(transactions, request));
+        return new AdminOperation(LoadBatch.OPERATION, Role.WRITE, (request, context) -> applyBatch(transactions, request, context));
     }
 
-    private static CompletableFuture<byte[]> applyBatch(TransactionManager transactions, byte[] request) {
+    private static CompletableFuture<byte[]> applyBatch(TransactionManager transactions, byte[] request, RequestContext context) {
         LoadBatch batch = AdminOperation.decodeRequest(LoadBatch.CODEC, request);
         RowGroups rows = RowGroups.of(batch.rows());
         RowMerger merger = new RowMerger(batch.replacesSingleValues());
-        return runWrite(
-                transactions,
+        return transactions.runWrite(context,
                 transaction ->
                         new RowWriter(transaction).mergeRows(rows, merger).thenApply(LoadResult.CODEC::toBytes));
     }
 
-    static CompletableFuture<byte[]> runWrite(
-            TransactionManager transactions, Function<GraphTransaction, CompletableFuture<byte[]>> body) {
-        return transactions.runWrite(transactions.getLoop().getNanos() + TIMEOUT.toNanos(), body);
-    }
+    
 }

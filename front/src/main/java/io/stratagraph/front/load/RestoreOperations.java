@@ -1,5 +1,6 @@
 package io.stratagraph.front.load;
 
+import io.stratagraph.runtime.work.RequestContext;
 import io.stratagraph.front.server.AdminOperation;
 import io.stratagraph.front.server.access.Role;
 import io.stratagraph.front.transaction.RestoreMarker;
@@ -24,24 +25,24 @@ public final class RestoreOperations {
         RestoreOperations operations = new RestoreOperations(transactions);
         return List.of(
                 new AdminOperation(
-                        RestoreBatch.STATUS_OPERATION, Role.ADMIN, _ -> operations.updateMarker((_, _) -> {})),
+                        RestoreBatch.STATUS_OPERATION, Role.ADMIN, (_, context) -> operations.updateMarker(context, (_, _) -> {})),
                 new AdminOperation(
-                        RestoreBatch.BEGIN_OPERATION, Role.ADMIN, body -> operations.beginRestore(decodeDigest(body))),
+                        RestoreBatch.BEGIN_OPERATION, Role.ADMIN, (body, context) -> operations.beginRestore(context, decodeDigest(body))),
                 new AdminOperation(
                         RestoreBatch.LOAD_OPERATION,
                         Role.ADMIN,
-                        body -> operations.applyBatch(AdminOperation.decodeRequest(RestoreBatch.CODEC, body))),
+                        (body, context) -> operations.applyBatch(context, AdminOperation.decodeRequest(RestoreBatch.CODEC, body))),
                 new AdminOperation(
-                        RestoreBatch.END_OPERATION, Role.ADMIN, body -> operations.endRestore(decodeDigest(body))));
+                        RestoreBatch.END_OPERATION, Role.ADMIN, (body, context) -> operations.endRestore(context, decodeDigest(body))));
     }
 
     /** The client has found the cluster empty, so an earlier marker protects nothing. */
-    private CompletableFuture<byte[]> beginRestore(String digest) {
-        return updateMarker((marker, _) -> marker.writeDigest(digest));
+    private CompletableFuture<byte[]> beginRestore(RequestContext context, String digest) {
+        return updateMarker(context, (marker, _) -> marker.writeDigest(digest));
     }
 
-    private CompletableFuture<byte[]> endRestore(String digest) {
-        return updateMarker((marker, storedDigest) -> {
+    private CompletableFuture<byte[]> endRestore(RequestContext context, String digest) {
+        return updateMarker(context, (marker, storedDigest) -> {
             if (!storedDigest.isEmpty()) {
                 checkDigest(storedDigest, digest);
                 marker.writeDigest("");
@@ -50,8 +51,8 @@ public final class RestoreOperations {
     }
 
     /** Returns the digest from before {@code update}. */
-    private CompletableFuture<byte[]> updateMarker(BiConsumer<RestoreMarker, String> update) {
-        return LoadOperation.runWrite(transactions, transaction -> {
+    private CompletableFuture<byte[]> updateMarker(RequestContext context, BiConsumer<RestoreMarker, String> update) {
+        return transactions.runWrite(context, transaction -> {
             RestoreMarker marker = new RestoreMarker(transaction);
             return marker.readDigest().thenApply(storedDigest -> {
                 update.accept(marker, storedDigest);
@@ -60,10 +61,9 @@ public final class RestoreOperations {
         });
     }
 
-    private CompletableFuture<byte[]> applyBatch(RestoreBatch batch) {
+    private CompletableFuture<byte[]> applyBatch(RequestContext context, RestoreBatch batch) {
         RowGroups rows = RowGroups.of(batch.rows());
-        return LoadOperation.runWrite(
-                transactions,
+        return transactions.runWrite(context,
                 transaction -> new RestoreMarker(transaction)
                         .readDigest()
                         .thenCompose(storedDigest -> {

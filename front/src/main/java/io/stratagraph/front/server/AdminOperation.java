@@ -1,5 +1,8 @@
 package io.stratagraph.front.server;
 
+import java.util.function.BiFunction;
+import java.time.Duration;
+import io.stratagraph.runtime.work.RequestContext;
 import io.stratagraph.front.server.access.Role;
 import io.stratagraph.model.StratagraphException;
 import io.stratagraph.model.codec.Codec;
@@ -11,15 +14,22 @@ import java.util.function.Function;
  * An operator command, served as {@code POST /admin/NAME} on the Gremlin port. Each lane has its own instance.
  *
  * <p>A result is sent with status 200. A {@code StratagraphException} is sent as its message in plain text, with status
- * 503 (retryable), 409 (constraint violation), 400 (invalid request) or 500 (unknown outcome). The server sets no
- * deadline: an operation bounds its own duration.
+ * 503 (retryable), 409 (constraint violation), 400 (invalid request) or 500 (unknown outcome). An operation bounds
+ * its own duration.
  *
  * @param name the path below {@code /admin/}, such as {@code schema/apply}
- * @param handler called on the lane's loop, which it must not block; may throw or fail the future
+ * @param handler called on the lane's loop, which it must not block; may throw or fail the future. Its context is in the background class, has a deadline for one transaction, and is cancelled when the client disconnects.
  */
-public record AdminOperation(String name, Role requiredRole, Function<byte[], CompletableFuture<byte[]>> handler) {
+public record AdminOperation(String name, Role requiredRole, BiFunction<byte[], RequestContext, CompletableFuture<byte[]>> handler) {
+static final Duration TRANSACTION_TIMEOUT = Duration.ofSeconds(20);
+
     /** The largest request body. */
     static final int MAX_REQUEST_BYTES = 64 << 20;
+
+    /** Creates an operation that runs no transaction of its own, or must outlive its client. */
+    public AdminOperation(String name, Role requiredRole, Function<byte[], CompletableFuture<byte[]>> handler) {
+        this(name, requiredRole, (body, _) -> handler.apply(body));
+    }
 
     /** Throws {@code INVALID_REQUEST} if {@code body} is malformed. */
     public static <T> T decodeRequest(Codec<T> codec, byte[] body) {

@@ -1,100 +1,95 @@
 package io.stratagraph.front.server;
 
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 import java.util.concurrent.TimeUnit;
-import java.util.function.LongSupplier;
-
 /**
- * Bounds the requests that one lane has in progress.
+ * Decides whether a lane starts another request. Performs no I/O.
  *
- * <p>A burst, such as the backlog of a short pause, is admitted up to {@link #BURST_LIMIT}. A backlog that stays above
- * {@link #SUSTAINED_LIMIT} is overload: that lower limit then applies, which keeps admitted requests fast, until
- * nothing has been refused for a while.
- *
- * <p>If the bottleneck is a storage node, the limits of all lanes together still let a long queue form there, and a node
- * serves fewer reads the longer they and their conflicting writes have waited. So during overload the limit falls
- * while reads are slow, and rises again when they are not; see journal/many-machines.md.
+ * <p>Overload is a queue delay that stays above {@link #TARGET_DELAY_NANOS} for a whole window, so a burst or one pause
+ * refuses nothing. Each such window lowers the limit on requests in progress, in proportion to the excess delay, and each
+ * other window raises it. Unlike a rate, that limit admits a request whenever one ends, so the bottleneck stays busy. See
+ * journal/front-admission.md.
  */
 final class AdmissionControl {
-    static final int SUSTAINED_LIMIT = 1_024;
-    static final int BURST_LIMIT = 16_384;
-    static final long BURST_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
+    private static final Logger LOG = LoggerFactory.getLogger(AdmissionControl.class);
 
-    static final int MIN_LIMIT = 96;
-    static final long ADJUSTMENT_NANOS = TimeUnit.MILLISECONDS.toNanos(150);
+    static final long TARGET_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
+    static final int MIN_LIMIT = 128;
+    static final int MAX_LIMIT = 32_768;
 
-    /** Smaller requests are bounded by their count alone. */
-    static final int LARGE_REQUEST_BYTES = 64 << 10;
+    /** With fewer requests in progress, only {@link #SEVERE_DELAY_NANOS} starts shedding: a cold or noisy node recovers by itself. */
+    static final int BACKLOG_COUNT = 1_024;
 
-    /** A decoded request takes many times the memory of its message. */
-    private final long maxLargeBytes = Runtime.getRuntime().maxMemory() / 32;
+    private static final long SEVERE_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
+    private static final long WINDOW_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+    private static final int MIN_WINDOW_SAMPLE_COUNT = 3;
 
-    private final LongSupplier slowReadCounter;
+    /** Shedding ends after this long without overload or a refusal. */
+    private static final long RECOVERY_NANOS = TimeUnit.SECONDS.toNanos(1);
 
-    /** {@code MIN_LIMIT <= limit <= SUSTAINED_LIMIT}, and below the latter only while shedding. */
-    private int limit = SUSTAINED_LIMIT;
+    private static final double MAX_DECREASE_FRACTION = 0.4;
+    private static final double INCREASE_FRACTION = 0.1;
 
-    private long slowReadCount;
-    private long lastAdjustmentNanos;
-    private long largeBytes;
-    private int activeCount;
-    private boolean backlogged;
-    private long backlogStartNanos;
-    private boolean shedding;
-    private long lastRefusalNanos;
+    /** Determines the share of the limit up to which a request is admitted. */
+    enum Priority {
+        /** A large request, or a read that runs on TinkerPop's steps. */
+        HEAVY(0.5),
+        READ(0.9),
+        WRITE(1);
 
-    /** @param slowReadCounter returns how many reads of storage nodes have been slow so far */
-    AdmissionControl(LongSupplier slowReadCounter) {
-        this.slowReadCounter = slowReadCounter;
-    }
+        private final double limitShare;
 
-    /** Returns whether a request may start; if so, {@link #release} must follow. */
-    boolean tryAdmit(long nowNanos, int byteCount) {
-        int chargedBytes = getChargedBytes(byteCount);
-        if (chargedBytes > 0 && largeBytes > 0 && largeBytes + chargedBytes > maxLargeBytes) {
-            return false;
+        Priority(double limitShare) {
+            this.limitShare = limitShare;
         }
-        if (shedding && nowNanos - lastRefusalNanos > BURST_NANOS) {
-            shedding = false;
-            limit = SUSTAINED_LIMIT;
+    }
+
+    /** {@code MIN_LIMIT <= limit <= MAX_LIMIT}, and below the latter only while shedding. */
+    private int limit = MAX_LIMIT;
+
+    private long lastOverloadNanos;
+    private long windowStartNanos;
+    private int sampleCount;
+    private long minDelayNanos;
+
+    /** {@code requestCount} leaves out stalled and background requests, so that they keep no other request out. */
+    boolean tryAdmit(long nowNanos, int requestCount, Priority priority) {
+        if (limit < MAX_LIMIT && nowNanos - lastOverloadNanos > RECOVERY_NANOS) {
+            LOG.info("The overload has ended");
+            limit = MAX_LIMIT;
         }
-        if (shedding && nowNanos - lastAdjustmentNanos >= ADJUSTMENT_NANOS) {
-            adjustLimit(nowNanos);
+        if (requestCount < limit * priority.limitShare) {
+            return true;
         }
-        if (activeCount < limit) {
-            backlogged = false;
-        } else {
-            if (!backlogged) {
-                backlogged = true;
-                backlogStartNanos = nowNanos;
-            }
-            if (shedding || activeCount >= BURST_LIMIT || nowNanos - backlogStartNanos > BURST_NANOS) {
-                shedding = true;
-                lastRefusalNanos = nowNanos;
-                return false;
-            }
+        lastOverloadNanos = nowNanos;
+        return false;
+    }
+
+    /** Records one sample of the queue delay, on the lane or in storage, at {@code requestCount} requests in progress. */
+    void recordDelay(long nowNanos, long delayNanos, int requestCount) {
+        if (sampleCount++ == 0) {
+            windowStartNanos = nowNanos;
+            minDelayNanos = delayNanos;
         }
-        activeCount++;
-        largeBytes += chargedBytes;
-        return true;
+        minDelayNanos = Math.min(minDelayNanos, delayNanos);
+        if (sampleCount < MIN_WINDOW_SAMPLE_COUNT || nowNanos - windowStartNanos < WINDOW_NANOS) {
+            return;
+        }
+        sampleCount = 0;
+        if (minDelayNanos <= TARGET_DELAY_NANOS) {
+            limit = (int) Math.min(MAX_LIMIT, limit * (1 + INCREASE_FRACTION));
+        } else if (limit < MAX_LIMIT) {
+            lowerLimit(nowNanos, limit);
+        } else if (requestCount > (minDelayNanos < SEVERE_DELAY_NANOS ? BACKLOG_COUNT : MIN_LIMIT)) {
+            LOG.warn("Shedding load: queueDelayMillis={} with requestCount={}", TimeUnit.NANOSECONDS.toMillis(minDelayNanos), requestCount);
+            lowerLimit(nowNanos, requestCount);
+        }
     }
 
-    void release(int byteCount) {
-        activeCount--;
-        largeBytes -= getChargedBytes(byteCount);
-    }
-
-    private void adjustLimit(long nowNanos) {
-        long previousCount = slowReadCount;
-        slowReadCount = slowReadCounter.getAsLong();
-        lastAdjustmentNanos = nowNanos;
-        limit = Math.clamp(slowReadCount > previousCount ? limit * 3 / 4 : limit * 5 / 4, MIN_LIMIT, SUSTAINED_LIMIT);
-    }
-
-    private static int getChargedBytes(int byteCount) {
-        return byteCount > LARGE_REQUEST_BYTES ? byteCount : 0;
-    }
-
-    int getActiveCount() {
-        return activeCount;
+    private void lowerLimit(long nowNanos, int currentCount) {
+        double excessFraction = 1 - (double) TARGET_DELAY_NANOS / minDelayNanos;
+        limit = Math.clamp((long) (currentCount * (1 - MAX_DECREASE_FRACTION * excessFraction)), MIN_LIMIT, MAX_LIMIT);
+        lastOverloadNanos = nowNanos;
     }
 }

@@ -1,65 +1,128 @@
 package io.stratagraph.front.server;
 
+import java.util.concurrent.atomic.AtomicInteger;
+import io.stratagraph.runtime.Cancellable;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFutureListener;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.ChannelPromise;
-import io.stratagraph.runtime.Cancellable;
-import io.stratagraph.runtime.EventLoop;
-import java.util.List;
+import io.netty.handler.codec.http.websocketx.CloseWebSocketFrame;
 import java.util.concurrent.CompletableFuture;
+import io.stratagraph.runtime.EventLoop;
+import java.util.HashSet;
+import java.util.List;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import io.stratagraph.runtime.work.RequestContext;
+import java.util.Set;
+import io.stratagraph.model.StratagraphException;
 import java.util.concurrent.TimeUnit;
-
+import io.netty.buffer.Unpooled;
+import io.netty.handler.codec.http.websocketx.WebSocketCloseStatus;
+import io.netty.handler.codec.http.websocketx.WebSocketFrame;
 /**
- * One client socket. Confined to its lane's loop. Messages written during one iteration of the loop
- * share one flush, and on a busy lane those of a millisecond do: a flush costs a system call and wakes the client.
+ * One client socket, and the first handler of its pipeline. Confined to its lane's loop. Messages written during one iteration
+ * of the loop share one flush, and on a busy lane those of a millisecond do: a flush costs a system call and wakes the client.
  */
-final class ClientConnection {
+final class ClientConnection extends ChannelInboundHandlerAdapter {
+    private static final Logger LOG = LoggerFactory.getLogger(ClientConnection.class);
     private static final long MIN_FLUSH_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
 
     /** With this many requests in progress on the lane, each takes several flush intervals anyway. */
     private static final int BUSY_REQUEST_COUNT = 64;
 
+    /** No further requests are read from a WebSocket with more unread output. */
+    private static final int MAX_BACKLOG_BYTES = 4 << 20;
+
+    /** A request that crosses the close is lost, so draining waits until the client has been silent for this long. */
+    private static final long WEBSOCKET_IDLE_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
+
+    private static final long HTTP_IDLE_NANOS = TimeUnit.SECONDS.toNanos(1);
+
+    /** A WebSocket client that is never silent gets refusals for this long before its connection closes anyway. */
+    private static final long MAX_REFUSAL_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+
+    private static final long CLOSE_HANDSHAKE_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
+
     private final Channel channel;
     private final ServerLane lane;
     private final List<ServerLane> allLanes;
+    private final OutputBacklog backlog;
     private final CommitFailureGuard commitGuard = new CommitFailureGuard();
-    private final CancellationScope cancellations = new CancellationScope();
+
+    /** The requests outside sessions, which are cancelled when the connection closes. */
+    private final Set<RequestContext> requests = new HashSet<>();
+
+    /** The session requests in progress and the open transactions. Sessions run on any lane. */
+    private final AtomicInteger sessionUseCount = new AtomicInteger();
+
     private final Runnable flushTask = this::flush;
     private boolean flushScheduled;
-    private long nextFlushNanos;
+    private long lastFlushNanos;
+    private long lastReadNanos;
+    private boolean isWebSocket;
+    private boolean isDraining;
+    private boolean hasSentClose;
 
     ClientConnection(Channel channel, ServerLane lane, List<ServerLane> allLanes) {
         this.allLanes = allLanes;
         this.channel = channel;
         this.lane = lane;
-        this.nextFlushNanos = lane.loop().getNanos();
+        this.backlog = new OutputBacklog(lane.loop(), lane.memory(), lane.dispatcher().getExemptOutput(),
+                () -> abort(ClientError.of(MemoryCharges.createPressureError("the output that the client has not read"))));
+        this.lastReadNanos = lane.loop().getNanos();
+        this.lastFlushNanos = lastReadNanos - MIN_FLUSH_INTERVAL_NANOS;
     }
 
     ServerLane getLane() {
         return lane;
     }
 
-    /** Returns the table of the lane that runs the session {@code key}, which is the same for every connection. */
-    SessionTable getSessionTable(SessionKey key) {
-        return allLanes.get(Math.floorMod(key.hashCode(), allLanes.size()))
-                .dispatcher()
-                .getSessions();
+    /** Returns the lane that runs the session {@code key}, which is the same for every connection. */
+    ServerLane getSessionLane(SessionKey key) {
+        return allLanes.get(Math.floorMod(key.hashCode(), allLanes.size()));
     }
 
     CommitFailureGuard getCommitGuard() {
         return commitGuard;
     }
 
-    /** Runs {@code listener} on {@code loop} once the connection has closed. Thread-safe. */
+    OutputBacklog getBacklog() {
+        return backlog;
+    }
+
+    void markWebSocket() {
+        isWebSocket = true;
+    }
+
+    /** Cancels {@code request} if the connection closes before {@link #removeRequest}. */
+    void addRequest(RequestContext request) {
+        requests.add(request);
+        if (!channel.isOpen()) {
+            cancelRequests();
+        }
+    }
+
+    void removeRequest(RequestContext request) {
+        requests.remove(request);
+    }
+
+    /** Keeps a draining connection open until the result is cancelled. Thread-safe. */
+    Cancellable keepOpen() {
+        sessionUseCount.incrementAndGet();
+        return sessionUseCount::decrementAndGet;
+    }
+
+    /** Like {@link #keepOpen}, and runs {@code listener} on {@code loop} once the connection has closed. */
     Cancellable addCloseListener(EventLoop loop, Runnable listener) {
         ChannelFutureListener forwarder = _ -> loop.execute(listener);
         channel.closeFuture().addListener(forwarder);
-        return () -> channel.closeFuture().removeListener(forwarder);
-    }
-
-    /** Returns the work that stops when the connection closes. */
-    CancellationScope getCancellations() {
-        return cancellations;
+        Cancellable use = keepOpen();
+        return () -> {
+            channel.closeFuture().removeListener(forwarder);
+            use.cancel();
+        };
     }
 
     void write(Object message) {
@@ -77,13 +140,81 @@ final class ClientConnection {
         channel.flush().close();
     }
 
+    /** Closes the connection and drops its buffers. Only a WebSocket client that has read all output learns the reason. */
+    void abort(ClientError reason) {
+        LOG.warn("Closing the connection of client={}: {}", channel.remoteAddress(), reason.message());
+        sendClose(WebSocketCloseStatus.TRY_AGAIN_LATER, reason);
+        close();
+    }
+
+    /** Closes the connection once it has no request in progress and no open transaction. */
+    void startDraining() {
+        isDraining = true;
+        closeIfDrained(lane.loop().getNanos());
+    }
+
+    boolean isDraining() {
+        return isDraining;
+    }
+
+    @Override
+    public void channelReadComplete(ChannelHandlerContext context) {
+        lastReadNanos = lane.loop().getNanos();
+        context.fireChannelReadComplete();
+    }
+
+    @Override
+    public void channelWritabilityChanged(ChannelHandlerContext context) {
+        updateBacklog();
+        context.fireChannelWritabilityChanged();
+    }
+
+    @Override
+    public void channelInactive(ChannelHandlerContext context) {
+        cancelRequests();
+        updateBacklog();
+        context.fireChannelInactive();
+    }
+
+    private void cancelRequests() {
+        List.copyOf(requests).forEach(request -> request.cancel(StratagraphException.retryable("the connection was closed")));
+    }
+
+    private void closeIfDrained(long drainStartNanos) {
+        long nowNanos = lane.loop().getNanos();
+        long idleNanos = Math.min(nowNanos - lastReadNanos, nowNanos - lastFlushNanos);
+        boolean isDue = isWebSocket
+                ? idleNanos >= WEBSOCKET_IDLE_NANOS || nowNanos - drainStartNanos >= MAX_REFUSAL_NANOS
+                : idleNanos >= HTTP_IDLE_NANOS && !flushScheduled;
+        if (isDue && requests.isEmpty() && sessionUseCount.get() == 0 && channel.isWritable()) {
+            sendClose(WebSocketCloseStatus.ENDPOINT_UNAVAILABLE, RequestDispatcher.STOPPING);
+            // Closing a socket with unread input resets it, which can discard responses that the client has yet to read.
+            writeAndTrack(Unpooled.EMPTY_BUFFER).thenRun(() -> lane.loop().schedule(isWebSocket ? CLOSE_HANDSHAKE_NANOS : 0, this::close));
+        } else if (channel.isOpen()) {
+            lane.loop().schedule(RequestTable.TICK_NANOS, () -> closeIfDrained(drainStartNanos));
+        }
+    }
+
+    private void sendClose(WebSocketCloseStatus status, ClientError reason) {
+        if (isWebSocket) {
+            write(new CloseWebSocketFrame(status, reason.message()));
+            hasSentClose = true;
+        }
+    }
+
     private void write(Object message, ChannelPromise promise) {
+        if (hasSentClose && message instanceof WebSocketFrame frame) {
+            frame.release();
+            promise.trySuccess();
+            return;
+        }
         channel.write(message, promise);
+        updateBacklog();
         if (!flushScheduled) {
             flushScheduled = true;
-            long delayNanos = lane.dispatcher().getActiveCount() < BUSY_REQUEST_COUNT
+            long delayNanos = lane.dispatcher().getForegroundCount() < BUSY_REQUEST_COUNT
                     ? 0
-                    : nextFlushNanos - lane.loop().getNanos();
+                    : lastFlushNanos + MIN_FLUSH_INTERVAL_NANOS - lane.loop().getNanos();
             if (delayNanos > 0) {
                 lane.loop().schedule(delayNanos, () -> lane.loop().runBeforeFlush(flushTask));
             } else {
@@ -94,12 +225,17 @@ final class ClientConnection {
 
     private void flush() {
         flushScheduled = false;
-        nextFlushNanos = lane.loop().getNanos() + MIN_FLUSH_INTERVAL_NANOS;
+        lastFlushNanos = lane.loop().getNanos();
         channel.flush();
+        updateBacklog();
     }
 
-    /** Cancels the running requests outside sessions. */
-    void handleClose() {
-        cancellations.cancelAll();
+    /** Output below Netty's high water mark of 64 KiB is no backlog. */
+    private void updateBacklog() {
+        long byteCount = channel.isActive() ? channel.bytesBeforeWritable() : 0;
+        if (isWebSocket && channel.config().isAutoRead() == (byteCount > MAX_BACKLOG_BYTES)) {
+            channel.config().setAutoRead(byteCount <= MAX_BACKLOG_BYTES);
+        }
+        backlog.setByteCount(byteCount);
     }
 }

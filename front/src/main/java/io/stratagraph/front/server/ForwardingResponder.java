@@ -22,8 +22,8 @@ final class ForwardingResponder extends Responder {
     }
 
     @Override
-    CompletableFuture<Void> sendAndTrack(ByteBuf message) {
-        return Futures.callOnLoop(targetLoop, () -> target.sendAndTrack(message));
+    CompletableFuture<Void> awaitCapacity() {
+        return Futures.callOnLoop(targetLoop, target::awaitCapacity);
     }
 
     @Override

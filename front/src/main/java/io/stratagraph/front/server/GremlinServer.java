@@ -1,5 +1,8 @@
 package io.stratagraph.front.server;
 
+import java.util.concurrent.CompletableFuture;
+import java.time.Duration;
+import java.util.concurrent.locks.LockSupport;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelHandlerContext;
@@ -31,7 +34,11 @@ import org.slf4j.LoggerFactory;
 /** Listens on the Gremlin port and registers each connection with a lane, in rotation. Has no threads of its own. */
 public final class GremlinServer implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(GremlinServer.class);
-    private static final WriteBufferWaterMark WATER_MARK = new WriteBufferWaterMark(1 << 20, 4 << 20);
+    
+    /** A load balancer that has sent no connection for this long has probably seen that the server is stopping. */
+    private static final Duration ACCEPT_IDLE_TIME = Duration.ofMillis(500);
+
+    private static final Duration MAX_ACCEPT_TIME = Duration.ofSeconds(2);
     private static final int ACCEPT_BACKLOG = 1_024;
     /** Connections past the limit get an HTTP refusal; past this many of them, they are closed unanswered. */
     private static final int MAX_REFUSED_CONNECTIONS = 256;
@@ -45,6 +52,7 @@ public final class GremlinServer implements AutoCloseable {
     private final Semaphore unauthenticatedBytes = new Semaphore(UnauthenticatedFrameLimiter.MAX_SHARED_BYTES);
     private final ServerChannel listener;
     private final ChannelGroup connections = new DefaultChannelGroup(ImmediateEventExecutor.INSTANCE, true);
+private volatile long lastAcceptNanos = System.nanoTime();
 
     /**
      * Checks the options and loads the files that they name.
@@ -98,6 +106,30 @@ public final class GremlinServer implements AutoCloseable {
         return connections.size();
     }
 
+    /**
+     * Closes the port once connections stop arriving, which blocks for up to {@link #MAX_ACCEPT_TIME}. Each connection then
+     * closes when its requests and transactions have ended, and the future completes after the last.
+     */
+    public CompletableFuture<Void> drainConnections() {
+        long startNanos = System.nanoTime();
+        while (System.nanoTime() - lastAcceptNanos < ACCEPT_IDLE_TIME.toNanos() && System.nanoTime() - startNanos < MAX_ACCEPT_TIME.toNanos()) {
+            LockSupport.parkNanos(RequestTable.TICK_NANOS);
+        }
+        if (listener.isRegistered()) {
+            listener.close().awaitUninterruptibly();
+        }
+        LOG.info("Draining connectionCount={}", connections.size());
+        for (Channel channel : connections) {
+            ClientConnection connection = channel.pipeline().get(ClientConnection.class);
+            if (connection != null) {
+                connection.getLane().loop().execute(connection::startDraining);
+            }
+        }
+        CompletableFuture<Void> drained = new CompletableFuture<>();
+        connections.newCloseFuture().addListener(_ -> drained.complete(null));
+        return drained;
+    }
+
     @Override
     public void close() {
         if (listener.isRegistered()) {
@@ -115,6 +147,7 @@ public final class GremlinServer implements AutoCloseable {
         @Override
         public void channelRead(ChannelHandlerContext context, Object message) {
             Channel channel = (Channel) message;
+lastAcceptNanos = System.nanoTime();
             int excess = connections.size() - options.maxConnections();
             if (excess >= MAX_REFUSED_CONNECTIONS) {
                 channel.unsafe().closeForcibly();
@@ -124,17 +157,17 @@ public final class GremlinServer implements AutoCloseable {
             nextLaneIndex = (nextLaneIndex + 1) % lanes.size();
             channel.config().setOption(ChannelOption.TCP_NODELAY, true);
             channel.config().setOption(ChannelOption.SO_KEEPALIVE, true);
-            channel.config().setWriteBufferWaterMark(WATER_MARK);
+            ClientConnection connection = new ClientConnection(channel, lane, lanes);
+channel.pipeline().addLast(connection);
             if (tlsContext != null) {
                 channel.pipeline().addLast(tlsContext.newHandler(channel.alloc()));
             }
-            ClientConnection connection = new ClientConnection(channel, lane, lanes);
             channel.pipeline().addLast(new HttpServerCodec());
             if (excess >= 0) {
                 channel.pipeline().addLast(new ConnectionRefusalHandler(options.maxConnections()));
             } else {
                 ConnectionAuthenticator connectionAuthenticator = new ConnectionAuthenticator(channel, authenticator);
-                channel.pipeline().addLast(new HttpRequestReader(connectionAuthenticator, browserGuard));
+                channel.pipeline().addLast(new HttpRequestReader(connectionAuthenticator, browserGuard, lane.memory()));
                 channel.pipeline().addLast(new HttpHandler(connection, connectionAuthenticator, unauthenticatedBytes));
             }
             lane.loop().getNettyLoop().register(channel);

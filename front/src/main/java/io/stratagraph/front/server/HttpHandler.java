@@ -65,10 +65,7 @@ final class HttpHandler extends ChannelInboundHandlerAdapter {
         }
     }
 
-    @Override
-    public void channelInactive(ChannelHandlerContext context) {
-        connection.handleClose();
-    }
+    
 
     @Override
     public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
@@ -166,8 +163,7 @@ final class HttpHandler extends ChannelInboundHandlerAdapter {
                                         clusterId,
                                         connection.getLane().clusterId().get())));
             } else {
-                ByteBuf body = request.content();
-                operation.handler().apply(ByteBufUtil.getBytes(body)).whenComplete((result, failure) -> {
+                connection.getLane().dispatcher().runOperation(connection, operation, ByteBufUtil.getBytes(request.content())).whenComplete((result, failure) -> {
                     if (failure != null) {
                         sendFailure(ClientError.of(failure));
                     } else {
@@ -247,7 +243,7 @@ final class HttpHandler extends ChannelInboundHandlerAdapter {
         }
 
         private void sendResponse(FullHttpResponse response) {
-            boolean keepAlive = HttpUtil.isKeepAlive(request);
+            boolean keepAlive = HttpUtil.isKeepAlive(request) && !(connection.isDraining() && requests.size() == 1);
             HttpUtil.setKeepAlive(response.headers(), request.protocolVersion(), keepAlive);
             CompletableFuture<Void> written = connection.writeAndTrack(response);
             if (keepAlive) {
@@ -281,7 +277,7 @@ final class HttpHandler extends ChannelInboundHandlerAdapter {
             }
 
             @Override
-            CompletableFuture<Void> sendAndTrack(ByteBuf message) {
+            CompletableFuture<Void> awaitCapacity() {
                 throw new IllegalStateException("An HTTP response is one message");
             }
 

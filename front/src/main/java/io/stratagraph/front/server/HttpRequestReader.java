@@ -1,5 +1,7 @@
 package io.stratagraph.front.server;
 
+import io.stratagraph.runtime.work.MemoryPool;
+import java.util.Objects;
 import io.stratagraph.front.server.wire.DriverProfile;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
@@ -51,6 +53,7 @@ final class HttpRequestReader extends ChannelInboundHandlerAdapter {
 
     private final ConnectionAuthenticator authenticator;
     private final BrowserGuard browserGuard;
+private final BufferAccount bodyAccount;
 
     /** Not empty only while a password is verified, when reading pauses. */
     private final Queue<HttpObject> pendingParts = new ArrayDeque<>();
@@ -58,7 +61,8 @@ final class HttpRequestReader extends ChannelInboundHandlerAdapter {
     private boolean isVerifying;
     private @Nullable PartialRequest current;
 
-    HttpRequestReader(ConnectionAuthenticator authenticator, BrowserGuard browserGuard) {
+    HttpRequestReader(ConnectionAuthenticator authenticator, BrowserGuard browserGuard, MemoryPool memory) {
+this.bodyAccount = new BufferAccount(memory, () -> Objects.requireNonNull(current).discardBody(BufferAccount.REFUSAL));
         this.authenticator = authenticator;
         this.browserGuard = browserGuard;
     }
@@ -86,6 +90,7 @@ final class HttpRequestReader extends ChannelInboundHandlerAdapter {
     public void handlerRemoved(ChannelHandlerContext context) {
         pendingParts.forEach(ReferenceCountUtil::release);
         pendingParts.clear();
+bodyAccount.setByteCount(0);
     }
 
     @Override
@@ -198,11 +203,11 @@ final class HttpRequestReader extends ChannelInboundHandlerAdapter {
 
         private void appendContent(ByteBuf content) {
             if (refusal == null && content.readableBytes() > body.maxWritableBytes()) {
-                refusal = TOO_LARGE;
-                body.capacity(MessageHeader.PREFIX_BYTES);
+                discardBody(TOO_LARGE);
             }
             if (refusal == null) {
                 body.writeBytes(content);
+bodyAccount.setByteCount(body.capacity());
             } else if (!isEmitted) {
                 body.writeBytes(
                         content, Math.min(content.readableBytes(), MessageHeader.PREFIX_BYTES - body.readableBytes()));
@@ -210,6 +215,12 @@ final class HttpRequestReader extends ChannelInboundHandlerAdapter {
                     emitRequest();
                 }
             }
+        }
+
+        private void discardBody(ClientError error) {
+            refusal = error;
+            body.capacity(MessageHeader.PREFIX_BYTES);
+            bodyAccount.setByteCount(0);
         }
 
         /** Ends a request after which the start of the next one cannot be found. */
@@ -220,6 +231,7 @@ final class HttpRequestReader extends ChannelInboundHandlerAdapter {
 
         private void finishRequest() {
             current = null;
+bodyAccount.setByteCount(0);
             bodyEnd.complete(null);
             emitRequest();
         }

@@ -1,5 +1,6 @@
 package io.stratagraph.front.server;
 
+import io.stratagraph.front.fallback.structure.WorkThrottle;
 import io.stratagraph.front.execution.QueryDriver;
 import io.stratagraph.front.fallback.TraversalTask;
 import io.stratagraph.front.plan.QueryPlan;
@@ -31,10 +32,9 @@ final class QueryExecutor {
     private final TransactionManager transactions;
     private final EventLoop loop;
     private final RequestMetrics metrics;
-    private final MemoryPool memory;
+    private final WorkThrottle fallbackThrottle = new WorkThrottle();
 
-    QueryExecutor(TransactionManager transactions, RequestMetrics metrics, MemoryPool memory) {
-        this.memory = memory;
+    QueryExecutor(TransactionManager transactions, RequestMetrics metrics) {
         this.transactions = transactions;
         this.loop = transactions.getLoop();
         this.metrics = metrics;
@@ -54,10 +54,13 @@ final class QueryExecutor {
             return CompletableFuture.completedFuture(null);
         }
         if (request.query().isMutating()) {
-            return runWrite(request, (transaction, stream) -> runTask(request, transaction, stream));
+            return runWrite(request, (transaction, stream) -> runTask(request, transaction, stream).thenApply(_ -> {
+                request.state().startCommit();
+                return stream;
+            }));
         }
         return transactions
-                .runRead(request.deadlineNanos(), transaction -> {
+                .runRead(request.context(), transaction -> {
                     if (request.responder().hasSentPartial()) {
                         throw StratagraphException.retryable(
                                 "the snapshot became unavailable while results were streaming");
@@ -74,14 +77,14 @@ final class QueryExecutor {
         if (idempotencyKey == null) {
             return transactions
                     .runWrite(
-                            request.deadlineNanos(),
+                            request.context(),
                             transaction ->
                                     body.apply(transaction, new ResultStream(request, ResultStream.Mode.HOLDING)))
                     .thenAccept(ResultStream::sendHeldMessages);
         }
         IdempotencyKey key = new IdempotencyKey(idempotencyKey, request.query().computeFingerprints());
         return transactions
-                .runWriteOnce(request.deadlineNanos(), key, ResultListCodec.INSTANCE, transaction -> {
+                .runWriteOnce(request.context(), key, ResultListCodec.INSTANCE, transaction -> {
                     ResultStream stream = new ResultStream(request, ResultStream.Mode.RETAINING);
                     return body.apply(transaction, stream).thenApply(ResultStream::getRetainedResults);
                 })
@@ -99,45 +102,29 @@ final class QueryExecutor {
 
     private CompletableFuture<ResultStream> runTask(
             QueryRequest request, GraphTransaction transaction, ResultStream stream) {
+        request.state().startAttempt(transaction, request.options().idempotencyKey() != null);
+        return startQuery(request, transaction, stream).whenComplete((_, _) -> stream.stopStreaming()).thenApply(_ -> {
+            request.state().chargeTransaction();
+            return stream;
+        });
+    }
+
+    private CompletableFuture<Void> startQuery(QueryRequest request, GraphTransaction transaction, ResultStream stream) {
         if (request.compilation() instanceof Compilation.Planned(QueryPlan plan)) {
-            RequestContext context = new RequestContext(memory, WorkClass.SHORT_READ, request.deadlineNanos());
-            CompletableFuture<Void> completion = QueryDriver.start(plan, transaction, loop, context, stream);
-            return superviseTask(request, stream, completion.whenComplete((_, _) -> context.close()), context::cancel);
+            return QueryDriver.start(plan, transaction, loop, request.context(), stream);
         }
         Compilation.Fallback fallback = (Compilation.Fallback) request.compilation();
         metrics.recordFallback(fallback.step());
-        TraversalTask task = TraversalTask.start(loop, transaction, request.query(), fallback.describeCause(), stream);
-        return superviseTask(request, stream, task.getCompletion(), task::cancel);
-    }
-
-    /** Calls {@code canceller} at the deadline or when the connection closes, unless {@code completion} is done by then. */
-    private CompletableFuture<ResultStream> superviseTask(
-            QueryRequest request,
-            ResultStream stream,
-            CompletableFuture<Void> completion,
-            Consumer<StratagraphException> canceller) {
-        Cancellable timeout = loop.schedule(
-                Math.max(0, request.deadlineNanos() - loop.getNanos()),
-                () -> canceller.accept(
-                        StratagraphException.retryable("the request did not finish within evaluationTimeout=%d ms"
-                                .formatted(request.options().timeoutMillis()))));
-        request.cancellations()
-                .register(
-                        () -> canceller.accept(StratagraphException.retryable("the connection was closed")),
-                        completion);
-        return completion
-                .whenComplete((_, _) -> {
-                    timeout.cancel();
-                    stream.stopStreaming();
-                })
-                .thenApply(_ -> stream);
+        return new TraversalTask(loop, transaction, request.context(), fallbackThrottle, stream).start(request.query(), fallback.describeCause());
     }
 
     /** Sends {@code results}, which are all that the request has, after its transaction has ended. */
     void sendResults(QueryRequest request, List<?> results) {
         Responder responder = request.responder();
         try {
-            responder.encodeMessages(results, request.options().batchSize(), true, responder::send);
+            if (request.state().tryStartResponse()) {
+responder.sendLastMessages(responder.encodeMessages(results, request.options().batchSize(), true));
+}
         } catch (StratagraphException e) {
             throw request.query().isMutating()
                     ? StratagraphException.unknownOutcome("the write was applied, but: " + e.getDetail())

@@ -1,9 +1,16 @@
 package io.stratagraph.front.server;
 
+import io.stratagraph.runtime.Cancellable;
+import java.util.function.LongSupplier;
+import io.stratagraph.runtime.work.MemoryAccount;
+import io.stratagraph.runtime.work.MemoryPool;
+import io.stratagraph.runtime.work.RequestContext;
+import io.stratagraph.runtime.work.WorkClass;
 import io.stratagraph.front.plan.build.Compilation;
 import io.stratagraph.front.plan.build.QueryCompiler;
 import io.stratagraph.front.query.Query;
 import io.stratagraph.front.query.QueryLimits;
+import io.stratagraph.front.server.AdmissionControl.Priority;
 import io.stratagraph.front.server.access.Login;
 import io.stratagraph.front.server.access.Role;
 import io.stratagraph.front.server.wire.DriverProfile;
@@ -26,33 +33,33 @@ import org.jspecify.annotations.Nullable;
 
 /** Checks, admits and starts the requests of one lane, and reports their failures. Confined to the lane's loop. */
 public final class RequestDispatcher {
-    /** Lets the last responses reach their sockets. */
-    private static final long FLUSH_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
+    private static final int LARGE_REQUEST_BYTES = 64 << 10;
 
-    private static final ClientError OVERLOADED = ClientError.of(
-            StratagraphException.retryable("the front server is overloaded: too many requests are in progress"));
-    private static final ClientError STOPPING =
-            ClientError.of(StratagraphException.retryable("the front server is stopping"));
+    private static final ClientError OVERLOADED = ClientError.of(StratagraphException.retryable("the cluster is overloaded: too many requests are in progress"));
+    private static final StratagraphException STOPPING_REASON = StratagraphException.retryable("the front server is stopping");
+    static final ClientError STOPPING = ClientError.of(STOPPING_REASON);
 
     private final EventLoop loop;
+    private final MemoryPool memory;
+    private final MemoryAccount exemptOutput;
+    private final LongSupplier storageDelaySupplier;
     private final long defaultTimeoutMillis;
     private final RequestMetrics metrics;
     private final QueryExecutor executor;
     private final SessionTable sessions;
-    private final AdmissionControl admission;
-    private @Nullable CompletableFuture<Void> drained;
+    private final RequestTable requests;
+    private final AdmissionControl admission = new AdmissionControl();
 
     public RequestDispatcher(NodeRuntime runtime, TransactionManager transactions, ServerOptions options) {
         this.loop = runtime.getLoop();
-        this.admission = new AdmissionControl(transactions::getSlowReadCount);
+        this.memory = runtime.getMemoryPool();
+        this.exemptOutput = memory.openAccount(null);
+        this.storageDelaySupplier = () -> 0;
         this.defaultTimeoutMillis = options.defaultTimeout().toMillis();
         this.metrics = new RequestMetrics(runtime.getMeterRegistry(), options.slowQueryThreshold());
-        this.executor = new QueryExecutor(transactions, metrics, runtime.getMemoryPool());
-        this.sessions = new SessionTable(transactions, executor);
-    }
-
-    SessionTable getSessions() {
-        return sessions;
+        this.executor = new QueryExecutor(transactions, metrics);
+        this.sessions = new SessionTable(transactions, executor, memory);
+        this.requests = new RequestTable(loop, memory, this::recordDelay);
     }
 
     /** Answers {@code message} through {@code responder}, exactly once. */
@@ -61,94 +68,145 @@ public final class RequestDispatcher {
             closeSession(connection, login, message, responder);
             return;
         }
-        Consumer<ClientError> errorSender = error -> {
-            metrics.recordError(error.code());
-            connection.getCommitGuard().recordResponse(message, error);
-            responder.sendError(error);
-        };
-        long startNanos = loop.getNanos();
-        int byteCount = message.byteCount();
-        if (drained != null) {
-            errorSender.accept(STOPPING);
-            return;
-        }
-        if (!admission.tryAdmit(startNanos, byteCount)) {
-            metrics.recordOverload();
-            errorSender.accept(OVERLOADED);
-            return;
-        }
-        QueryRequest request = tryPrepareRequest(connection, login.role(), message, responder, errorSender, startNanos);
-        if (request == null) {
-            releaseAdmission(byteCount);
-            return;
-        }
         Object sessionId = message.arguments().get(Tokens.ARGS_SESSION);
-        Futures.callSafely(() -> startRequest(connection, login, request, sessionId))
-                .whenComplete((_, failure) -> {
-                    releaseAdmission(byteCount);
-                    ClientError error = failure == null ? null : ClientError.of(failure);
-                    if (error != null) {
-                        errorSender.accept(error);
-                    } else if (sessionId != null) {
-                        connection.getCommitGuard().recordResponse(message, null);
-                    }
-                    metrics.recordCompletion(
-                            request,
-                            startNanos,
-                            loop.getNanos(),
-                            error == null ? "OK" : error.code().name());
+        if (sessionId == null) {
+            runRequest(connection, login, message, null, responder, error -> sendError(responder, error));
+            return;
+        }
+        SessionKey key = new SessionKey(login.userName(), sessionId.toString());
+        RequestDispatcher owner = connection.getSessionLane(key).dispatcher();
+        boolean isRefusing = isRefusing(connection, responder);
+        Cancellable use = connection.keepOpen();
+        Consumer<@Nullable ClientError> listener = error -> loop.execute(() -> {
+            connection.getCommitGuard().recordResponse(message, error);
+            sendError(responder, error);
+            use.cancel();
+        });
+        owner.loop.execute(() -> {
+            if (isRefusing && !owner.sessions.hasTransaction(key)) {
+                listener.accept(STOPPING);
+            } else {
+                owner.runRequest(connection, login, message, key, new ForwardingResponder(responder, loop), listener);
+            }
+        });
+    }
+
+    /** Fails the requests in progress, except for those whose commit may have begun. */
+    public void cancelRequests() {
+        requests.listRequests().forEach(request -> request.getContext().cancel(STOPPING_REASON));
+    }
+
+    /** Runs an operator command in a context of its own. */
+    CompletableFuture<byte[]> runOperation(ClientConnection connection, AdminOperation operation, byte[] body) {
+        RequestContext context = new RequestContext(memory, WorkClass.BACKGROUND, loop.getNanos() + AdminOperation.TRANSACTION_TIMEOUT.toNanos());
+        connection.addRequest(context);
+        return Futures.callSafely(() -> {
+                    context.reserveMemory(MemoryCharges.computeRequestCharge(memory, body.length));
+                    return operation.handler().apply(body, context);
+                })
+                .whenComplete((_, _) -> {
+                    connection.removeRequest(context);
+                    context.close();
                 });
     }
 
-    /** Refuses new requests. The future completes, in a later iteration, after the last admitted one has ended. */
-    public CompletableFuture<Void> drain() {
-        drained = new CompletableFuture<>();
-        checkDrained();
-        return drained;
+    int getForegroundCount() {
+        return requests.getForegroundCount();
     }
 
-    int getActiveCount() {
-        return admission.getActiveCount();
+    /** Returns the account of each {@link OutputBacklog} that cannot be evicted yet. Thread-safe. */
+    MemoryAccount getExemptOutput() {
+        return exemptOutput;
     }
 
-    private void releaseAdmission(int byteCount) {
-        admission.release(byteCount);
-        checkDrained();
+    /** An HTTP response can tell its client to reconnect, but a WebSocket has no such message. */
+    private static boolean isRefusing(ClientConnection connection, Responder responder) {
+        return connection.isDraining() && responder.isStreaming();
     }
 
-    private void checkDrained() {
-        if (drained != null && admission.getActiveCount() == 0) {
-            Futures.forward(loop.delay(FLUSH_DELAY_NANOS), drained);
+    private void sendError(Responder responder, @Nullable ClientError error) {
+        if (error != null) {
+            metrics.recordError(error.code());
+            responder.sendError(error);
         }
     }
 
-    /** Returns null if it has answered the message itself. */
-    private @Nullable QueryRequest tryPrepareRequest(
-            ClientConnection connection,
-            Role role,
-            WireRequest message,
-            Responder responder,
-            Consumer<ClientError> errorSender,
-            long startNanos) {
+    private void recordDelay(long timerDelayNanos) {
+        long laneDelayNanos = Math.max(timerDelayNanos, loop.getQueueDelayNanos(WorkClass.SHORT_READ));
+        admission.recordDelay(loop.getNanos(), Math.max(laneDelayNanos, storageDelaySupplier.getAsLong()), getForegroundCount());
+    }
+
+    /**
+     * Calls {@code listener} once, with the error to send or with null after the results. With a {@code session}, {@code
+     * connection} may belong to another lane.
+     */
+    private void runRequest(ClientConnection connection, Login login, WireRequest message, @Nullable SessionKey session, Responder responder, Consumer<@Nullable ClientError> listener) {
+        if (session == null && isRefusing(connection, responder)) {
+            listener.accept(STOPPING);
+            return;
+        }
+        QueryRequest request = tryAdmitRequest(login, message, responder, listener);
+        if (request == null) {
+            return;
+        }
+        ActiveRequest state = request.state();
+        requests.addRequest(state);
+        if (session == null) {
+            connection.addRequest(request.context());
+        }
+        state.getOutcome().whenComplete((_, failure) -> {
+            requests.removeRequest(state);
+            if (session == null) {
+                connection.removeRequest(request.context());
+            }
+            ClientError error = failure == null ? null : ClientError.of(failure);
+            listener.accept(error);
+            metrics.recordCompletion(request, state.getStartNanos(), loop.getNanos(), error == null ? "OK" : error.code().name());
+        });
+        Futures.callSafely(() -> {
+                    request.context().reserveMemory(MemoryCharges.computeRequestCharge(memory, message.byteCount()));
+                    return session == null ? executor.runAlone(request) : submitToSession(connection, session, request);
+                })
+                .whenComplete((_, failure) -> state.finish(failure, loop.getNanos()));
+    }
+
+    /** Returns null after it has passed an error to {@code listener}. */
+    private @Nullable QueryRequest tryAdmitRequest(Login login, WireRequest message, Responder responder, Consumer<@Nullable ClientError> listener) {
+        long startNanos = loop.getNanos();
         try {
-            Query query = parseQuery(message);
-            if (query.isMutating() && !role.includes(Role.WRITE)) {
-                errorSender.accept(ClientError.missingRole(role, Role.WRITE));
+            // Each check precedes the work that the next one needs, so that a refusal costs little.
+            if (!tryAdmit(startNanos, message.byteCount() > LARGE_REQUEST_BYTES ? Priority.HEAVY : Priority.WRITE, listener)) {
                 return null;
             }
-            RequestOptions options = RequestOptions.parse(
-                    message.arguments(), query.getOptions(), query.allowsCustomOptions(), defaultTimeoutMillis);
-            long deadlineNanos = startNanos + TimeUnit.MILLISECONDS.toNanos(options.timeoutMillis());
+            Query query = parseQuery(message);
+            if (query.isMutating() && !login.role().includes(Role.WRITE)) {
+                listener.accept(ClientError.missingRole(login.role(), Role.WRITE));
+                return null;
+            }
+            if (!query.isMutating() && !tryAdmit(startNanos, Priority.READ, listener)) {
+                return null;
+            }
+            RequestOptions options = RequestOptions.parse(message.arguments(), query.getOptions(), query.allowsCustomOptions(), defaultTimeoutMillis);
             Compilation compilation = QueryCompiler.compileQuery(query, options.materializesProperties());
-            return new QueryRequest(
-                    query, compilation, options, deadlineNanos, loop, connection.getCancellations(), responder);
+            if (!query.isMutating() && query.hasStatements() && compilation instanceof Compilation.Fallback && !tryAdmit(startNanos, Priority.HEAVY, listener)) {
+                return null;
+            }
+            return new QueryRequest(query, compilation, options, loop, new ActiveRequest(memory, startNanos, options.timeoutMillis()), responder);
         } catch (StratagraphException e) {
-            errorSender.accept(ClientError.of(e));
+            listener.accept(ClientError.of(e));
         } catch (RuntimeException | OutOfMemoryError | StackOverflowError e) {
-            errorSender.accept(ClientError.of(
-                    new StratagraphException(ErrorCode.INVALID_REQUEST, "cannot read the query: " + e, e)));
+            listener.accept(ClientError.of(new StratagraphException(ErrorCode.INVALID_REQUEST, "cannot read the query: " + e, e)));
         }
         return null;
+    }
+
+    private boolean tryAdmit(long nowNanos, Priority priority, Consumer<@Nullable ClientError> listener) {
+        if (admission.tryAdmit(nowNanos, getForegroundCount(), priority)) {
+            return true;
+        }
+        metrics.recordOverload();
+        listener.accept(OVERLOADED);
+        return false;
     }
 
     /** Bypasses admission, because an error response to a close terminates a process that uses the JavaScript driver. */
@@ -159,12 +217,16 @@ public final class RequestDispatcher {
         // An HTTP client may have sent its commit over another connection.
         boolean checksCluster = isGuarded && !responder.isStreaming();
         long deadlineNanos = loop.getNanos() + TimeUnit.MILLISECONDS.toNanos(defaultTimeoutMillis);
-        CompletableFuture<Void> closed = connection.getSessionTable(key).callSession(key, loop, session -> {
+        RequestDispatcher owner = connection.getSessionLane(key).dispatcher();
+Cancellable use = connection.keepOpen();
+CompletableFuture<Void> closed = Futures.callAcrossLoops(loop, owner.loop, () -> {
+Session session = owner.sessions.activateSession(key);
             CompletableFuture<Void> aborted = session.abort("its session was closed");
             return checksCluster ? session.closeInCluster(deadlineNanos) : aborted;
         });
         closed.whenComplete((_, failure) -> {
-            ClientError commitError = connection.getCommitGuard().takeFailure(message);
+            use.cancel();
+ClientError commitError = connection.getCommitGuard().takeFailure(message);
             ClientError error = commitError == null && failure != null ? ClientError.of(failure) : commitError;
             if (!isGuarded || error == null) {
                 responder.send(responder.encodeResults(List.of(), true));
@@ -209,15 +271,10 @@ public final class RequestDispatcher {
         return copy;
     }
 
-    private CompletableFuture<Void> startRequest(
-            ClientConnection connection, Login login, QueryRequest request, @Nullable Object sessionId) {
-        if (sessionId == null) {
-            return executor.runAlone(request);
-        }
-        SessionKey key = new SessionKey(login.userName(), sessionId.toString());
+    private CompletableFuture<Void> submitToSession(ClientConnection connection, SessionKey key, QueryRequest request) {
         if (key.sessionId().length() > SessionKey.MAX_ID_LENGTH) {
             throw QueryLimits.newLimitError("characters in a session id", SessionKey.MAX_ID_LENGTH);
         }
-        return connection.getSessionTable(key).callSession(key, loop, session -> session.submit(request, connection));
+        return sessions.activateSession(key).submit(request, connection);
     }
 }

@@ -1,5 +1,6 @@
 package io.stratagraph.front.server;
 
+import java.util.function.LongConsumer;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.UnpooledByteBufAllocator;
 import io.netty.buffer.UnpooledHeapByteBuf;
@@ -32,8 +33,20 @@ final class RequestFrameDecoder extends WebSocket13FrameDecoder {
 
     private boolean isWithinFragmentedMessage;
 
-    RequestFrameDecoder(WebSocketDecoderConfig config) {
+    private final LongConsumer bufferListener;
+
+    /** The bytes of the current message that the aggregator holds. */
+    private long fragmentBytes;
+
+    /** {@code bufferListener} learns how many bytes of an incomplete message the connection holds. */
+    RequestFrameDecoder(WebSocketDecoderConfig config, LongConsumer bufferListener) {
         super(config);
+        this.bufferListener = bufferListener;
+    }
+
+    @Override
+    protected void handlerRemoved0(ChannelHandlerContext context) {
+        bufferListener.accept(0);
     }
 
     @Override
@@ -47,8 +60,10 @@ final class RequestFrameDecoder extends WebSocket13FrameDecoder {
             isDelegating = frame instanceof CloseWebSocketFrame;
             if (!(frame instanceof PingWebSocketFrame || frame instanceof PongWebSocketFrame)) {
                 isWithinFragmentedMessage = !frame.isFinalFragment();
-            }
-        }
+fragmentBytes = isWithinFragmentedMessage ? fragmentBytes + frame.content().readableBytes() : 0;
+}
+}
+bufferListener.accept(fragmentBytes + (output.isEmpty() ? input.readableBytes() : 0));
     }
 
     private static boolean tryDecodeSmallFrame(ByteBuf input, List<Object> output) {

@@ -1,5 +1,7 @@
 package io.stratagraph.front.server;
 
+import java.util.ArrayList;
+import java.util.Collection;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.UnpooledByteBufAllocator;
 import io.netty.buffer.UnpooledHeapByteBuf;
@@ -22,7 +24,7 @@ abstract class Responder {
     private static final int TYPICAL_HEADER_BYTES = 64;
     private static final int TYPICAL_VALUE_BYTES = 24;
     private static final int MAX_INITIAL_BYTES = 16 << 10;
-    private static final int MAX_MESSAGE_BYTES = 256 << 20;
+    static final int MAX_MESSAGE_BYTES = 256 << 20;
 
     private final WireFormat format;
     private final DriverProfile driver;
@@ -45,8 +47,8 @@ abstract class Responder {
     /** Returns whether the protocol has partial messages. */
     abstract boolean isStreaming();
 
-    /** Sends {@code message}; the future completes when the socket has taken it. */
-    abstract CompletableFuture<Void> sendAndTrack(ByteBuf message);
+    /** Returns a future that completes, on any loop, when the client has little left to read or has gone. */
+    abstract CompletableFuture<Void> awaitCapacity();
 
     /** Sends the final message, or a partial one without waiting for the socket. */
     abstract void send(ByteBuf message);
@@ -57,9 +59,20 @@ abstract class Responder {
         return driver;
     }
 
+    /** Sends {@code message} and returns {@link #awaitCapacity}. */
     final CompletableFuture<Void> sendPartial(ByteBuf message) {
         sentPartial = true;
-        return sendAndTrack(message);
+        send(message);
+        return awaitCapacity();
+    }
+
+    /** Sends the remaining results of {@link #encodeMessages}, as one message if the protocol has no partial ones. */
+    final void sendLastMessages(Collection<ByteBuf> messages) {
+        if (isStreaming() || messages.size() == 1) {
+            messages.forEach(this::send);
+        } else {
+            send(format.joinResponses(encodeResults(List.of(), true), messages));
+        }
     }
 
     final boolean hasSentPartial() {
@@ -72,12 +85,16 @@ abstract class Responder {
     }
 
     /** Encodes {@code results} as messages of at most {@code batchSize}, if the protocol streams. Thread-safe. */
-    final void encodeMessages(List<?> results, int batchSize, boolean last, Consumer<ByteBuf> output) {
-        int start = 0;
-        for (; isStreaming() && results.size() - start > batchSize; start += batchSize) {
-            output.accept(encodeResults(results.subList(start, start + batchSize), false));
+    final List<ByteBuf> encodeMessages(List<?> results, int batchSize, boolean last) {
+        if (!isStreaming() || results.size() <= batchSize) {
+            return List.of(encodeResults(results, last || !isStreaming()));
         }
-        output.accept(encodeResults(start == 0 ? results : results.subList(start, results.size()), last));
+        List<ByteBuf> messages = new ArrayList<>();
+        for (int start = 0; start < results.size(); start += batchSize) {
+            int end = Math.min(results.size(), start + batchSize);
+            messages.add(encodeResults(results.subList(start, end), last && end == results.size()));
+        }
+        return messages;
     }
 
     /** Encodes one message of results. Thread-safe. */
@@ -131,7 +148,7 @@ abstract class Responder {
             return message;
         } catch (StratagraphException e) {
             throw e;
-        } catch (IOException | RuntimeException e) {
+        } catch (IOException | RuntimeException | OutOfMemoryError | StackOverflowError e) {
             throw StratagraphException.invalidRequest("cannot encode the results as %s in at most %d bytes: %s"
                     .formatted(format.getMimeType(), MAX_MESSAGE_BYTES, e.getMessage()));
         }

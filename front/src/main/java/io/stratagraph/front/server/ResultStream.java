@@ -1,27 +1,28 @@
 package io.stratagraph.front.server;
 
-import io.netty.buffer.ByteBuf;
-import io.stratagraph.front.execution.ResultSink;
-import io.stratagraph.front.fallback.ResultConsumer;
-import io.stratagraph.front.fallback.structure.TransactionBridge;
-import io.stratagraph.front.query.QueryLimits;
-import io.stratagraph.runtime.Futures;
+import io.stratagraph.front.plan.value.Values;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.List;
+import io.netty.buffer.ByteBuf;
 import java.util.concurrent.CompletableFuture;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
-
+import io.stratagraph.front.query.QueryLimits;
+import java.util.Queue;
+import io.stratagraph.front.execution.ResultSink;
+import io.stratagraph.runtime.work.WorkClass;
 /**
- * Encodes the results of one attempt on the query's thread, and sends or holds the messages. The final message is
- * always held, for the loop to send once the transaction has ended.
- *
- * <p>While streaming, one batch is on its way to the socket and the query computes the next, then waits.
+ * Encodes the results of one attempt, and sends or holds the messages. Confined to the request's loop. The final message is
+ * always held until the transaction has ended. The request is charged for a message until its connection takes it.
  */
-final class ResultStream implements ResultConsumer, ResultSink {
+final class ResultStream implements ResultSink {
     /** Bounds the encoded results of a write. */
     static final int MAX_HELD_BYTES = 64 << 20;
     /** Bounds the results of an HTTP request, which form one message. */
     static final int MAX_UNSTREAMED_RESULTS = 1_000_000;
+
+    /** More results are encoded on another thread, as are those of background work, of which one can be huge. */
+    private static final int MAX_INLINE_RESULT_COUNT = 256;
 
     enum Mode {
         STREAMING,
@@ -34,10 +35,14 @@ final class ResultStream implements ResultConsumer, ResultSink {
     private final Responder responder;
     private final Mode mode;
     private final List<@Nullable Object> retainedResults = new ArrayList<>();
-    private List<ByteBuf> heldMessages = new ArrayList<>();
-    private long heldByteCount;
-    private CompletableFuture<Void> previousBatchWritten = CompletableFuture.completedFuture(null);
-    /** Confined to the loop. Keeps a cancelled query from sending results after its error. */
+    private final Queue<ByteBuf> heldMessages = new ArrayDeque<>(1);
+    
+/** What waits for the encoding thread. A failed attempt drops it, because it is no longer charged. */
+private volatile List<@Nullable Object> unencodedResults = List.of();
+
+private long resultCount;
+    private long encodedByteCount;
+    /** Keeps a failed attempt from sending or charging results that were being encoded. */
     private boolean stopped;
 
     ResultStream(QueryRequest request, Mode mode) {
@@ -57,62 +62,61 @@ final class ResultStream implements ResultConsumer, ResultSink {
     }
 
     @Override
-    public void acceptResults(List<@Nullable Object> results, boolean last) {
-        if (mode == Mode.RETAINING || !responder.isStreaming()) {
-            retainedResults.addAll(results);
-            if (retainedResults.size() > MAX_UNSTREAMED_RESULTS) {
-                throw QueryLimits.newLimitError(
-                        "results in one response; a WebSocket streams any number", MAX_UNSTREAMED_RESULTS);
-            }
-            if (last) {
-                holdResults(retainedResults, true);
-            }
-            return;
-        }
-        holdResults(results, last);
-        if (mode == Mode.STREAMING && !last) {
-            TransactionBridge.await(previousBatchWritten);
-            List<ByteBuf> messages = takeHeldMessages();
-            previousBatchWritten = Futures.callOnLoop(request.loop(), () -> sendPartials(messages));
-        }
-    }
-
-    @Override
     public CompletableFuture<Void> offerResults(List<@Nullable Object> results, boolean last) {
-        if (mode != Mode.STREAMING || last || !responder.isStreaming()) {
-            acceptResults(results, last);
-            return CompletableFuture.completedFuture(null);
+        resultCount += results.size();
+        if (resultCount > MAX_UNSTREAMED_RESULTS && (mode == Mode.RETAINING || !responder.isStreaming())) {
+            throw QueryLimits.newLimitError("results in one response; a WebSocket streams any number", MAX_UNSTREAMED_RESULTS);
         }
-        holdResults(results, false);
-        CompletableFuture<Void> earlierBatchWritten = previousBatchWritten;
-        previousBatchWritten = sendPartials(takeHeldMessages());
-        return earlierBatchWritten;
+        if (mode == Mode.RETAINING) {
+            retainedResults.addAll(results);
+        }
+        int batchSize = request.options().batchSize();
+        if (results.size() <= MAX_INLINE_RESULT_COUNT && request.context().getWorkClass() != WorkClass.BACKGROUND) {
+            return addMessages(responder.encodeMessages(results, batchSize, last), last);
+        }
+        long resultBytes = results.stream().mapToLong(Values::estimateBytes).sum();
+        request.state().reserveMemory(resultBytes);
+        unencodedResults = results;
+        return request.loop()
+                .runInBackground(() -> responder.encodeMessages(unencodedResults, batchSize, last))
+                .thenCompose(messages -> {
+                    unencodedResults = List.of();
+                    request.state().releaseMemory(stopped ? 0 : resultBytes);
+                    return addMessages(messages, last);
+                });
+    
     }
 
-    private List<ByteBuf> takeHeldMessages() {
-        List<ByteBuf> messages = heldMessages;
-        heldMessages = new ArrayList<>();
-        heldByteCount = 0;
-        return messages;
-    }
-
-    private void holdResults(List<?> results, boolean last) {
-        responder.encodeMessages(results, request.options().batchSize(), last, message -> {
-            heldByteCount += message.readableBytes();
-            if (mode != Mode.STREAMING && heldByteCount > MAX_HELD_BYTES) {
-                throw QueryLimits.newLimitError(
-                        "bytes in the results of a write; end it with iterate()", MAX_HELD_BYTES);
-            }
-            heldMessages.add(message);
-        });
-    }
-
-    private CompletableFuture<Void> sendPartials(List<ByteBuf> messages) {
+    private CompletableFuture<Void> addMessages(List<ByteBuf> messages, boolean last) {
         if (stopped) {
             return CompletableFuture.completedFuture(null);
         }
-        messages.subList(0, messages.size() - 1).forEach(responder::send);
-        return responder.sendPartial(messages.getLast());
+        for (ByteBuf message : messages) {
+            encodedByteCount += message.readableBytes();
+            if (mode != Mode.STREAMING && encodedByteCount > MAX_HELD_BYTES) {
+                throw QueryLimits.newLimitError("bytes in the results of a write; end it with iterate()", MAX_HELD_BYTES);
+            }
+            if (!responder.isStreaming() && encodedByteCount > Responder.MAX_MESSAGE_BYTES) {
+                throw QueryLimits.newLimitError("bytes in one response; a WebSocket streams any number", Responder.MAX_MESSAGE_BYTES);
+            }
+            request.state().reserveMemory(message.capacity());
+            heldMessages.add(message);
+        }
+        return mode == Mode.STREAMING && responder.isStreaming() ? sendPartials(last ? 1 : 0) : CompletableFuture.completedFuture(null);
+    }
+
+    /** Sends all but {@code keptCount} messages, as fast as the client reads them. */
+    private CompletableFuture<Void> sendPartials(int keptCount) {
+        while (!stopped && heldMessages.size() > keptCount) {
+            request.context().throwIfCancelled();
+            ByteBuf message = heldMessages.remove();
+            request.state().releaseMemory(message.capacity());
+            CompletableFuture<Void> capacity = responder.sendPartial(message);
+            if (!capacity.isDone()) {
+                return capacity.thenComposeAsync(_ -> sendPartials(keptCount), request.loop());
+            }
+        }
+        return CompletableFuture.completedFuture(null);
     }
 
     List<@Nullable Object> getRetainedResults() {
@@ -121,9 +125,12 @@ final class ResultStream implements ResultConsumer, ResultSink {
 
     void stopStreaming() {
         stopped = true;
+unencodedResults = List.of();
     }
 
     void sendHeldMessages() {
-        heldMessages.forEach(responder::send);
+        if (request.state().tryStartResponse()) {
+            responder.sendLastMessages(heldMessages);
+        }
     }
 }

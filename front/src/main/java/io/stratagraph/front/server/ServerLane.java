@@ -1,5 +1,6 @@
 package io.stratagraph.front.server;
 
+import io.stratagraph.runtime.work.MemoryPool;
 import io.stratagraph.model.ClusterId;
 import io.stratagraph.runtime.net.NettyLoop;
 import java.util.Map;
@@ -12,7 +13,7 @@ import java.util.function.Supplier;
  * @param clusterId throws {@code RETRYABLE} until the server has joined a cluster
  */
 public record ServerLane(
-        NettyLoop loop,
+        NettyLoop loop, MemoryPool memory,
         RequestDispatcher dispatcher,
         Map<String, AdminOperation> adminOperations,
         Supplier<ClusterId> clusterId) {}

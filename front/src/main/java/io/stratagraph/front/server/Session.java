@@ -1,5 +1,10 @@
 package io.stratagraph.front.server;
 
+import java.util.LinkedHashSet;
+import io.stratagraph.runtime.work.MemoryAccount;
+import io.stratagraph.runtime.work.MemoryPool;
+import io.stratagraph.runtime.work.RequestContext;
+import java.util.Set;
 import io.stratagraph.front.query.Query;
 import io.stratagraph.front.query.TransactionControl;
 import io.stratagraph.front.transaction.GraphTransaction;
@@ -39,16 +44,21 @@ final class Session {
     private final TransactionManager transactions;
     private final EventLoop loop;
     private final QueryExecutor executor;
+private final MemoryPool memory;
     private final SessionClaim claim;
     private final Consumer<Session> idleListener;
 
     /** Has each connection that carried a request in progress or of the open transaction. */
     private final Map<ClientConnection, Cancellable> closeListeners = new HashMap<>();
 
-    private CancellationScope cancellations = new CancellationScope();
+    private final Set<RequestContext> pendingRequests = new LinkedHashSet<>();
     private CompletableFuture<?> lastTask = CompletableFuture.completedFuture(null);
     private int pendingTaskCount;
-    private Cancellable idleTimeout = () -> {};
+    
+/** The timeout and the memory charge of a transaction between its requests. */
+private Cancellable idleState = () -> {};
+
+
     private @Nullable GraphTransaction transaction;
 
     /** What the claim holds while {@link #transaction} may commit. */
@@ -60,7 +70,8 @@ final class Session {
     private boolean hasCommittedAlone;
 
     /** Calls {@code idleListener} whenever its last pending task has finished. */
-    Session(SessionKey key, TransactionManager transactions, QueryExecutor executor, Consumer<Session> idleListener) {
+    Session(SessionKey key, TransactionManager transactions, QueryExecutor executor, MemoryPool memory, Consumer<Session> idleListener) {
+this.memory = memory;
         this.transactions = transactions;
         this.loop = transactions.getLoop();
         this.executor = executor;
@@ -77,12 +88,13 @@ final class Session {
         return failure != null || hasCommittedAlone;
     }
 
-    CompletableFuture<Void> submit(QueryRequest received, ClientConnection connection) {
+    CompletableFuture<Void> submit(QueryRequest request, ClientConnection connection) {
         boolean isNewConnection = !closeListeners.containsKey(connection);
         if (isNewConnection) {
             closeListeners.put(connection, connection.addCloseListener(loop, () -> handleConnectionClose(connection)));
         }
-        QueryRequest request = received.moveToLoop(loop, cancellations);
+        pendingRequests.add(request.context());
+request.state().getOutcome().whenComplete((_, _) -> pendingRequests.remove(request.context()));
         return enqueueTask(() -> {
             // The client has reconnected and starts over, or repeats begin() within its transaction.
             if (isNewConnection && transaction != null && request.query().beginsTransaction()) {
@@ -122,7 +134,7 @@ final class Session {
 
     private CompletableFuture<Void> enqueueTask(Supplier<CompletableFuture<Void>> task) {
         pendingTaskCount++;
-        idleTimeout.cancel();
+        idleState.cancel();
         // The hop through the loop keeps a long queue of tasks from recursing.
         CompletableFuture<Void> result = lastTask.handle((_, _) -> task)
                 .thenCompose(next -> Futures.callOnLoop(loop, next))
@@ -139,28 +151,36 @@ final class Session {
             closeListeners.values().forEach(Cancellable::cancel);
             closeListeners.clear();
         } else {
-            idleTimeout = loop.schedule(
-                    TimeUnit.MINUTES.toNanos(IDLE_TIMEOUT_MINUTES),
-                    () -> abort("it was idle for " + IDLE_TIMEOUT_MINUTES + " minutes"));
+            startIdling(transaction);
         }
         idleListener.accept(this);
     }
 
+    private void startIdling(GraphTransaction current) {
+        Cancellable timeout = loop.schedule(TimeUnit.MINUTES.toNanos(IDLE_TIMEOUT_MINUTES), () -> abort("it was idle for " + IDLE_TIMEOUT_MINUTES + " minutes"));
+        MemoryAccount account = memory.openAccount(() -> abort("the front server was short of memory, and it was the largest consumer"));
+        account.forceReserve(MemoryCharges.limitCharge(memory, current.estimateRetainedBytes()));
+        idleState = () -> {
+            timeout.cancel();
+            account.close();
+        };
+    }
+
     private void handleConnectionClose(ClientConnection connection) {
         if (closeListeners.remove(connection) != null) {
-            CancellationScope affected = cancellations;
-            cancellations = new CancellationScope();
             abort("its connection was lost");
-            affected.cancelAll();
+List.copyOf(pendingRequests).forEach(request -> request.cancel(StratagraphException.retryable("a connection of the session was lost")));
         }
     }
 
     private CompletableFuture<Void> runRequest(QueryRequest request) {
         Query query = request.query();
         boolean onlyEnds = !query.hasStatements() && !query.beginsTransaction();
-        if (request.cancellations().isCancelled()) {
-            throw StratagraphException.retryable("a connection of the session was lost");
+        boolean usesTransaction = transaction != null || opensTransaction(query);
+        if (request.context().getCancellation() != null && failure == null && usesTransaction) {
+            failTransaction(ErrorCode.RETRYABLE, "an earlier request was cancelled");
         }
+        request.context().throwIfCancelled();
         if (onlyEnds && query.getTransactionEnd() == null) {
             return executor.runAlone(request);
         }
@@ -170,7 +190,6 @@ final class Session {
         if (failure != null && !query.beginsTransaction()) {
             return repeatFailure(request, failure);
         }
-        boolean usesTransaction = transaction != null || opensTransaction(query);
         return checkClaim(request).thenCompose(_ -> runStatements(request)).whenComplete((_, error) -> {
             if (error != null && failure == null && usesTransaction) {
                 ErrorCode code = Futures.unwrap(error) instanceof StratagraphException known
@@ -264,10 +283,11 @@ final class Session {
         }
         CompletableFuture<GraphTransaction> opened = transaction != null
                 ? CompletableFuture.completedFuture(transaction)
-                : transactions.begin(GraphTransaction.Mode.INTERACTIVE, request.deadlineNanos());
+                : transactions.begin(GraphTransaction.Mode.INTERACTIVE, request.context());
         return opened.thenCompose(current -> {
             transaction = current;
-            current.setContext(transactions.createContext(request.deadlineNanos()));
+            current.setContext(request.context());
+request.state().startAttempt(current, false);
             if (!query.hasStatements()) {
                 return endTransaction(current, request).thenRun(() -> executor.sendResults(request, List.of()));
             }
@@ -279,6 +299,7 @@ final class Session {
     private CompletableFuture<?> endTransaction(GraphTransaction current, QueryRequest request) {
         TransactionControl end = request.query().getTransactionEnd();
         if (end == TransactionControl.COMMIT) {
+request.state().startCommit();
             transaction = null;
             return claim.commitAndRelease(current, token);
         }

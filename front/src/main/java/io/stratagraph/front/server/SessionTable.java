@@ -1,5 +1,6 @@
 package io.stratagraph.front.server;
 
+import io.stratagraph.runtime.work.MemoryPool;
 import io.stratagraph.front.transaction.SessionClaim;
 import io.stratagraph.front.transaction.TransactionManager;
 import io.stratagraph.runtime.EventLoop;
@@ -23,6 +24,7 @@ final class SessionTable {
 
     private final TransactionManager transactions;
     private final QueryExecutor executor;
+private final MemoryPool memory;
     private final Map<SessionKey, Session> sessions = new HashMap<>();
 
     /** The sessions without a request in progress, least recently used first. */
@@ -30,26 +32,23 @@ final class SessionTable {
 
     private final SequencedSet<SessionKey> idleWithoutTransaction = new LinkedHashSet<>();
 
-    SessionTable(TransactionManager transactions, QueryExecutor executor) {
+    SessionTable(TransactionManager transactions, QueryExecutor executor, MemoryPool memory) {
+this.memory = memory;
         this.transactions = transactions;
         this.executor = executor;
     }
 
-    /**
-     * Calls {@code operation}, which must submit a task to the session, on this table's loop. The result completes on
-     * {@code callerLoop}. Thread-safe.
-     */
-    <T> CompletableFuture<T> callSession(
-            SessionKey key, EventLoop callerLoop, Function<Session, CompletableFuture<T>> operation) {
-        return Futures.callOnLoop(transactions.getLoop(), () -> operation.apply(activateSession(key)))
-                .whenCompleteAsync((_, _) -> {}, callerLoop);
+    boolean hasTransaction(SessionKey key) {
+        Session session = sessions.get(key);
+        return session != null && session.hasTransaction();
     }
 
-    private Session activateSession(SessionKey key) {
+    /** Returns the session {@code key}, to which the caller must submit a task. */
+    Session activateSession(SessionKey key) {
         idleWithTransaction.remove(key);
         idleWithoutTransaction.remove(key);
         return sessions.computeIfAbsent(
-                key, _ -> new Session(key, transactions, executor, session -> handleIdleSession(key, session)));
+                key, _ -> new Session(key, transactions, executor, memory, session -> handleIdleSession(key, session)));
     }
 
     private void handleIdleSession(SessionKey key, Session session) {

@@ -62,11 +62,12 @@ final class WebSocketHandler extends SimpleChannelInboundHandler<WebSocketFrame>
     static void upgrade(
             ChannelHandlerContext context, FullHttpRequest request, ClientConnection connection, SaslGate gate) {
         try {
-            new Handshaker(request.uri()).handshake(context.channel(), request);
+            new Handshaker(request.uri(), new BufferAccount(connection.getLane().memory(), () -> connection.abort(BufferAccount.REFUSAL))).handshake(context.channel(), request);
         } catch (WebSocketHandshakeException e) {
             throw StratagraphException.invalidRequest("invalid WebSocket handshake: " + e.getMessage());
         }
-        DriverProfile driver = DriverProfile.fromUserAgent(request.headers().get(HttpHeaderNames.USER_AGENT, ""), true);
+        connection.markWebSocket();
+DriverProfile driver = DriverProfile.fromUserAgent(request.headers().get(HttpHeaderNames.USER_AGENT, ""), true);
         context.pipeline()
                 .addLast(
                         new FrameBatcher(),
@@ -89,7 +90,7 @@ final class WebSocketHandler extends SimpleChannelInboundHandler<WebSocketFrame>
             case PingWebSocketFrame _ ->
                 connection.write(new PongWebSocketFrame(frame.content().retain()));
             case CloseWebSocketFrame _ ->
-                context.writeAndFlush(frame.retain()).addListener(ChannelFutureListener.CLOSE);
+                connection.writeAndTrack(frame.retain()).thenRun(connection::close);
             default -> {}
         }
     }
@@ -159,15 +160,7 @@ final class WebSocketHandler extends SimpleChannelInboundHandler<WebSocketFrame>
         context.writeAndFlush(new CloseWebSocketFrame(status, reason)).addListener(ChannelFutureListener.CLOSE);
     }
 
-    @Override
-    public void channelWritabilityChanged(ChannelHandlerContext context) {
-        context.channel().config().setAutoRead(context.channel().isWritable());
-    }
-
-    @Override
-    public void channelInactive(ChannelHandlerContext context) {
-        connection.handleClose();
-    }
+    
 
     @Override
     public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
@@ -182,13 +175,16 @@ final class WebSocketHandler extends SimpleChannelInboundHandler<WebSocketFrame>
     }
 
     private static final class Handshaker extends WebSocketServerHandshaker13 {
-        Handshaker(String uri) {
-            super(uri, null, false, MAX_FRAME_BYTES);
-        }
+        private final BufferAccount input;
+
+Handshaker(String uri, BufferAccount input) {
+super(uri, null, false, MAX_FRAME_BYTES);
+this.input = input;
+}
 
         @Override
         protected WebSocketFrameDecoder newWebsocketDecoder() {
-            return new RequestFrameDecoder(decoderConfig());
+            return new RequestFrameDecoder(decoderConfig(), input::setByteCount);
         }
     }
 
@@ -206,9 +202,9 @@ final class WebSocketHandler extends SimpleChannelInboundHandler<WebSocketFrame>
         }
 
         @Override
-        CompletableFuture<Void> sendAndTrack(ByteBuf message) {
-            return connection.writeAndTrack(createFrame(message));
-        }
+        CompletableFuture<Void> awaitCapacity() {
+return connection.getBacklog().awaitCapacity();
+}
 
         @Override
         void send(ByteBuf message) {

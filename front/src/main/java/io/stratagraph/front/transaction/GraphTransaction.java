@@ -109,6 +109,11 @@ public final class GraphTransaction {
         return state == null;
     }
 
+    /** Returns about how much heap the buffered writes, the read conditions and the cached records take. */
+    public long estimateRetainedBytes() {
+        return state == null ? 0 : state.estimateRetainedBytes();
+    }
+
     public long getTimestamp() {
         return snapshot.getTimestamp();
     }

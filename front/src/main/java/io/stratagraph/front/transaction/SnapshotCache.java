@@ -72,7 +72,11 @@ final class SnapshotCache {
         });
     }
 
-    /** Remembers whole {@code records} that a search returned. */
+    int getEntryCount() {
+return vertices.size() + claims.size();
+}
+
+/** Remembers whole {@code records} that a search returned. */
     void addVertices(List<VertexRecord> records) {
         records.forEach(record -> putVertex(record.id(), new Entry(record, true)));
     }

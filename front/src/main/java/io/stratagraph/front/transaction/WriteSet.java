@@ -55,7 +55,15 @@ final class WriteSet {
         this.schema = schema;
     }
 
-    void addVertex(VertexRecord vertex, boolean isIdGenerated) {
+    int getWriteCount() {
+return writeCount;
+}
+
+long getByteCount() {
+return byteCount;
+}
+
+void addVertex(VertexRecord vertex, boolean isIdGenerated) {
         chargeWrite(TransactionLimits.measureName("label", vertex.label()));
         VertexChange change = vertices.get(vertex.id());
         if (change != null && !change.isDropped()) {

@@ -14,7 +14,10 @@ import org.jspecify.annotations.Nullable;
 
 /** What a write transaction has beyond its snapshot. */
 record WriteState(SnapshotCache cache, WriteSet writes, ReadSet reads) {
-    static WriteState create(Snapshot snapshot) {
+    /** A write, a read condition or a cached record, with its entries in hash tables. */
+private static final long ENTRY_BYTES = 200;
+
+static WriteState create(Snapshot snapshot) {
         WriteSet writes = new WriteSet(snapshot.getSchema());
         return new WriteState(new SnapshotCache(snapshot), writes, new ReadSet(writes));
     }
@@ -70,5 +73,9 @@ record WriteState(SnapshotCache cache, WriteSet writes, ReadSet reads) {
                             .thenApply(entries -> Stream.concat(mutations.stream(), entries.stream())
                                     .toList());
         });
+    }
+
+    long estimateRetainedBytes() {
+        return writes.getByteCount() + ENTRY_BYTES * (writes.getWriteCount() + reads.getConditions().size() + cache.getEntryCount());
     }
 }

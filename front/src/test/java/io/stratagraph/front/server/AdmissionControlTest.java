@@ -1,73 +1,85 @@
 package io.stratagraph.front.server;
 
-import static io.stratagraph.front.server.AdmissionControl.BURST_LIMIT;
-import static io.stratagraph.front.server.AdmissionControl.BURST_NANOS;
-import static io.stratagraph.front.server.AdmissionControl.SUSTAINED_LIMIT;
 import static org.assertj.core.api.Assertions.assertThat;
-
-import java.util.stream.IntStream;
+import java.util.ArrayDeque;
+import java.util.Arrays;
+import java.util.Comparator;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.ParameterizedTest;
+import java.util.Queue;
+import java.util.Random;
 import org.junit.jupiter.api.Test;
+import io.stratagraph.front.server.AdmissionControl.Priority;
 
+/** Random arrivals at one first-in, first-out bottleneck, after which each request spends a fixed time in the network. */
 class AdmissionControlTest {
-    private long slowReadCount;
-    private final AdmissionControl admission = new AdmissionControl(() -> slowReadCount);
+    private static final long MILLISECOND = 1_000_000;
 
-    private long admitUpTo(int offeredCount, long nowNanos) {
-        return IntStream.range(0, offeredCount)
-                .filter(_ -> admission.tryAdmit(nowNanos, 100))
-                .count();
+    private final AdmissionControl admission = new AdmissionControl();
+    private final Random random = new Random(1);
+    private final Queue<Long> arrivalTimes = new ArrayDeque<>();
+    private final Queue<Long> completionTimes = new ArrayDeque<>();
+    private final int[] refusalCounts = new int[Priority.values().length];
+    private long nowNanos;
+    private long completionCount;
+
+    private long getQueueDelayNanos() {
+        return arrivalTimes.isEmpty() ? 0 : nowNanos - arrivalTimes.peek();
     }
 
-    private void releaseRequests(int count) {
-        IntStream.range(0, count).forEach(_ -> admission.release(100));
+    /** The rates are per millisecond. */
+    private void runLoad(int durationMillis, int offeredRate, int serviceRate, int networkMillis) {
+        for (int millis = 0; millis < durationMillis; millis++, nowNanos += MILLISECOND) {
+            for (int count = random.nextInt(2 * offeredRate + 1); count > 0; count--) {
+                int priority = random.nextInt(refusalCounts.length);
+                if (admission.tryAdmit(nowNanos, arrivalTimes.size() + completionTimes.size(), Priority.values()[priority])) {
+                    arrivalTimes.add(nowNanos);
+                } else {
+                    refusalCounts[priority]++;
+                }
+            }
+            for (int count = 0; count < serviceRate && arrivalTimes.poll() != null; count++) {
+                completionTimes.add(nowNanos + networkMillis * MILLISECOND);
+            }
+            for (; !completionTimes.isEmpty() && completionTimes.peek() <= nowNanos; completionCount++) {
+                completionTimes.remove();
+            }
+            if (nowNanos % RequestTable.TICK_NANOS == 0) {
+                admission.recordDelay(nowNanos, getQueueDelayNanos(), arrivalTimes.size() + completionTimes.size());
+            }
+        }
     }
 
     @Test
-    void admitsABurstUpToItsLimit() {
-        assertThat(admitUpTo(2 * BURST_LIMIT, 0)).isEqualTo(BURST_LIMIT);
+    void refusesNothingAtAHighRateWithLongRoundTrips() {
+        runLoad(20_000, 25, 30, 100);
+
+        assertThat(refusalCounts).containsOnly(0);
     }
 
     @Test
-    void admitsOneHugeRequestAtATimeBesideSmallOnes() {
-        assertThat(admission.tryAdmit(0, Integer.MAX_VALUE)).isTrue();
-        assertThat(admission.tryAdmit(0, Integer.MAX_VALUE)).isFalse();
-        assertThat(admitUpTo(10, 0)).isEqualTo(10);
-        admission.release(Integer.MAX_VALUE);
-        assertThat(admission.tryAdmit(0, Integer.MAX_VALUE)).isTrue();
+    void refusesNothingForAShortPauseOrABurst() {
+        runLoad(1_000, 10, 30, 100);
+        runLoad(60, 10, 0, 100);
+        runLoad(1_000, 10, 30, 100);
+        runLoad(10, 150, 30, 100);
+        runLoad(1_000, 10, 30, 100);
+
+        assertThat(refusalCounts).containsOnly(0);
     }
 
-    @Test
-    void shedsASustainedBacklogUntilRefusalsHaveStopped() {
-        admitUpTo(2 * SUSTAINED_LIMIT, 0);
-        assertThat(admitUpTo(1, BURST_NANOS + 1)).isZero();
-        releaseRequests(2 * SUSTAINED_LIMIT);
-        assertThat(admitUpTo(2 * SUSTAINED_LIMIT, BURST_NANOS + 2)).isEqualTo(SUSTAINED_LIMIT);
-        releaseRequests(SUSTAINED_LIMIT);
-        assertThat(admitUpTo(2 * SUSTAINED_LIMIT, 3 * BURST_NANOS)).isEqualTo(2 * SUSTAINED_LIMIT);
-    }
+    @ParameterizedTest
+    @CsvSource({"15, 10, 2", "15, 10, 100", "100, 10, 20", "40, 25, 100", "3, 2, 10"})
+    void completesNearThePeakUnderOverloadAndRecovers(int offeredRate, int serviceRate, int networkMillis) {
+        runLoad(20_000, offeredRate, serviceRate, networkMillis);
 
-    @Test
-    void lowersLimitWhileReadsAreSlowAndRaisesItAfterwards() {
-        AdmissionControl control = new AdmissionControl(() -> slowReadCount);
-        for (int step = 0; step < 30; step++) {
-            slowReadCount++;
-            refill(control, step);
-        }
-        assertThat(control.getActiveCount()).isEqualTo(AdmissionControl.MIN_LIMIT);
+        assertThat(completionCount).isGreaterThan(20_000L * serviceRate * 85 / 100);
+        assertThat(getQueueDelayNanos()).isLessThan(100 * MILLISECOND);
+        assertThat(refusalCounts).isSortedAccordingTo(Comparator.reverseOrder());
 
-        for (int step = 30; step < 45; step++) {
-            refill(control, step);
-        }
-        assertThat(control.getActiveCount()).isEqualTo(AdmissionControl.SUSTAINED_LIMIT);
-    }
-
-    /** Ends every request, and admits new ones until one is refused. */
-    private static void refill(AdmissionControl control, int step) {
-        while (control.getActiveCount() > 0) {
-            control.release(0);
-        }
-        while (control.tryAdmit(step * AdmissionControl.ADJUSTMENT_NANOS, 0)) {
-            assertThat(control.getActiveCount()).isLessThanOrEqualTo(AdmissionControl.BURST_LIMIT);
-        }
+        runLoad(1_000, serviceRate / 2, serviceRate, networkMillis);
+        Arrays.fill(refusalCounts, 0);
+        runLoad(5_000, serviceRate / 2, serviceRate, networkMillis);
+        assertThat(refusalCounts).containsOnly(0);
     }
 }

@@ -1,5 +1,6 @@
 package io.stratagraph.front.server;
 
+import io.stratagraph.runtime.work.MemoryPool;
 import org.junit.jupiter.params.provider.CsvSource;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -26,7 +27,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** A connection without credentials to a server that requires them. */
 class HttpRequestReaderTest {
     private final EmbeddedChannel channel = new EmbeddedChannel();
-    private Authenticator authenticator;
+    private final MemoryPool memory = new MemoryPool(1 << 20);
+private Authenticator authenticator;
 
     @BeforeEach
     void createAuthenticator(@TempDir Path directory) throws IOException {
@@ -48,7 +50,7 @@ class HttpRequestReaderTest {
                         new HttpServerCodec(),
                         new HttpRequestReader(
                                 new ConnectionAuthenticator(channel, serverAuthenticator),
-                                new BrowserGuard(List.of(), List.of(), true)));
+                                new BrowserGuard(List.of(), List.of(), true), memory));
     }
 
     private ReceivedRequest sendText(String text) {
@@ -123,5 +125,19 @@ class HttpRequestReaderTest {
                 "GET /gremlin HTTP/1.1\r\nHost: upstream\r\nOrigin: http://proxy.example:8100\r\nUser-Agent: %s\r\nUpgrade: %s\r\n\r\n"
                         .formatted(userAgent, upgrade));
         assertThat(request.refusal() == null).isEqualTo(isAccepted);
+    }
+
+    @Test
+    void refusesTheBodyThatIsEvictedAndReadsTheNextRequest() {
+        openConnection(null);
+        sendText("POST / HTTP/1.1\r\nContent-Length: 200001\r\n\r\n" + "x".repeat(200_000));
+        assertThat(memory.getReservedBytes()).isGreaterThanOrEqualTo(200_000);
+        memory.openAccount(null).forceReserve(900_000);
+
+        assertThat(memory.openAccount(null).tryReserve(100)).isTrue();
+
+        assertThat(sendText("x").refusal()).isEqualTo(BufferAccount.REFUSAL);
+        assertThat(sendText("POST / HTTP/1.1\r\nContent-Length: 1\r\n\r\nx").refusal()).isNull();
+        assertThat(memory.getReservedBytes()).isEqualTo(900_100);
     }
 }

@@ -39,7 +39,7 @@ class RequestFrameDecoderTest {
             }
             int readSize = 1 + random.nextInt(seed % 2 == 0 ? 8 : 1_000);
 
-            assertThat(decodeFrames(new RequestFrameDecoder(CONFIG), stream.duplicate(), readSize))
+            assertThat(decodeFrames(new RequestFrameDecoder(CONFIG, _ -> {}), stream.duplicate(), readSize))
                     .as("seed=%d", seed)
                     .isEqualTo(decodeFrames(new WebSocket13FrameDecoder(CONFIG), stream.duplicate(), readSize));
         }

@@ -35,7 +35,7 @@ class UnauthenticatedFrameLimiterTest {
                 limiter,
                 new RequestFrameDecoder(WebSocketDecoderConfig.newBuilder()
                         .maxFramePayloadLength(1 << 30)
-                        .build()),
+                        .build(), _ -> {}),
                 new WebSocketFrameAggregator(1 << 30),
                 new SimpleChannelInboundHandler<BinaryWebSocketFrame>() {
                     @Override

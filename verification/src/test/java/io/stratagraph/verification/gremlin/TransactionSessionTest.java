@@ -1,5 +1,6 @@
 package io.stratagraph.verification.gremlin;
 
+import org.junit.jupiter.params.provider.ValueSource;
 import static io.stratagraph.verification.gremlin.DriverErrors.assertRefused;
 import static io.stratagraph.verification.gremlin.WebSocketProbe.OK;
 import static org.apache.tinkerpop.gremlin.process.traversal.AnonymousTraversalSource.traversal;
@@ -343,5 +344,30 @@ class TransactionSessionTest {
                 .isEqualTo(0);
         observer.V(vertex).property("n", 1).iterate();
         transaction.commit();
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"g.addV('%1$s').property(id, '%1$s')", "g.addV().as('v').addE('%1$s').to('v').property(id, '%1$s')"})
+    void refusesTheCommitOfATakenId(String template) throws Exception {
+        WebSocketProbe probe = openProbe(0, DOTNET);
+        String write = template.formatted(sessionId);
+        assertThat(probe.submit(sessionId, write)).isEqualTo(WebSocketProbe.OK);
+        assertThat(probe.submit(sessionId, createWrite(1))).isEqualTo(WebSocketProbe.OK);
+        assertThat(probe.submit(sessionId, write)).isEqualTo(WebSocketProbe.OK);
+
+        assertThat(probe.submit(sessionId, COMMIT)).startsWith("CONSTRAINT_VIOLATION:");
+        assertThat(readWrittenNumbers()).isEmpty();
+    }
+
+    @Test
+    void commitsNothingAfterARequestHasTimedOut() throws Exception {
+        WebSocketProbe probe = openProbe(0, DOTNET);
+        assertThat(probe.submit(sessionId, createWrite(1))).isEqualTo(WebSocketProbe.OK);
+
+        assertThat(probe.submit(sessionId, "g.with('evaluationTimeout', 50).inject(1).repeat(constant(1..1000).unfold().where(math('_ + 1'))).count()"))
+                .isEqualTo("RETRYABLE: the request did not finish within evaluationTimeout=50 ms");
+
+        assertThat(probe.submit(sessionId, COMMIT)).startsWith("RETRYABLE:");
+        assertThat(readWrittenNumbers()).isEmpty();
     }
 }

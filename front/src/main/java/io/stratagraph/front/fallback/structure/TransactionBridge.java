@@ -1,5 +1,7 @@
 package io.stratagraph.front.fallback.structure;
 
+import java.util.concurrent.Executor;
+import io.stratagraph.runtime.work.WorkClass;
 import io.stratagraph.front.transaction.GraphReader;
 import io.stratagraph.front.transaction.GraphTransaction;
 import io.stratagraph.model.ElementId;
@@ -36,21 +38,26 @@ public final class TransactionBridge {
 
     private final EventLoop loop;
     private final GraphTransaction transaction;
+private final WorkThrottle.Permit permit;
     private List<Consumer<GraphTransaction>> queuedOperations = new ArrayList<>();
     /** Written on the loop while the request's thread waits. */
     private int readCount;
     /** Confined to the loop. */
     private boolean closed;
 
-    public TransactionBridge(EventLoop loop, GraphTransaction transaction) {
-        this.loop = loop;
+    public TransactionBridge(EventLoop loop, GraphTransaction transaction, WorkThrottle.Permit permit) {
+this.permit = permit;
+this.loop = loop;
         this.transaction = transaction;
     }
 
     /** Blocks until {@code future} completes, and rethrows its failure unwrapped. */
-    public static <T> T await(CompletableFuture<T> future) {
+    public <T> T await(CompletableFuture<T> future) {
         try {
-            return future.get();
+            permit.releaseProcessor();
+T result = future.get();
+permit.acquireProcessor();
+return result;
         } catch (InterruptedException e) {
             throw new TraversalInterruptedException();
         } catch (ExecutionException e) {
@@ -58,7 +65,11 @@ public final class TransactionBridge {
         }
     }
 
-    boolean isReadOnly() {
+    WorkThrottle.Permit getPermit() {
+return permit;
+}
+
+boolean isReadOnly() {
         return transaction.isReadOnly();
     }
 
@@ -84,10 +95,11 @@ public final class TransactionBridge {
     <T> T callOnLoop(Function<GraphReader, CompletableFuture<T>> operation) {
         List<Consumer<GraphTransaction>> operations = queuedOperations;
         queuedOperations = new ArrayList<>();
-        return await(Futures.callOnLoop(loop, () -> {
-            applyOperations(operations);
+        Executor executor = permit.isHeavy() ? task -> loop.execute(() -> loop.execute(WorkClass.BACKGROUND, task)) : loop;
+        return await(CompletableFuture.completedFuture(operations).thenComposeAsync(queued -> {
+            applyOperations(queued);
             return operation.apply(transaction.getPrefetchReader());
-        }));
+        }, executor));
     }
 
     void registerRead(ReadCondition condition) {

@@ -39,7 +39,7 @@ public final class TransactionGraph implements Graph {
     private final TransactionBridge bridge;
     private final RandomGenerator random;
     private final TraversalStrategies lookupStrategies;
-    private final WorkBudget budget = new WorkBudget();
+    private final WorkBudget budget;
     private final ElementCache elements;
     private final AdjacencyCache adjacency;
     private final ElementSearch search;
@@ -56,6 +56,7 @@ public final class TransactionGraph implements Graph {
             TraversalStrategies lookupStrategies,
             boolean isMutating) {
         this.bridge = bridge;
+this.budget = new WorkBudget(bridge.getPermit());
         this.random = random;
         this.lookupStrategies = lookupStrategies;
         this.elements = new ElementCache(this, bridge);

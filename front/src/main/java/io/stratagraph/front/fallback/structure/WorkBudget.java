@@ -11,25 +11,31 @@ import java.lang.management.MemoryUsage;
  * Bounds the work and memory of one request. A unit is an element read from storage, a traverser in a loop, or an item
  * added to a collection.
  *
- * <p>The JVM cannot attribute retained memory to a thread. So a request that has done much work checks the heap as it
- * goes on, and fails before the heap is exhausted; small requests are never refused for it.
+ * <p>The JVM cannot attribute retained memory to a thread. So a request that has done much work fails if the
+ * tenured heap is nearly full and has grown much while it ran. Garbage that an earlier request left does not count as growth.
  */
 public final class WorkBudget {
     public static final long MAX_WORK_UNITS = 50_000_000;
 
-    private static final long CHECK_INTERVAL = 4_096;
-    private static final long HEAP_CHECK_THRESHOLD = 16_384;
-    private static final double HEAP_ALARM_FRACTION = 0.85;
+    private static final long CHECK_INTERVAL = 1_024;
+    private static final long HEAVY_UNITS = 16_384;
     private static final double HEAP_LIMIT_FRACTION = 0.70;
+    private static final double HEAP_GROWTH_FRACTION = 0.15;
 
+    private final WorkThrottle.Permit permit;
     private long usedUnits;
     private long nextCheckUnits = CHECK_INTERVAL;
+    private double minHeapFraction = 1;
+
+    WorkBudget(WorkThrottle.Permit permit) {
+        this.permit = permit;
+    }
 
     public long getUsedUnits() {
         return usedUnits;
     }
 
-    @SuppressWarnings("ThreadPriorityCheck") // Virtual threads are not time-sliced.
+    
     public void charge(long units) {
         if (units < 0 || units > MAX_WORK_UNITS - usedUnits) {
             throw QueryLimits.newLimitError("elements read, looped over or collected", MAX_WORK_UNITS);
@@ -37,22 +43,19 @@ public final class WorkBudget {
         usedUnits += units;
         if (usedUnits >= nextCheckUnits) {
             nextCheckUnits = usedUnits + CHECK_INTERVAL;
-            Thread.yield();
-            if (usedUnits >= HEAP_CHECK_THRESHOLD) {
-                checkHeap(units);
-            }
+            if (usedUnits >= HEAVY_UNITS) {
+permit.yieldProcessor();
+}
+checkHeap(units);
         }
     }
 
     /** Each of {@code pendingUnits} is about to take at least a slot in a growing array. */
-    private static void checkHeap(long pendingUnits) {
-        long pendingBytes = pendingUnits * 3 * Integer.BYTES;
-        if (TenuredHeap.getUsedFraction(pendingBytes) > HEAP_ALARM_FRACTION) {
-            // The usage includes garbage, such as that of an earlier request that failed here.
-            System.gc();
-            if (TenuredHeap.getUsedFraction(pendingBytes) > HEAP_LIMIT_FRACTION) {
-                throw createMemoryError();
-            }
+    private void checkHeap(long pendingUnits) {
+        minHeapFraction = Math.min(minHeapFraction, TenuredHeap.getUsedFraction(0));
+        double heapFraction = TenuredHeap.getUsedFraction(pendingUnits * 3 * Integer.BYTES);
+        if (heapFraction > HEAP_LIMIT_FRACTION && heapFraction - minHeapFraction > HEAP_GROWTH_FRACTION) {
+            throw createMemoryError();
         }
     }
 

@@ -1,5 +1,9 @@
 package io.stratagraph.front.server.wire;
 
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
+import io.netty.buffer.Unpooled;
 import io.netty.buffer.ByteBuf;
 import java.io.IOException;
 
@@ -31,5 +35,19 @@ public final class GraphBinaryFormat implements WireFormat {
     public void encodeResponse(WireResponse response, ByteBuf output) throws IOException {
         MapKeyCheck.checkForDriver(response, true);
         new GraphBinaryEncoder(output, response.driver()).encodeResponse(response, resultsAsStrings);
+    }
+
+    /** A response ends with the count of its results, and then the results. */
+    @Override
+    public ByteBuf joinResponses(ByteBuf emptyResponse, Collection<ByteBuf> responses) {
+        int countIndex = emptyResponse.readableBytes() - Integer.BYTES;
+        List<ByteBuf> parts = new ArrayList<>(List.of(emptyResponse));
+        int resultCount = 0;
+        for (ByteBuf response : responses) {
+            resultCount += response.skipBytes(countIndex).readInt();
+            parts.add(response);
+        }
+        emptyResponse.setInt(countIndex, resultCount);
+        return Unpooled.wrappedBuffer(parts.toArray(ByteBuf[]::new));
     }
 }

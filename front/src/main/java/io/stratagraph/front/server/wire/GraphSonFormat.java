@@ -1,5 +1,9 @@
 package io.stratagraph.front.server.wire;
 
+import java.util.Arrays;
+import io.netty.buffer.ByteBufUtil;
+import java.util.Collection;
+import io.netty.buffer.Unpooled;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufInputStream;
 import io.netty.buffer.ByteBufOutputStream;
@@ -140,6 +144,20 @@ public final class GraphSonFormat implements WireFormat {
         try (OutputStream stream = new ByteBufOutputStream(output)) {
             writer.writeValue(stream, message);
         }
+    }
+
+    /** A response first differs from the empty one after the bracket that opens its results. */
+    @Override
+    public ByteBuf joinResponses(ByteBuf emptyResponse, Collection<ByteBuf> responses) {
+        byte[] empty = ByteBufUtil.getBytes(emptyResponse);
+        int start = Arrays.mismatch(empty, ByteBufUtil.getBytes(responses.iterator().next(), 0, empty.length));
+        List<ByteBuf> parts = new ArrayList<>();
+        for (ByteBuf response : responses) {
+            parts.add(parts.isEmpty() ? Unpooled.wrappedBuffer(empty, 0, start) : Unpooled.wrappedBuffer(new byte[] {','}));
+            parts.add(response.slice(start, response.readableBytes() - empty.length));
+        }
+        parts.add(emptyResponse.skipBytes(start));
+        return Unpooled.wrappedBuffer(parts.toArray(ByteBuf[]::new));
     }
 
     private static ObjectMapper selectTypedMapper(DriverProfile driver) {

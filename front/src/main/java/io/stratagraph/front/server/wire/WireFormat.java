@@ -1,5 +1,6 @@
 package io.stratagraph.front.server.wire;
 
+import java.util.Collection;
 import io.netty.buffer.ByteBuf;
 import java.io.IOException;
 import org.jspecify.annotations.Nullable;
@@ -17,6 +18,9 @@ public interface WireFormat {
     WireRequest decodeRequest(ByteBuf input);
 
     void encodeResponse(WireResponse response, ByteBuf output) throws IOException;
+
+    /** Joins encoded responses that differ from {@code emptyResponse} only by having results, without copying those. */
+    ByteBuf joinResponses(ByteBuf emptyResponse, Collection<ByteBuf> responses);
 
     /** Returns the format of {@code mimeType}, or null if it is not supported. */
     static @Nullable WireFormat findFormat(String mimeType) {

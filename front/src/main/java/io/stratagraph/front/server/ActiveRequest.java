@@ -1,0 +1,120 @@
+package io.stratagraph.front.server;
+
+import java.util.concurrent.CompletableFuture;
+import io.stratagraph.model.ErrorCode;
+import io.stratagraph.runtime.Futures;
+import io.stratagraph.front.transaction.GraphTransaction;
+import io.stratagraph.runtime.work.MemoryPool;
+import org.jspecify.annotations.Nullable;
+import io.stratagraph.runtime.work.RequestContext;
+import io.stratagraph.model.StratagraphException;
+import java.util.concurrent.TimeUnit;
+import io.stratagraph.runtime.work.WorkClass;
+/**
+ * The state of an admitted request until it has its response. Confined to the loop that runs it.
+ *
+ * <p>A cancelled request fails at once, whatever it waits for, unless its commit may have begun. That failure is truthful,
+ * because {@link #startCommit} precedes every commit and throws after a cancellation.
+ */
+final class ActiveRequest {
+    private final RequestContext context;
+    private final MemoryPool pool;
+    private final long startNanos;
+    private final CompletableFuture<Void> outcome = new CompletableFuture<>();
+    private boolean mayCommit;
+    private @Nullable GraphTransaction transaction;
+
+    /** {@code transactionBytes <= attemptBytes}, which is the part of the request's memory that a new attempt releases. */
+    private long attemptBytes;
+
+    private long transactionBytes;
+
+    /** Maintained by the {@link RequestTable}. */
+    int tableIndex;
+
+    boolean isLongRunning;
+
+    ActiveRequest(MemoryPool pool, long startNanos, long timeoutMillis) {
+        this.context = new RequestContext(pool, WorkClass.SHORT_READ, startNanos + TimeUnit.MILLISECONDS.toNanos(timeoutMillis));
+        this.pool = pool;
+        this.startNanos = startNanos;
+        context.addCancelListener(() -> {
+            if (!mayCommit) {
+                outcome.completeExceptionally(context.getCancellation());
+            }
+        });
+    }
+
+    RequestContext getContext() {
+        return context;
+    }
+
+    long getStartNanos() {
+        return startNanos;
+    }
+
+    /** Returns a future that succeeds when the results are sent, or fails with the error to send. */
+    CompletableFuture<Void> getOutcome() {
+        return outcome;
+    }
+
+    /** Ends the request with the result of its work, unless it has ended. */
+    void finish(@Nullable Throwable failure, long nowNanos) {
+        if (failure == null) {
+            outcome.complete(null);
+        } else if (nowNanos - context.getDeadlineNanos() >= 0
+                && Futures.unwrap(failure) instanceof StratagraphException error
+                && error.getCode() == ErrorCode.RETRYABLE) {
+            // The node whose response the deadline happened to interrupt is not at fault.
+            outcome.completeExceptionally(createTimeoutError());
+        } else {
+            outcome.completeExceptionally(failure);
+        }
+    }
+
+    StratagraphException createTimeoutError() {
+        return StratagraphException.retryable("the request did not finish within evaluationTimeout=%d ms"
+                .formatted(TimeUnit.NANOSECONDS.toMillis(context.getDeadlineNanos() - startNanos)));
+    }
+
+    /** Throws if the request is cancelled. Only an attempt with an idempotency key can follow one that has committed. */
+    void startAttempt(GraphTransaction newTransaction, boolean hasIdempotencyKey) {
+        mayCommit &= hasIdempotencyKey;
+        context.throwIfCancelled();
+        releaseMemory(attemptBytes);
+        transactionBytes = 0;
+        transaction = newTransaction;
+    }
+
+    /** Throws if the request is cancelled. Otherwise only the transaction's result can prove that nothing was applied. */
+    void startCommit() {
+        context.throwIfCancelled();
+        mayCommit = true;
+    }
+
+    /** Returns whether the caller may send the final message, which it must then do at once. */
+    boolean tryStartResponse() {
+        mayCommit = true;
+        return !outcome.isDone();
+    }
+
+    /** Charges the current attempt, or cancels the request and throws. */
+    void reserveMemory(long byteCount) {
+        context.reserveMemory(byteCount);
+        attemptBytes += byteCount;
+    }
+
+    void releaseMemory(long byteCount) {
+        context.getMemory().release(byteCount);
+        attemptBytes -= byteCount;
+    }
+
+    /** Charges what the transaction has buffered since the last call, like {@link #reserveMemory}. */
+    void chargeTransaction() {
+        long byteCount = transaction == null ? 0 : MemoryCharges.limitCharge(pool, transaction.estimateRetainedBytes());
+        if (byteCount > transactionBytes) {
+            reserveMemory(byteCount - transactionBytes);
+            transactionBytes = byteCount;
+        }
+    }
+}

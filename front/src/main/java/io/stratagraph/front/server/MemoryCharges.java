@@ -1,0 +1,26 @@
+package io.stratagraph.front.server;
+
+import io.stratagraph.runtime.work.MemoryPool;
+import io.stratagraph.model.StratagraphException;
+/** The charges for what has a limit of its own, such as a request's size or a transaction's writes. */
+final class MemoryCharges {
+    /** The objects of a small request. */
+    private static final int REQUEST_OVERHEAD_BYTES = 2 << 10;
+
+    private static final int DECODED_BYTES_PER_MESSAGE_BYTE = 8;
+
+    private MemoryCharges() {}
+
+    /** Caps {@code byteCount} so that one request within its limits runs on any heap, whose unaccounted share takes the rest. */
+    static long limitCharge(MemoryPool pool, long byteCount) {
+        return Math.min(byteCount, pool.getMaxBytes() / 3);
+    }
+
+    static long computeRequestCharge(MemoryPool pool, long messageBytes) {
+        return limitCharge(pool, REQUEST_OVERHEAD_BYTES + DECODED_BYTES_PER_MESSAGE_BYTE * messageBytes);
+    }
+
+    static StratagraphException createPressureError(String consumer) {
+        return StratagraphException.retryable("the front server is short of memory, and its largest consumer was " + consumer);
+    }
+}
