@@ -1,5 +1,9 @@
 package io.stratagraph.front;
 
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import io.stratagraph.runtime.net.NettyLoop;
+import java.util.Optional;
 import io.micrometer.core.instrument.Gauge;
 import io.stratagraph.front.admin.schema.IndexUpgrader;
 import io.stratagraph.front.server.AdminOperation;
@@ -25,7 +29,8 @@ import java.util.stream.Collectors;
  * on the thread that read it. Construct, start and close it off the lanes' loops.
  */
 public final class FrontServer implements AutoCloseable {
-    private static final long DRAIN_SECONDS = 5;
+    private static final Logger LOG = LoggerFactory.getLogger(FrontServer.class);
+private static final long DRAIN_SECONDS = 5;
 
 /** Lets commits end, and the errors of cancelled requests reach their clients. */
 private static final long CANCELLATION_MILLIS = 500;
@@ -34,14 +39,20 @@ private static final long CANCELLATION_MILLIS = 500;
 
     private final List<Lane> lanes;
     private final GremlinServer server;
+    private final StorageMonitor storageMonitor;
     private volatile boolean listening;
+    private volatile boolean isStopping;
+
+    /** Confined to the first lane's loop. */
+    private String loggedHealth = "";
 
     /** Throws if {@code options} would expose the server, or name a file that cannot be read. */
     public FrontServer(List<NettyRuntime> runtimes, NodeConfig config, ServerOptions options) throws IOException {
         this.lanes = runtimes.stream()
                 .map(runtime -> runtime.callAndWait(() -> createLane(runtime, config, options)))
                 .toList();
-        this.server =
+        this.storageMonitor = runtimes.getFirst().callAndWait(() -> new StorageMonitor(runtimes.getFirst().getLoop(), lanes.getFirst().view()));
+this.server =
                 new GremlinServer(options, lanes.stream().map(Lane::serverLane).toList());
         // This reads a counter of each lane without synchronization, so it may lag.
         Gauge.builder("stratagraph.front.memory.reserved.bytes", () -> runtimes.stream().mapToLong(runtime -> runtime.getMemoryPool().getReservedBytes()).sum())
@@ -71,7 +82,9 @@ private static final long CANCELLATION_MILLIS = 500;
         Lane reportingLane = lanes.getFirst();
         reportingLane.runtime().getLoop().execute(() -> reportingLane.view().start(() -> NodeStatus.of(isReady())));
         reportingLane.runtime().getLoop().execute(reportingLane.upgrader()::start);
-        lanes.stream().skip(1).forEach(lane -> lane.runtime().getLoop().execute(lane.view()::start));
+        NettyLoop loop = reportingLane.runtime().getLoop();
+loop.execute(() -> loop.scheduleRepeating(StorageMonitor.CHECK_INTERVAL_NANOS, this::checkHealth));
+lanes.stream().skip(1).forEach(lane -> lane.runtime().getLoop().execute(lane.view()::start));
         server.start();
         listening = true;
     }
@@ -79,6 +92,30 @@ private static final long CANCELLATION_MILLIS = 500;
     /** Returns whether the port is open and every lane knows the partitions. Thread-safe. */
     public boolean isReady() {
         return listening && lanes.stream().allMatch(lane -> lane.view().isReady());
+    }
+
+    /** Returns why a load balancer should send no clients here. Thread-safe. */
+public CompletableFuture<Optional<String>> fetchHealthProblem() {
+return CompletableFuture.supplyAsync(this::findProblem, lanes.getFirst().runtime().getLoop());
+}
+
+private Optional<String> findProblem() {
+        if (!isReady()) {
+            return Optional.of(isStopping ? "stopping" : "not ready");
+        }
+        if (lanes.stream().anyMatch(lane -> lane.serverLane().dispatcher().isStarved())) {
+            return Optional.of("slow: requests wait because the process gets little processor time");
+        }
+        return storageMonitor.findProblem();
+    }
+
+    private void checkHealth() {
+        storageMonitor.checkStorage();
+        String health = findProblem().orElse("ready");
+        if (!health.equals(loggedHealth)) {
+            LOG.info("The front server's health is now: {}", health);
+            loggedHealth = health;
+        }
     }
 
     /** Returns the bound Gremlin port, after {@link #start}. */
@@ -89,7 +126,8 @@ private static final long CANCELLATION_MILLIS = 500;
     /** Lets running requests finish, for a few seconds at most, and closes the connections. */
     @Override
     public void close() {
-        listening = false;
+        isStopping = true;
+listening = false;
         lanes.getFirst().runtime().getLoop().execute(lanes.getFirst().upgrader()::close);
         CompletableFuture<Void> drained = server.drainConnections();
         drained.copy().completeOnTimeout(null, DRAIN_SECONDS, TimeUnit.SECONDS).join();

@@ -29,8 +29,10 @@ final class NodeProcess {
     private final NodeConfig config;
     private final String listenHost;
     private final int ioThreadCount;
+private final CertificateMonitor certificates;
 
-    NodeProcess(RuntimeOptions options, NodeConfig config, String listenHost, int ioThreadCount) {
+    NodeProcess(RuntimeOptions options, NodeConfig config, String listenHost, int ioThreadCount, CertificateMonitor certificates) {
+this.certificates = certificates;
         this.process = new ProcessRuntime(options);
         this.config = config;
         this.listenHost = listenHost;
@@ -43,7 +45,8 @@ final class NodeProcess {
                 process.createRuntime("lane", null, laneCount).getLoopRuntimes();
         FrontServer server = new FrontServer(lanes, config, options);
         server.start();
-        finishStart(lanes.getFirst(), server::isReady, server::close);
+        process.startAdminServer(getAdminAddress(), server::fetchHealthProblem);
+finishStart(lanes.getFirst(), server::close);
     }
 
     void startStorage(Path dataDirectory, int dataLoopCount, Duration rebuildDelay) {
@@ -85,8 +88,12 @@ final class NodeProcess {
     }
 
     private void finishStart(NettyRuntime runtime, BooleanSupplier isReady, Runnable stop) {
-        process.startAdminServer(
-                new NodeAddress(listenHost, config.node().adminAddress().port()), runtime.getLoop(), isReady);
+        process.startAdminServer(getAdminAddress(), runtime.getLoop(), isReady);
+        finishStart(runtime, stop);
+    }
+
+    private void finishStart(NettyRuntime runtime, Runnable stop) {
+        certificates.start(runtime);
         Runtime.getRuntime().addShutdownHook(new Thread(() -> {
             if (!process.getFailure().isDone()) {
                 LOG.info("Stopping node={}", config.name());
@@ -101,7 +108,11 @@ final class NodeProcess {
                 config.address());
     }
 
-    private static void runOnLoop(NettyRuntime runtime, Runnable task) {
+    private NodeAddress getAdminAddress() {
+return new NodeAddress(listenHost, config.node().adminAddress().port());
+}
+
+private static void runOnLoop(NettyRuntime runtime, Runnable task) {
         CompletableFuture.runAsync(task, runtime.getLoop()).join();
     }
 }

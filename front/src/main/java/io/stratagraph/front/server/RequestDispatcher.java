@@ -1,5 +1,6 @@
 package io.stratagraph.front.server;
 
+import io.stratagraph.runtime.process.NettyRuntime;
 import io.stratagraph.runtime.Cancellable;
 import java.util.function.LongSupplier;
 import io.stratagraph.runtime.work.MemoryAccount;
@@ -48,9 +49,10 @@ public final class RequestDispatcher {
     private final QueryExecutor executor;
     private final SessionTable sessions;
     private final RequestTable requests;
+private final StarvationDetector starvation;
     private final AdmissionControl admission = new AdmissionControl();
 
-    public RequestDispatcher(NodeRuntime runtime, TransactionManager transactions, ServerOptions options) {
+    public RequestDispatcher(NettyRuntime runtime, TransactionManager transactions, ServerOptions options) {
         this.loop = runtime.getLoop();
         this.memory = runtime.getMemoryPool();
         this.exemptOutput = memory.openAccount(null);
@@ -59,7 +61,8 @@ public final class RequestDispatcher {
         this.metrics = new RequestMetrics(runtime.getMeterRegistry(), options.slowQueryThreshold());
         this.executor = new QueryExecutor(transactions, metrics);
         this.sessions = new SessionTable(transactions, executor, memory);
-        this.requests = new RequestTable(loop, memory, this::recordDelay);
+        this.starvation = new StarvationDetector(loop.getNanos(), runtime.getLoop()::getCpuNanos);
+this.requests = new RequestTable(loop, memory, this::recordDelay);
     }
 
     /** Answers {@code message} through {@code responder}, exactly once. */
@@ -94,6 +97,11 @@ public final class RequestDispatcher {
     /** Fails the requests in progress, except for those whose commit may have begun. */
     public void cancelRequests() {
         requests.listRequests().forEach(request -> request.getContext().cancel(STOPPING_REASON));
+    }
+
+    /** Returns whether the lane is slow for lack of processor time. Thread-safe. */
+    public boolean isStarved() {
+        return starvation.isStarved(loop.getNanos());
     }
 
     /** Runs an operator command in a context of its own. */
@@ -132,7 +140,8 @@ public final class RequestDispatcher {
     }
 
     private void recordDelay(long timerDelayNanos) {
-        long laneDelayNanos = Math.max(timerDelayNanos, loop.getQueueDelayNanos(WorkClass.SHORT_READ));
+        starvation.recordDelay(loop.getNanos(), timerDelayNanos);
+long laneDelayNanos = Math.max(timerDelayNanos, loop.getQueueDelayNanos(WorkClass.SHORT_READ));
         admission.recordDelay(loop.getNanos(), Math.max(laneDelayNanos, storageDelaySupplier.getAsLong()), getForegroundCount());
     }
 

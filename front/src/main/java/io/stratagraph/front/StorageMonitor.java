@@ -1,0 +1,35 @@
+package io.stratagraph.front;
+
+import io.stratagraph.protocol.cluster.ClusterView;
+import io.stratagraph.runtime.EventLoop;
+import java.util.Optional;
+import java.util.concurrent.TimeUnit;
+/** Checks that a lane reaches the storage tier, also while it has no requests. Confined to the lane's loop. */
+final class StorageMonitor {
+    static final long CHECK_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);
+
+    /** Longer than an election, which every front server would otherwise report at the same time. */
+    private static final long MAX_SILENCE_SECONDS = 4;
+
+    private final EventLoop loop;
+    private final ClusterView view;
+    private long lastTimestampNanos;
+
+    StorageMonitor(EventLoop loop, ClusterView view) {
+        this.loop = loop;
+        this.view = view;
+        this.lastTimestampNanos = loop.getNanos();
+        view.addListener(_ -> lastTimestampNanos = loop.getNanos());
+    }
+
+    void checkStorage() {
+        view.getSnapshotTimestamp().thenRun(() -> lastTimestampNanos = loop.getNanos());
+    }
+
+    Optional<String> findProblem() {
+        if (loop.getNanos() - lastTimestampNanos > TimeUnit.SECONDS.toNanos(MAX_SILENCE_SECONDS)) {
+            return Optional.of("no snapshot from the storage nodes for over %d s; run `cluster status`".formatted(MAX_SILENCE_SECONDS));
+        }
+        return Optional.empty();
+    }
+}

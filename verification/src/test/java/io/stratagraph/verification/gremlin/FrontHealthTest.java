@@ -1,0 +1,77 @@
+package io.stratagraph.verification.gremlin;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import io.stratagraph.cli.cluster.ClusterLayout;
+import java.net.ConnectException;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.Test;
+import io.stratagraph.verification.cluster.TestCluster;
+import org.junit.jupiter.api.Timeout;
+import java.nio.file.Path;
+import java.util.concurrent.Future;
+import org.junit.jupiter.api.Tag;
+
+/** What clients and load balancers see of a front server that has lost its storage, or is stopping. */
+@Tag("cluster")
+@Timeout(90)
+class FrontHealthTest {
+    private TestCluster cluster;
+    private HttpProbe http;
+
+    @BeforeEach
+    void startCluster(@TempDir Path directory) throws Exception {
+        cluster = TestCluster.start(directory, ClusterLayout.createSmall(1, 1, 1, 1, TestCluster.findFreeBasePort()));
+        http = HttpProbe.of(cluster.getEndpoint(0));
+    }
+
+    @AfterEach
+    void stopCluster() throws Exception {
+        cluster.close();
+    }
+
+    @Test
+    void reportsThatItReachesNoStorageAndRespondsAtTheDeadline() throws Exception {
+        cluster.getCluster().killNode("storage1");
+
+        assertThat(http.postScript("g.with('evaluationTimeout', 100).addV()").body()).contains("RETRYABLE: the request did not finish within evaluationTimeout=100 ms");
+        assertThat(waitForHealth(503)).contains("no snapshot from the storage nodes");
+        cluster.getCluster().startNode("storage1");
+        assertThat(waitForHealth(200)).contains("ready");
+    }
+
+    @Test
+    void failsNoHttpRequestAndFinishesAnOpenTransactionAfterSigterm() throws Exception {
+        try (WebSocketProbe session = new WebSocketProbe(cluster.getEndpoint(0), "test");
+                ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor()) {
+            assertThat(session.submit("session", "g.tx().begin(); g.addV()")).isEqualTo(WebSocketProbe.OK);
+            Future<Integer> writeCount = threads.submit(this::writeUntilThePortCloses);
+            Future<?> stopped = threads.submit(() -> {
+                cluster.getCluster().stopNode("front1");
+                return null;
+            });
+
+            int expectedCount = writeCount.get() + 1;
+            assertThat(waitForHealth(503)).contains("stopping");
+            assertThat(session.submit("other", "g.addV()")).isEqualTo("RETRYABLE: the front server is stopping");
+            assertThat(session.submit("session", "g.tx().commit()")).isEqualTo(WebSocketProbe.OK);
+
+            stopped.get();
+            cluster.getCluster().startNode("front1");
+            assertThat(http.query("g.V().count()").get(0).asInt()).isEqualTo(expectedCount);
+        }
+    }
+
+    private int writeUntilThePortCloses() throws Exception {
+        for (int count = 0; ; count++) {
+            try {
+                http.query("g.addV()");
+            } catch (ConnectException e) {
+                return count;
+            }
+        }
+    }
+}
