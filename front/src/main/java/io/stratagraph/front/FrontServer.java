@@ -1,5 +1,6 @@
 package io.stratagraph.front;
 
+import io.stratagraph.front.server.WarmUp;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import io.stratagraph.runtime.net.NettyLoop;
@@ -30,7 +31,11 @@ import java.util.stream.Collectors;
  */
 public final class FrontServer implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(FrontServer.class);
-private static final long DRAIN_SECONDS = 5;
+
+    /** The port stays closed during the warm-up, unless the cluster is not found in this time: operator commands need it then. */
+    private static final long JOIN_TIMEOUT_SECONDS = 2;
+
+    private static final long DRAIN_SECONDS = 5;
 
 /** Lets commits end, and the errors of cancelled requests reach their clients. */
 private static final long CANCELLATION_MILLIS = 500;
@@ -41,7 +46,8 @@ private static final long CANCELLATION_MILLIS = 500;
     private final GremlinServer server;
     private final StorageMonitor storageMonitor;
     private volatile boolean listening;
-    private volatile boolean isStopping;
+    private volatile boolean isWarm;
+private volatile boolean isStopping;
 
     /** Confined to the first lane's loop. */
     private String loggedHealth = "";
@@ -77,21 +83,28 @@ this.server =
                 new IndexUpgrader(runtime, view, transactions));
     }
 
-    /** Joins the cluster and opens the Gremlin port. */
+    /** Joins the cluster, warms up and opens the Gremlin port. */
     public void start() throws IOException {
         Lane reportingLane = lanes.getFirst();
+        CompletableFuture<Boolean> joined = new CompletableFuture<>();
+        reportingLane.runtime().getLoop().execute(() -> reportingLane.view().addListener(_ -> joined.complete(true)));
         reportingLane.runtime().getLoop().execute(() -> reportingLane.view().start(() -> NodeStatus.of(isReady())));
         reportingLane.runtime().getLoop().execute(reportingLane.upgrader()::start);
         NettyLoop loop = reportingLane.runtime().getLoop();
 loop.execute(() -> loop.scheduleRepeating(StorageMonitor.CHECK_INTERVAL_NANOS, this::checkHealth));
 lanes.stream().skip(1).forEach(lane -> lane.runtime().getLoop().execute(lane.view()::start));
+        CompletableFuture<Void> warmedUp = joined.thenComposeAsync(_ -> WarmUp.start(reportingLane.serverLane()), loop).thenRun(() -> isWarm = true);
+        if (joined.copy().completeOnTimeout(false, JOIN_TIMEOUT_SECONDS, TimeUnit.SECONDS).join()) {
+            // The timeout covers a node that goes out of service meanwhile.
+            warmedUp.copy().completeOnTimeout(null, WarmUp.MAX_DURATION.toMillis(), TimeUnit.MILLISECONDS).join();
+        }
         server.start();
         listening = true;
     }
 
-    /** Returns whether the port is open and every lane knows the partitions. Thread-safe. */
+    /** Returns whether the port is open, the server is warm and every lane knows the partitions. Thread-safe. */
     public boolean isReady() {
-        return listening && lanes.stream().allMatch(lane -> lane.view().isReady());
+        return listening && isWarm && lanes.stream().allMatch(lane -> lane.view().isReady());
     }
 
     /** Returns why a load balancer should send no clients here. Thread-safe. */

@@ -118,6 +118,15 @@ this.requests = new RequestTable(loop, memory, this::recordDelay);
                 });
     }
 
+    /** Runs {@code message} for no client, and rolls its writes back. */
+    CompletableFuture<ResultStream> runWithoutCommit(WireRequest message, Responder responder, ResultStream.Mode mode) {
+        QueryRequest request = tryAdmitRequest(Login.UNRESTRICTED, message, responder, _ -> {});
+        if (request == null) {
+            return CompletableFuture.failedFuture(StratagraphException.retryable("the request was not admitted"));
+        }
+        return executor.runWithoutCommit(request, mode).whenComplete((_, _) -> request.context().close());
+    }
+
     int getForegroundCount() {
         return requests.getForegroundCount();
     }

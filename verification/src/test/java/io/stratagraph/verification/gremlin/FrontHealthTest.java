@@ -1,5 +1,6 @@
 package io.stratagraph.verification.gremlin;
 
+import java.nio.file.Files;
 import static org.assertj.core.api.Assertions.assertThat;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -11,6 +12,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.Test;
 import io.stratagraph.verification.cluster.TestCluster;
 import org.junit.jupiter.api.Timeout;
+import java.net.http.HttpResponse;
 import java.nio.file.Path;
 import java.util.concurrent.Future;
 import org.junit.jupiter.api.Tag;
@@ -63,6 +65,27 @@ class FrontHealthTest {
             cluster.getCluster().startNode("front1");
             assertThat(http.query("g.V().count()").get(0).asInt()).isEqualTo(expectedCount);
         }
+    }
+
+    @Test
+    void warmsUpBeforeItIsReadyAndStoresNothing() throws Exception {
+        http.query("g.inject(1..2000).unfold().addV('account').as('v').addE('paid').to('v').count()");
+        cluster.getCluster().killNode("front1");
+
+        cluster.getCluster().startNode("front1");
+
+        assertThat(Files.readString(cluster.getCluster().getDirectory().resolve("logs/front1.log"))).containsPattern("successCount=[1-9]\\d* failureCount=0");
+        assertThat(http.query("g.V().union(count(), outE().count(), properties().count(), outE().properties().count())").toString()).isEqualTo("[2000,2000,0,0]");
+    }
+
+    private String waitForHealth(int expectedStatus) throws Exception {
+        HttpProbe admin = HttpProbe.of(cluster.getCluster().getNode("front1").toAdminAddress());
+        HttpResponse<String> response = admin.get("/health");
+        while (response.statusCode() != expectedStatus) {
+            Thread.sleep(50);
+            response = admin.get("/health");
+        }
+        return response.body();
     }
 
     private int writeUntilThePortCloses() throws Exception {
