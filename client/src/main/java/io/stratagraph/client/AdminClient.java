@@ -1,5 +1,6 @@
 package io.stratagraph.client;
 
+import java.util.UUID;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.stratagraph.model.ClusterId;
 import io.stratagraph.model.CommandException;
@@ -146,6 +147,19 @@ public final class AdminClient {
         byte[] body =
                 postRequest("/gremlin", "application/json", Json.toBytes(new QueryRequest(script)), QUERY_TIMEOUT);
         return parseResponse(body, QueryResponse.class).result().data();
+    }
+
+    /** Returns the array of the queries that are running on this server. */
+    public JsonNode listQueries() {
+        return callQueryStatus("").path("queries");
+    }
+
+    public void cancelQuery(UUID queryId) {
+        callQueryStatus("cancelQuery=true&queryId=" + queryId);
+    }
+
+    private JsonNode callQueryStatus(String form) {
+        return parseResponse(postRequest(AdminProtocol.QUERY_STATUS_PATH, "application/x-www-form-urlencoded", form.getBytes(StandardCharsets.UTF_8), RESPONSE_TIMEOUT), JsonNode.class);
     }
 
     private byte[] postRequest(String path, String contentType, byte[] body, @Nullable Duration timeout) {

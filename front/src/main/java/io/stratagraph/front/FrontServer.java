@@ -69,7 +69,7 @@ this.server =
                 .register(runtimes.getFirst().getMeterRegistry());
     }
 
-    private static Lane createLane(NettyRuntime runtime, NodeConfig config, ServerOptions options) {
+    private Lane createLane(NettyRuntime runtime, NodeConfig config, ServerOptions options) {
         ClusterView view = new ClusterView(runtime, config);
         TransactionManager transactions =
                 new TransactionManager(runtime, view, options.forwardsIntents(), options.readPolicy());
@@ -79,7 +79,7 @@ this.server =
         return new Lane(
                 runtime,
                 view,
-                new ServerLane(runtime.getLoop(), runtime.getMemoryPool(), dispatcher, operations, () -> AdminOperations.getClusterId(view)),
+                new ServerLane(runtime.getLoop(), runtime.getMemoryPool(), dispatcher, operations, () -> AdminOperations.getClusterId(view), this::fetchHealthProblem),
                 new IndexUpgrader(runtime, view, transactions));
     }
 

@@ -34,6 +34,8 @@ final class ActiveRequest {
 
     boolean isLongRunning;
 
+StatusEndpoints.@Nullable RunningQuery runningQuery;
+
     ActiveRequest(MemoryPool pool, long startNanos, long timeoutMillis) {
         this.context = new RequestContext(pool, WorkClass.SHORT_READ, startNanos + TimeUnit.MILLISECONDS.toNanos(timeoutMillis));
         this.pool = pool;

@@ -79,7 +79,11 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
         return lane;
     }
 
-    /** Returns the lane that runs the session {@code key}, which is the same for every connection. */
+    List<ServerLane> getAllLanes() {
+return allLanes;
+}
+
+/** Returns the lane that runs the session {@code key}, which is the same for every connection. */
     ServerLane getSessionLane(SessionKey key) {
         return allLanes.get(Math.floorMod(key.hashCode(), allLanes.size()));
     }

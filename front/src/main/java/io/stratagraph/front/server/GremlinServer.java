@@ -1,5 +1,6 @@
 package io.stratagraph.front.server;
 
+import io.netty.handler.codec.http.HttpMethod;
 import java.util.concurrent.CompletableFuture;
 import java.time.Duration;
 import java.util.concurrent.locks.LockSupport;
@@ -14,6 +15,9 @@ import io.netty.channel.WriteBufferWaterMark;
 import io.netty.channel.group.ChannelGroup;
 import io.netty.channel.group.DefaultChannelGroup;
 import io.netty.handler.codec.http.HttpServerCodec;
+import io.netty.handler.codec.http.cors.CorsConfig;
+import io.netty.handler.codec.http.cors.CorsConfigBuilder;
+import io.netty.handler.codec.http.cors.CorsHandler;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.util.concurrent.ImmediateEventExecutor;
@@ -49,6 +53,7 @@ public final class GremlinServer implements AutoCloseable {
     private final @Nullable SslContext tlsContext;
     private final @Nullable Authenticator authenticator;
     private final BrowserGuard browserGuard;
+private final @Nullable CorsConfig corsConfig;
     private final Semaphore unauthenticatedBytes = new Semaphore(UnauthenticatedFrameLimiter.MAX_SHARED_BYTES);
     private final ServerChannel listener;
     private final ChannelGroup connections = new DefaultChannelGroup(ImmediateEventExecutor.INSTANCE, true);
@@ -66,7 +71,8 @@ private volatile long lastAcceptNanos = System.nanoTime();
         this.tlsContext = createTlsContext(access);
         this.authenticator = access.userFile() == null ? null : new Authenticator(access.userFile());
         this.browserGuard = new BrowserGuard(access.allowedOrigins(), access.allowedHosts(), authenticator != null);
-        this.listener = new ReflectiveChannelFactory<>(NettyTransport.getServerChannelClass()).newChannel();
+        this.corsConfig = access.allowedOrigins().isEmpty() ? null : createCorsConfig(access.allowedOrigins());
+this.listener = new ReflectiveChannelFactory<>(NettyTransport.getServerChannelClass()).newChannel();
     }
 
     private static @Nullable SslContext createTlsContext(AccessOptions access) throws IOException {
@@ -77,6 +83,15 @@ private volatile long lastAcceptNanos = System.nanoTime();
                         access.certificateFile().toFile(),
                         access.privateKeyFile().toFile())
                 .protocols("TLSv1.3", "TLSv1.2")
+                .build();
+    }
+
+    private static CorsConfig createCorsConfig(List<String> origins) {
+        return CorsConfigBuilder.forOrigins(origins.toArray(String[]::new))
+                .allowedRequestMethods(HttpMethod.GET, HttpMethod.POST)
+                // The wildcard does not cover Authorization.
+                .allowedRequestHeaders("*", "authorization")
+                .exposeHeaders("retry-after")
                 .build();
     }
 
@@ -163,6 +178,9 @@ channel.pipeline().addLast(connection);
                 channel.pipeline().addLast(tlsContext.newHandler(channel.alloc()));
             }
             channel.pipeline().addLast(new HttpServerCodec());
+if (corsConfig != null) {
+channel.pipeline().addLast(new CorsHandler(corsConfig));
+}
             if (excess >= 0) {
                 channel.pipeline().addLast(new ConnectionRefusalHandler(options.maxConnections()));
             } else {

@@ -1,5 +1,8 @@
 package io.stratagraph.front.server;
 
+import io.stratagraph.protocol.admin.Json;
+import java.util.List;
+import java.nio.charset.StandardCharsets;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
@@ -128,6 +131,10 @@ final class HttpHandler extends ChannelInboundHandlerAdapter {
                 WebSocketHandler.upgrade(context, request, connection, gate);
             } else if (login == null) {
                 sendFailure(ClientError.UNAUTHENTICATED);
+            } else if (path.equals(StatusEndpoints.SERVER_PATH)) {
+                sendJson(StatusEndpoints.getServerStatus(connection.getLane()));
+            } else if (path.equals(AdminProtocol.QUERY_STATUS_PATH)) {
+                sendJson(StatusEndpoints.handleQueryStatus(connection, login, decodeParameters()));
             } else if (!gremlinPath && !path.startsWith(ADMIN_PREFIX)) {
                 sendFailure(ClientError.invalidHttpRequest(HttpResponseStatus.NOT_FOUND, "unknown path; use /gremlin"));
             } else if (!request.method().equals(HttpMethod.POST)) {
@@ -139,6 +146,26 @@ final class HttpHandler extends ChannelInboundHandlerAdapter {
             } else {
                 runAdminOperation(login.role(), path.substring(ADMIN_PREFIX.length()));
             }
+        }
+
+        /** Returns the parameters of the URL and of a form in the body. */
+        private Map<String, List<String>> decodeParameters() {
+            String form = new QueryStringDecoder(request.uri()).rawQuery() + "&" + request.content().toString(StandardCharsets.UTF_8);
+            try {
+                return new QueryStringDecoder(form, false).parameters();
+            } catch (IllegalArgumentException e) {
+                throw StratagraphException.invalidRequest("the parameters are not URL-encoded: " + e.getMessage());
+            }
+        }
+
+        private void sendJson(CompletableFuture<?> json) {
+            json.whenComplete((result, failure) -> {
+                if (failure != null) {
+                    sendFailure(ClientError.of(failure));
+                } else {
+                    sendResponse(HttpResponses.create(HttpResponseStatus.OK, "application/json", Unpooled.wrappedBuffer(Json.toBytes(result))));
+                }
+            });
         }
 
         private void runAdminOperation(Role role, String name) {

@@ -13,7 +13,9 @@ import java.util.UUID;
 
 /** Builds complete HTTP responses. */
 final class HttpResponses {
-    private HttpResponses() {}
+    private static final int RETRY_DELAY_SECONDS = 1;
+
+private HttpResponses() {}
 
     static FullHttpResponse create(HttpResponseStatus status, String contentType, ByteBuf body) {
         FullHttpResponse response = new DefaultFullHttpResponse(HttpVersion.HTTP_1_1, status, body);
@@ -24,7 +26,10 @@ final class HttpResponses {
         if (status.equals(HttpResponseStatus.UNAUTHORIZED)) {
             response.headers().set(HttpHeaderNames.WWW_AUTHENTICATE, "Basic realm=\"stratagraph\", charset=\"UTF-8\"");
         }
-        return response;
+        if (status.equals(HttpResponseStatus.SERVICE_UNAVAILABLE)) {
+response.headers().setInt(HttpHeaderNames.RETRY_AFTER, RETRY_DELAY_SECONDS);
+}
+return response;
     }
 
     static FullHttpResponse createJsonError(ClientError error, UUID requestId) {

@@ -127,7 +127,11 @@ this.requests = new RequestTable(loop, memory, this::recordDelay);
         return executor.runWithoutCommit(request, mode).whenComplete((_, _) -> request.context().close());
     }
 
-    int getForegroundCount() {
+    List<ActiveRequest> listRequests() {
+return requests.listRequests();
+}
+
+int getForegroundCount() {
         return requests.getForegroundCount();
     }
 
@@ -168,7 +172,8 @@ long laneDelayNanos = Math.max(timerDelayNanos, loop.getQueueDelayNanos(WorkClas
             return;
         }
         ActiveRequest state = request.state();
-        requests.addRequest(state);
+        state.runningQuery = new StatusEndpoints.RunningQuery(message.id(), login.userName(), request.query());
+requests.addRequest(state);
         if (session == null) {
             connection.addRequest(request.context());
         }

@@ -1,5 +1,7 @@
 package io.stratagraph.front.server;
 
+import java.util.concurrent.CompletableFuture;
+import java.util.Optional;
 import io.stratagraph.runtime.work.MemoryPool;
 import io.stratagraph.model.ClusterId;
 import io.stratagraph.runtime.net.NettyLoop;
@@ -11,9 +13,10 @@ import java.util.function.Supplier;
  *
  * @param adminOperations by name
  * @param clusterId throws {@code RETRYABLE} until the server has joined a cluster
+ * @param healthProblem yields, on any thread, why the server is unhealthy
  */
 public record ServerLane(
         NettyLoop loop, MemoryPool memory,
         RequestDispatcher dispatcher,
         Map<String, AdminOperation> adminOperations,
-        Supplier<ClusterId> clusterId) {}
+        Supplier<ClusterId> clusterId, Supplier<CompletableFuture<Optional<String>>> healthProblem) {}

@@ -1,5 +1,6 @@
 package io.stratagraph.front.transaction;
 
+import io.stratagraph.protocol.transaction.AbortReason;
 import io.stratagraph.model.ErrorCode;
 import io.stratagraph.model.StratagraphException;
 import io.stratagraph.protocol.transaction.CommitResult;
@@ -11,7 +12,8 @@ final class AbortedException extends StratagraphException {
     final transient CommitResult.Aborted abort;
 
     AbortedException(CommitResult.Aborted abort) {
-        super(ErrorCode.RETRYABLE, abort.message());
+        // Retry code that was written for Amazon Neptune looks for this name.
+super(ErrorCode.RETRYABLE, abort.message() + (abort.reason() == AbortReason.CONFLICT ? " (ConcurrentModificationException)" : ""));
         this.abort = abort;
     }
 }

@@ -19,7 +19,10 @@ public final class AdminProtocol {
     /** Optional. A server of another cluster refuses the request with status 421. */
     public static final String CLUSTER_ID_HEADER = "Stratagraph-Cluster-Id";
 
-    /** The operation that returns the text form of the server's cluster id. */
+    /** Lists and cancels queries. It is outside {@code /admin/}, where tools for Amazon Neptune expect it. */
+public static final String QUERY_STATUS_PATH = "/gremlin/status";
+
+/** The operation that returns the text form of the server's cluster id. */
     public static final String CLUSTER_ID_OPERATION = "cluster/id";
 
     public static final AdminMethod<Void, StatusReport> GET_STATUS =

@@ -1,5 +1,7 @@
 package io.stratagraph.verification.gremlin;
 
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
 import static io.stratagraph.verification.gremlin.DriverErrors.assertRefused;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -22,6 +24,7 @@ import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.Base64;
 import java.util.List;
+import java.util.concurrent.Future;
 import java.util.Locale;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -59,7 +62,7 @@ class AccessTest {
                         .map(role -> new UserFile.User(role.name().toLowerCase(Locale.ROOT), role, hash))
                         .toList());
         List<String> arguments = List.of(
-                "--users=" + users, "--tls-certificate=" + certificate, "--tls-key=" + directory.resolve("server.key"));
+                "--users=" + users, "--allow-origin=https://explorer.example", "--tls-certificate=" + certificate, "--tls-key=" + directory.resolve("server.key"));
         cluster = TestCluster.start(
                 directory,
                 new ClusterLayout(
@@ -262,5 +265,38 @@ class AccessTest {
                 .isInstanceOf(IOException.class);
         HttpProbe distrusting = createProbe(createClientContext(createCertificate(directory, "other")));
         assertThatThrownBy(() -> distrusting.postScript("g.V()")).isInstanceOf(SSLException.class);
+    }
+
+    @Test
+    void showsAndCancelsAQueryOnlyForItsUserAndAdministrators() throws Exception {
+        String[] owner = createAuthorizationHeader("read", PASSWORD);
+        String[] other = createAuthorizationHeader("write", PASSWORD);
+        String[] admin = createAuthorizationHeader("admin", PASSWORD);
+        assertThat(https.get("/status").statusCode()).isEqualTo(401);
+        for (String[] user : List.of(owner, other, admin)) {
+            assertThat(https.get("/status", user).body()).contains("healthy");
+        }
+        try (ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor()) {
+            Future<String> response = threads.submit(() -> https.postScript(HttpProbe.ENDLESS_SCRIPT, owner).body());
+            String queryId = "";
+            while (queryId.isEmpty() && !response.isDone()) {
+                queryId = HttpProbe.JSON.readTree(https.get("/gremlin/status", owner).body()).at("/queries/0/queryId").asText();
+            }
+            String form = "cancelQuery=True&queryId=" + queryId;
+
+            assertThat(https.get("/gremlin/status", other).body()).doesNotContain(queryId);
+            assertThat(https.post("/gremlin/status", form, other).statusCode()).isEqualTo(400);
+            assertThat(https.post("/gremlin/status", form, admin).statusCode()).isEqualTo(200);
+            assertThat(response.get()).contains("INVALID_REQUEST: the query was cancelled");
+        }
+    }
+
+    @Test
+    void sendsCorsHeadersOnlyToAnAllowedOrigin() throws Exception {
+        String header = "Access-Control-Allow-Origin";
+        String origin = "https://explorer.example";
+        assertThat(https.send("OPTIONS", "/gremlin", "", "Origin", origin, "Access-Control-Request-Method", "POST").headers().firstValue(header)).contains(origin);
+        assertThat(https.postScript("g.V()", "Origin", origin).headers().firstValue(header)).contains(origin);
+        assertThat(https.send("OPTIONS", "/gremlin", "", "Origin", "https://page.example", "Access-Control-Request-Method", "POST").headers().firstValue(header)).isEmpty();
     }
 }

@@ -15,7 +15,10 @@ record HttpProbe(HttpClient client, String baseUrl) {
     static final ObjectMapper JSON = new ObjectMapper();
     static final String PLAIN_JSON = "application/vnd.gremlin-v3.0+json;types=false";
 
-    static HttpProbe of(NodeAddress endpoint) {
+    /** Runs for minutes, in little memory. */
+static final String ENDLESS_SCRIPT = "g.inject(1..30000).unfold().local(constant(1..30000).unfold().math('_ + 1').sum()).count()";
+
+static HttpProbe of(NodeAddress endpoint) {
         return new HttpProbe(
                 HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build(), "http://" + endpoint);
     }

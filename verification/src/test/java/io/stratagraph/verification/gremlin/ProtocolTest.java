@@ -1,5 +1,7 @@
 package io.stratagraph.verification.gremlin;
 
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
 import static io.stratagraph.verification.gremlin.DriverErrors.assertRefused;
 import static org.apache.tinkerpop.gremlin.process.traversal.AnonymousTraversalSource.traversal;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -13,6 +15,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.OffsetDateTime;
 import java.util.List;
+import java.util.concurrent.Future;
 import java.util.Map;
 import java.util.Set;
 import java.util.UUID;
@@ -383,6 +386,23 @@ class ProtocolTest {
                     .write((requestLine + " HTTP/1.1\r\n" + headers + "\r\n").getBytes(StandardCharsets.UTF_8));
             byte[] response = new byte[4_096];
             return new String(response, 0, socket.getInputStream().read(response), StandardCharsets.UTF_8);
+        }
+    }
+
+    @Test
+    void listsAndCancelsAQueryByCommand() throws Exception {
+        try (ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor()) {
+            Future<TestCluster.CommandResult> query = threads.submit(() -> cluster.runCommand("query", HttpProbe.ENDLESS_SCRIPT));
+            String listing = "";
+            while (!listing.contains("math(?)") && !query.isDone()) {
+                listing = cluster.runSuccessfully("queries", "list");
+            }
+            String queryId = listing.substring(0, listing.indexOf(' '));
+
+            cluster.runSuccessfully("queries", "cancel", queryId, "--endpoint=" + cluster.getEndpoint(1));
+
+            assertThat(query.get().errorOutput()).startsWith("INVALID_REQUEST: the query was cancelled");
+            assertThat(cluster.runCommand("queries", "cancel", queryId).errorOutput()).contains("No query with id=");
         }
     }
 }
