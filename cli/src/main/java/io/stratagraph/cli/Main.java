@@ -24,7 +24,7 @@ import picocli.CommandLine.Command;
             ClusterCommand.class,
             NodeCommand.class,
             QueryCommand.class,
-QueriesCommand.class,
+            QueriesCommand.class,
             LoadCommand.class,
             UserCommand.class,
             SchemaCommand.class,

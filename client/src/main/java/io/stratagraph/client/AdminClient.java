@@ -1,6 +1,5 @@
 package io.stratagraph.client;
 
-import java.util.UUID;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.stratagraph.model.ClusterId;
 import io.stratagraph.model.CommandException;
@@ -21,6 +20,7 @@ import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.Objects;
 import java.util.Set;
+import java.util.UUID;
 import javax.net.ssl.SSLHandshakeException;
 import org.jspecify.annotations.Nullable;
 
@@ -159,7 +159,13 @@ public final class AdminClient {
     }
 
     private JsonNode callQueryStatus(String form) {
-        return parseResponse(postRequest(AdminProtocol.QUERY_STATUS_PATH, "application/x-www-form-urlencoded", form.getBytes(StandardCharsets.UTF_8), RESPONSE_TIMEOUT), JsonNode.class);
+        return parseResponse(
+                postRequest(
+                        AdminProtocol.QUERY_STATUS_PATH,
+                        "application/x-www-form-urlencoded",
+                        form.getBytes(StandardCharsets.UTF_8),
+                        RESPONSE_TIMEOUT),
+                JsonNode.class);
     }
 
     private byte[] postRequest(String path, String contentType, byte[] body, @Nullable Duration timeout) {

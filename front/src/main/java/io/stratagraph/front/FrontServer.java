@@ -1,10 +1,5 @@
 package io.stratagraph.front;
 
-import io.stratagraph.front.server.WarmUp;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
-import io.stratagraph.runtime.net.NettyLoop;
-import java.util.Optional;
 import io.micrometer.core.instrument.Gauge;
 import io.stratagraph.front.admin.schema.IndexUpgrader;
 import io.stratagraph.front.server.AdminOperation;
@@ -12,18 +7,22 @@ import io.stratagraph.front.server.GremlinServer;
 import io.stratagraph.front.server.RequestDispatcher;
 import io.stratagraph.front.server.ServerLane;
 import io.stratagraph.front.server.ServerOptions;
+import io.stratagraph.front.server.WarmUp;
 import io.stratagraph.front.transaction.TransactionManager;
 import io.stratagraph.protocol.cluster.ClusterView;
 import io.stratagraph.protocol.cluster.NodeConfig;
 import io.stratagraph.protocol.cluster.NodeStatus;
-import io.stratagraph.runtime.Futures;
+import io.stratagraph.runtime.net.NettyLoop;
 import io.stratagraph.runtime.process.NettyRuntime;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * A front server: one independent lane per runtime, behind one Gremlin port. Lanes share no state, so a request runs
@@ -37,8 +36,8 @@ public final class FrontServer implements AutoCloseable {
 
     private static final long DRAIN_SECONDS = 5;
 
-/** Lets commits end, and the errors of cancelled requests reach their clients. */
-private static final long CANCELLATION_MILLIS = 500;
+    /** Lets commits end, and the errors of cancelled requests reach their clients. */
+    private static final long CANCELLATION_MILLIS = 500;
 
     private record Lane(NettyRuntime runtime, ClusterView view, ServerLane serverLane, IndexUpgrader upgrader) {}
 
@@ -47,7 +46,7 @@ private static final long CANCELLATION_MILLIS = 500;
     private final StorageMonitor storageMonitor;
     private volatile boolean listening;
     private volatile boolean isWarm;
-private volatile boolean isStopping;
+    private volatile boolean isStopping;
 
     /** Confined to the first lane's loop. */
     private String loggedHealth = "";
@@ -57,11 +56,17 @@ private volatile boolean isStopping;
         this.lanes = runtimes.stream()
                 .map(runtime -> runtime.callAndWait(() -> createLane(runtime, config, options)))
                 .toList();
-        this.storageMonitor = runtimes.getFirst().callAndWait(() -> new StorageMonitor(runtimes.getFirst().getLoop(), lanes.getFirst().view()));
-this.server =
+        this.storageMonitor = runtimes.getFirst()
+                .callAndWait(() -> new StorageMonitor(
+                        runtimes.getFirst().getLoop(), lanes.getFirst().view()));
+        this.server =
                 new GremlinServer(options, lanes.stream().map(Lane::serverLane).toList());
         // This reads a counter of each lane without synchronization, so it may lag.
-        Gauge.builder("stratagraph.front.memory.reserved.bytes", () -> runtimes.stream().mapToLong(runtime -> runtime.getMemoryPool().getReservedBytes()).sum())
+        Gauge.builder(
+                        "stratagraph.front.memory.reserved.bytes",
+                        () -> runtimes.stream()
+                                .mapToLong(runtime -> runtime.getMemoryPool().getReservedBytes())
+                                .sum())
                 .description("Memory that requests, open transactions and unread output hold")
                 .register(runtimes.getFirst().getMeterRegistry());
         Gauge.builder("stratagraph.front.connections", server, GremlinServer::getConnectionCount)
@@ -79,7 +84,13 @@ this.server =
         return new Lane(
                 runtime,
                 view,
-                new ServerLane(runtime.getLoop(), runtime.getMemoryPool(), dispatcher, operations, () -> AdminOperations.getClusterId(view), this::fetchHealthProblem),
+                new ServerLane(
+                        runtime.getLoop(),
+                        runtime.getMemoryPool(),
+                        dispatcher,
+                        operations,
+                        () -> AdminOperations.getClusterId(view),
+                        this::fetchHealthProblem),
                 new IndexUpgrader(runtime, view, transactions));
     }
 
@@ -91,12 +102,17 @@ this.server =
         reportingLane.runtime().getLoop().execute(() -> reportingLane.view().start(() -> NodeStatus.of(isReady())));
         reportingLane.runtime().getLoop().execute(reportingLane.upgrader()::start);
         NettyLoop loop = reportingLane.runtime().getLoop();
-loop.execute(() -> loop.scheduleRepeating(StorageMonitor.CHECK_INTERVAL_NANOS, this::checkHealth));
-lanes.stream().skip(1).forEach(lane -> lane.runtime().getLoop().execute(lane.view()::start));
-        CompletableFuture<Void> warmedUp = joined.thenComposeAsync(_ -> WarmUp.start(reportingLane.serverLane()), loop).thenRun(() -> isWarm = true);
-        if (joined.copy().completeOnTimeout(false, JOIN_TIMEOUT_SECONDS, TimeUnit.SECONDS).join()) {
+        loop.execute(() -> loop.scheduleRepeating(StorageMonitor.CHECK_INTERVAL_NANOS, this::checkHealth));
+        lanes.stream().skip(1).forEach(lane -> lane.runtime().getLoop().execute(lane.view()::start));
+        CompletableFuture<Void> warmedUp = joined.thenComposeAsync(_ -> WarmUp.start(reportingLane.serverLane()), loop)
+                .thenRun(() -> isWarm = true);
+        if (joined.copy()
+                .completeOnTimeout(false, JOIN_TIMEOUT_SECONDS, TimeUnit.SECONDS)
+                .join()) {
             // The timeout covers a node that goes out of service meanwhile.
-            warmedUp.copy().completeOnTimeout(null, WarmUp.MAX_DURATION.toMillis(), TimeUnit.MILLISECONDS).join();
+            warmedUp.copy()
+                    .completeOnTimeout(null, WarmUp.MAX_DURATION.toMillis(), TimeUnit.MILLISECONDS)
+                    .join();
         }
         server.start();
         listening = true;
@@ -104,15 +120,18 @@ lanes.stream().skip(1).forEach(lane -> lane.runtime().getLoop().execute(lane.vie
 
     /** Returns whether the port is open, the server is warm and every lane knows the partitions. Thread-safe. */
     public boolean isReady() {
-        return listening && isWarm && lanes.stream().allMatch(lane -> lane.view().isReady());
+        return listening
+                && isWarm
+                && lanes.stream().allMatch(lane -> lane.view().isReady());
     }
 
     /** Returns why a load balancer should send no clients here. Thread-safe. */
-public CompletableFuture<Optional<String>> fetchHealthProblem() {
-return CompletableFuture.supplyAsync(this::findProblem, lanes.getFirst().runtime().getLoop());
-}
+    public CompletableFuture<Optional<String>> fetchHealthProblem() {
+        return CompletableFuture.supplyAsync(
+                this::findProblem, lanes.getFirst().runtime().getLoop());
+    }
 
-private Optional<String> findProblem() {
+    private Optional<String> findProblem() {
         if (!isReady()) {
             return Optional.of(isStopping ? "stopping" : "not ready");
         }
@@ -140,12 +159,13 @@ private Optional<String> findProblem() {
     @Override
     public void close() {
         isStopping = true;
-listening = false;
+        listening = false;
         lanes.getFirst().runtime().getLoop().execute(lanes.getFirst().upgrader()::close);
         CompletableFuture<Void> drained = server.drainConnections();
         drained.copy().completeOnTimeout(null, DRAIN_SECONDS, TimeUnit.SECONDS).join();
         lanes.forEach(lane -> lane.runtime().getLoop().execute(lane.serverLane().dispatcher()::cancelRequests));
-        drained.completeOnTimeout(null, CANCELLATION_MILLIS, TimeUnit.MILLISECONDS).join();
+        drained.completeOnTimeout(null, CANCELLATION_MILLIS, TimeUnit.MILLISECONDS)
+                .join();
         server.close();
         lanes.forEach(lane -> lane.runtime().getLoop().execute(lane.view()::close));
     }

@@ -4,6 +4,7 @@ import io.stratagraph.protocol.cluster.ClusterView;
 import io.stratagraph.runtime.EventLoop;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
+
 /** Checks that a lane reaches the storage tier, also while it has no requests. Confined to the lane's loop. */
 final class StorageMonitor {
     static final long CHECK_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);
@@ -28,7 +29,8 @@ final class StorageMonitor {
 
     Optional<String> findProblem() {
         if (loop.getNanos() - lastTimestampNanos > TimeUnit.SECONDS.toNanos(MAX_SILENCE_SECONDS)) {
-            return Optional.of("no snapshot from the storage nodes for over %d s; run `cluster status`".formatted(MAX_SILENCE_SECONDS));
+            return Optional.of("no snapshot from the storage nodes for over %d s; run `cluster status`"
+                    .formatted(MAX_SILENCE_SECONDS));
         }
         return Optional.empty();
     }

@@ -29,10 +29,15 @@ final class NodeProcess {
     private final NodeConfig config;
     private final String listenHost;
     private final int ioThreadCount;
-private final CertificateMonitor certificates;
+    private final CertificateMonitor certificates;
 
-    NodeProcess(RuntimeOptions options, NodeConfig config, String listenHost, int ioThreadCount, CertificateMonitor certificates) {
-this.certificates = certificates;
+    NodeProcess(
+            RuntimeOptions options,
+            NodeConfig config,
+            String listenHost,
+            int ioThreadCount,
+            CertificateMonitor certificates) {
+        this.certificates = certificates;
         this.process = new ProcessRuntime(options);
         this.config = config;
         this.listenHost = listenHost;
@@ -46,7 +51,7 @@ this.certificates = certificates;
         FrontServer server = new FrontServer(lanes, config, options);
         server.start();
         process.startAdminServer(getAdminAddress(), server::fetchHealthProblem);
-finishStart(lanes.getFirst(), server::close);
+        finishStart(lanes.getFirst(), server::close);
     }
 
     void startStorage(Path dataDirectory, int dataLoopCount, Duration rebuildDelay) {
@@ -109,10 +114,10 @@ finishStart(lanes.getFirst(), server::close);
     }
 
     private NodeAddress getAdminAddress() {
-return new NodeAddress(listenHost, config.node().adminAddress().port());
-}
+        return new NodeAddress(listenHost, config.node().adminAddress().port());
+    }
 
-private static void runOnLoop(NettyRuntime runtime, Runnable task) {
+    private static void runOnLoop(NettyRuntime runtime, Runnable task) {
         CompletableFuture.runAsync(task, runtime.getLoop()).join();
     }
 }

@@ -174,7 +174,8 @@ public final class NodeRunCommand implements Callable<Integer> {
         if (role != NodeRole.FRONT) {
             loadStoreLibrary();
         }
-        NodeProcess process = new NodeProcess(options, config, listenHost, ioThreadCount, security.createCertificateMonitor());
+        NodeProcess process =
+                new NodeProcess(options, config, listenHost, ioThreadCount, security.createCertificateMonitor());
         try {
             switch (role) {
                 case FRONT ->

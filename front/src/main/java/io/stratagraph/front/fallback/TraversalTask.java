@@ -1,20 +1,20 @@
 package io.stratagraph.front.fallback;
 
-import io.stratagraph.runtime.Futures;
-import java.util.List;
-import io.stratagraph.runtime.work.RequestContext;
 import io.stratagraph.front.execution.ResultSink;
-import io.stratagraph.front.fallback.structure.WorkThrottle;
 import io.stratagraph.front.fallback.process.StorageStrategy;
 import io.stratagraph.front.fallback.structure.TransactionBridge;
 import io.stratagraph.front.fallback.structure.TransactionFailure;
 import io.stratagraph.front.fallback.structure.TransactionGraph;
 import io.stratagraph.front.fallback.structure.WorkBudget;
+import io.stratagraph.front.fallback.structure.WorkThrottle;
 import io.stratagraph.front.query.Query;
 import io.stratagraph.front.transaction.GraphTransaction;
 import io.stratagraph.model.ErrorCode;
 import io.stratagraph.model.StratagraphException;
 import io.stratagraph.runtime.EventLoop;
+import io.stratagraph.runtime.Futures;
+import io.stratagraph.runtime.work.RequestContext;
+import java.util.List;
 import java.util.Objects;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
@@ -41,7 +41,12 @@ public final class TraversalTask {
     /** Written by the query's thread before it ends. */
     private List<@Nullable Object> lastResults = List.of();
 
-    public TraversalTask(EventLoop loop, GraphTransaction transaction, RequestContext request, WorkThrottle throttle, ResultSink sink) {
+    public TraversalTask(
+            EventLoop loop,
+            GraphTransaction transaction,
+            RequestContext request,
+            WorkThrottle throttle,
+            ResultSink sink) {
         this.loop = loop;
         this.request = request;
         this.sink = sink;
@@ -133,10 +138,12 @@ public final class TraversalTask {
             completion.completeExceptionally(failure);
             return;
         }
-        Futures.forward(Futures.callSafely(() -> {
-            bridge.applyRemainingOperations();
-            return sink.offerResults(lastResults, true);
-        }), completion);
+        Futures.forward(
+                Futures.callSafely(() -> {
+                    bridge.applyRemainingOperations();
+                    return sink.offerResults(lastResults, true);
+                }),
+                completion);
     }
 
     /** Passes results from the query's thread to the loop. The last ones go with the thread's end, which saves a switch. */

@@ -1,37 +1,34 @@
 package io.stratagraph.front.load;
 
-import io.stratagraph.runtime.work.RequestContext;
 import io.stratagraph.front.server.AdminOperation;
 import io.stratagraph.front.server.access.Role;
-import io.stratagraph.front.transaction.GraphTransaction;
 import io.stratagraph.front.transaction.TransactionManager;
 import io.stratagraph.protocol.load.LoadBatch;
 import io.stratagraph.protocol.load.LoadResult;
-import java.time.Duration;
+import io.stratagraph.runtime.work.RequestContext;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Function;
 
 /**
  * Applies one {@link LoadBatch} in one transaction. The commit checks endpoints, unique values and index types, and
  * replicates and indexes the writes, exactly as for a Gremlin request.
  */
 public final class LoadOperation {
-    
 
     private LoadOperation() {}
 
     public static AdminOperation create(TransactionManager transactions) {
-        return new AdminOperation(LoadBatch.OPERATION, Role.WRITE, (request, context) -> applyBatch(transactions, request, context));
+        return new AdminOperation(
+                LoadBatch.OPERATION, Role.WRITE, (request, context) -> applyBatch(transactions, request, context));
     }
 
-    private static CompletableFuture<byte[]> applyBatch(TransactionManager transactions, byte[] request, RequestContext context) {
+    private static CompletableFuture<byte[]> applyBatch(
+            TransactionManager transactions, byte[] request, RequestContext context) {
         LoadBatch batch = AdminOperation.decodeRequest(LoadBatch.CODEC, request);
         RowGroups rows = RowGroups.of(batch.rows());
         RowMerger merger = new RowMerger(batch.replacesSingleValues());
-        return transactions.runWrite(context,
+        return transactions.runWrite(
+                context,
                 transaction ->
                         new RowWriter(transaction).mergeRows(rows, merger).thenApply(LoadResult.CODEC::toBytes));
     }
-
-    
 }

@@ -1,6 +1,5 @@
 package io.stratagraph.front.load;
 
-import io.stratagraph.runtime.work.RequestContext;
 import io.stratagraph.front.server.AdminOperation;
 import io.stratagraph.front.server.access.Role;
 import io.stratagraph.front.transaction.RestoreMarker;
@@ -8,6 +7,7 @@ import io.stratagraph.front.transaction.TransactionManager;
 import io.stratagraph.model.StratagraphException;
 import io.stratagraph.protocol.backup.RestoreBatch;
 import io.stratagraph.protocol.load.LoadResult;
+import io.stratagraph.runtime.work.RequestContext;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -25,15 +25,22 @@ public final class RestoreOperations {
         RestoreOperations operations = new RestoreOperations(transactions);
         return List.of(
                 new AdminOperation(
-                        RestoreBatch.STATUS_OPERATION, Role.ADMIN, (_, context) -> operations.updateMarker(context, (_, _) -> {})),
+                        RestoreBatch.STATUS_OPERATION,
+                        Role.ADMIN,
+                        (_, context) -> operations.updateMarker(context, (_, _) -> {})),
                 new AdminOperation(
-                        RestoreBatch.BEGIN_OPERATION, Role.ADMIN, (body, context) -> operations.beginRestore(context, decodeDigest(body))),
+                        RestoreBatch.BEGIN_OPERATION,
+                        Role.ADMIN,
+                        (body, context) -> operations.beginRestore(context, decodeDigest(body))),
                 new AdminOperation(
                         RestoreBatch.LOAD_OPERATION,
                         Role.ADMIN,
-                        (body, context) -> operations.applyBatch(context, AdminOperation.decodeRequest(RestoreBatch.CODEC, body))),
+                        (body, context) ->
+                                operations.applyBatch(context, AdminOperation.decodeRequest(RestoreBatch.CODEC, body))),
                 new AdminOperation(
-                        RestoreBatch.END_OPERATION, Role.ADMIN, (body, context) -> operations.endRestore(context, decodeDigest(body))));
+                        RestoreBatch.END_OPERATION,
+                        Role.ADMIN,
+                        (body, context) -> operations.endRestore(context, decodeDigest(body))));
     }
 
     /** The client has found the cluster empty, so an earlier marker protects nothing. */
@@ -63,7 +70,8 @@ public final class RestoreOperations {
 
     private CompletableFuture<byte[]> applyBatch(RequestContext context, RestoreBatch batch) {
         RowGroups rows = RowGroups.of(batch.rows());
-        return transactions.runWrite(context,
+        return transactions.runWrite(
+                context,
                 transaction -> new RestoreMarker(transaction)
                         .readDigest()
                         .thenCompose(storedDigest -> {

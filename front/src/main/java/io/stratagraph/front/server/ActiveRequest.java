@@ -1,15 +1,16 @@
 package io.stratagraph.front.server;
 
-import java.util.concurrent.CompletableFuture;
-import io.stratagraph.model.ErrorCode;
-import io.stratagraph.runtime.Futures;
 import io.stratagraph.front.transaction.GraphTransaction;
-import io.stratagraph.runtime.work.MemoryPool;
-import org.jspecify.annotations.Nullable;
-import io.stratagraph.runtime.work.RequestContext;
+import io.stratagraph.model.ErrorCode;
 import io.stratagraph.model.StratagraphException;
-import java.util.concurrent.TimeUnit;
+import io.stratagraph.runtime.Futures;
+import io.stratagraph.runtime.work.MemoryPool;
+import io.stratagraph.runtime.work.RequestContext;
 import io.stratagraph.runtime.work.WorkClass;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
 /**
  * The state of an admitted request until it has its response. Confined to the loop that runs it.
  *
@@ -34,10 +35,11 @@ final class ActiveRequest {
 
     boolean isLongRunning;
 
-StatusEndpoints.@Nullable RunningQuery runningQuery;
+    StatusEndpoints.@Nullable RunningQuery runningQuery;
 
     ActiveRequest(MemoryPool pool, long startNanos, long timeoutMillis) {
-        this.context = new RequestContext(pool, WorkClass.SHORT_READ, startNanos + TimeUnit.MILLISECONDS.toNanos(timeoutMillis));
+        this.context = new RequestContext(
+                pool, WorkClass.SHORT_READ, startNanos + TimeUnit.MILLISECONDS.toNanos(timeoutMillis));
         this.pool = pool;
         this.startNanos = startNanos;
         context.addCancelListener(() -> {

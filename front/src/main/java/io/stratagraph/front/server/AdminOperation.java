@@ -1,13 +1,13 @@
 package io.stratagraph.front.server;
 
-import java.util.function.BiFunction;
-import java.time.Duration;
-import io.stratagraph.runtime.work.RequestContext;
 import io.stratagraph.front.server.access.Role;
 import io.stratagraph.model.StratagraphException;
 import io.stratagraph.model.codec.Codec;
 import io.stratagraph.model.codec.MalformedDataException;
+import io.stratagraph.runtime.work.RequestContext;
+import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiFunction;
 import java.util.function.Function;
 
 /**
@@ -20,8 +20,9 @@ import java.util.function.Function;
  * @param name the path below {@code /admin/}, such as {@code schema/apply}
  * @param handler called on the lane's loop, which it must not block; may throw or fail the future. Its context is in the background class, has a deadline for one transaction, and is cancelled when the client disconnects.
  */
-public record AdminOperation(String name, Role requiredRole, BiFunction<byte[], RequestContext, CompletableFuture<byte[]>> handler) {
-static final Duration TRANSACTION_TIMEOUT = Duration.ofSeconds(20);
+public record AdminOperation(
+        String name, Role requiredRole, BiFunction<byte[], RequestContext, CompletableFuture<byte[]>> handler) {
+    static final Duration TRANSACTION_TIMEOUT = Duration.ofSeconds(20);
 
     /** The largest request body. */
     static final int MAX_REQUEST_BYTES = 64 << 20;

@@ -1,8 +1,9 @@
 package io.stratagraph.front.server;
 
+import java.util.concurrent.TimeUnit;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import java.util.concurrent.TimeUnit;
+
 /**
  * Decides whether a lane starts another request. Performs no I/O.
  *
@@ -82,7 +83,10 @@ final class AdmissionControl {
         } else if (limit < MAX_LIMIT) {
             lowerLimit(nowNanos, limit);
         } else if (requestCount > (minDelayNanos < SEVERE_DELAY_NANOS ? BACKLOG_COUNT : MIN_LIMIT)) {
-            LOG.warn("Shedding load: queueDelayMillis={} with requestCount={}", TimeUnit.NANOSECONDS.toMillis(minDelayNanos), requestCount);
+            LOG.warn(
+                    "Shedding load: queueDelayMillis={} with requestCount={}",
+                    TimeUnit.NANOSECONDS.toMillis(minDelayNanos),
+                    requestCount);
             lowerLimit(nowNanos, requestCount);
         }
     }

@@ -1,26 +1,27 @@
 package io.stratagraph.front.server;
 
-import java.util.concurrent.atomic.AtomicInteger;
-import io.stratagraph.runtime.Cancellable;
+import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFutureListener;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.ChannelPromise;
 import io.netty.handler.codec.http.websocketx.CloseWebSocketFrame;
-import java.util.concurrent.CompletableFuture;
-import io.stratagraph.runtime.EventLoop;
-import java.util.HashSet;
-import java.util.List;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
-import io.stratagraph.runtime.work.RequestContext;
-import java.util.Set;
-import io.stratagraph.model.StratagraphException;
-import java.util.concurrent.TimeUnit;
-import io.netty.buffer.Unpooled;
 import io.netty.handler.codec.http.websocketx.WebSocketCloseStatus;
 import io.netty.handler.codec.http.websocketx.WebSocketFrame;
+import io.stratagraph.model.StratagraphException;
+import io.stratagraph.runtime.Cancellable;
+import io.stratagraph.runtime.EventLoop;
+import io.stratagraph.runtime.work.RequestContext;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
 /**
  * One client socket, and the first handler of its pipeline. Confined to its lane's loop. Messages written during one iteration
  * of the loop share one flush, and on a busy lane those of a millisecond do: a flush costs a system call and wakes the client.
@@ -69,8 +70,12 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
         this.allLanes = allLanes;
         this.channel = channel;
         this.lane = lane;
-        this.backlog = new OutputBacklog(lane.loop(), lane.memory(), lane.dispatcher().getExemptOutput(),
-                () -> abort(ClientError.of(MemoryCharges.createPressureError("the output that the client has not read"))));
+        this.backlog = new OutputBacklog(
+                lane.loop(),
+                lane.memory(),
+                lane.dispatcher().getExemptOutput(),
+                () -> abort(
+                        ClientError.of(MemoryCharges.createPressureError("the output that the client has not read"))));
         this.lastReadNanos = lane.loop().getNanos();
         this.lastFlushNanos = lastReadNanos - MIN_FLUSH_INTERVAL_NANOS;
     }
@@ -80,10 +85,10 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
     }
 
     List<ServerLane> getAllLanes() {
-return allLanes;
-}
+        return allLanes;
+    }
 
-/** Returns the lane that runs the session {@code key}, which is the same for every connection. */
+    /** Returns the lane that runs the session {@code key}, which is the same for every connection. */
     ServerLane getSessionLane(SessionKey key) {
         return allLanes.get(Math.floorMod(key.hashCode(), allLanes.size()));
     }
@@ -181,7 +186,8 @@ return allLanes;
     }
 
     private void cancelRequests() {
-        List.copyOf(requests).forEach(request -> request.cancel(StratagraphException.retryable("the connection was closed")));
+        List.copyOf(requests)
+                .forEach(request -> request.cancel(StratagraphException.retryable("the connection was closed")));
     }
 
     private void closeIfDrained(long drainStartNanos) {
@@ -192,8 +198,10 @@ return allLanes;
                 : idleNanos >= HTTP_IDLE_NANOS && !flushScheduled;
         if (isDue && requests.isEmpty() && sessionUseCount.get() == 0 && channel.isWritable()) {
             sendClose(WebSocketCloseStatus.ENDPOINT_UNAVAILABLE, RequestDispatcher.STOPPING);
-            // Closing a socket with unread input resets it, which can discard responses that the client has yet to read.
-            writeAndTrack(Unpooled.EMPTY_BUFFER).thenRun(() -> lane.loop().schedule(isWebSocket ? CLOSE_HANDSHAKE_NANOS : 0, this::close));
+            // Closing a socket with unread input resets it, which can discard responses that the client has yet to
+            // read.
+            writeAndTrack(Unpooled.EMPTY_BUFFER)
+                    .thenRun(() -> lane.loop().schedule(isWebSocket ? CLOSE_HANDSHAKE_NANOS : 0, this::close));
         } else if (channel.isOpen()) {
             lane.loop().schedule(RequestTable.TICK_NANOS, () -> closeIfDrained(drainStartNanos));
         }

@@ -1,9 +1,5 @@
 package io.stratagraph.front.server;
 
-import io.netty.handler.codec.http.HttpMethod;
-import java.util.concurrent.CompletableFuture;
-import java.time.Duration;
-import java.util.concurrent.locks.LockSupport;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelHandlerContext;
@@ -11,9 +7,9 @@ import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.ReflectiveChannelFactory;
 import io.netty.channel.ServerChannel;
-import io.netty.channel.WriteBufferWaterMark;
 import io.netty.channel.group.ChannelGroup;
 import io.netty.channel.group.DefaultChannelGroup;
+import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpServerCodec;
 import io.netty.handler.codec.http.cors.CorsConfig;
 import io.netty.handler.codec.http.cors.CorsConfigBuilder;
@@ -28,9 +24,12 @@ import io.stratagraph.runtime.net.NettyTransport;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -38,7 +37,7 @@ import org.slf4j.LoggerFactory;
 /** Listens on the Gremlin port and registers each connection with a lane, in rotation. Has no threads of its own. */
 public final class GremlinServer implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(GremlinServer.class);
-    
+
     /** A load balancer that has sent no connection for this long has probably seen that the server is stopping. */
     private static final Duration ACCEPT_IDLE_TIME = Duration.ofMillis(500);
 
@@ -53,11 +52,11 @@ public final class GremlinServer implements AutoCloseable {
     private final @Nullable SslContext tlsContext;
     private final @Nullable Authenticator authenticator;
     private final BrowserGuard browserGuard;
-private final @Nullable CorsConfig corsConfig;
+    private final @Nullable CorsConfig corsConfig;
     private final Semaphore unauthenticatedBytes = new Semaphore(UnauthenticatedFrameLimiter.MAX_SHARED_BYTES);
     private final ServerChannel listener;
     private final ChannelGroup connections = new DefaultChannelGroup(ImmediateEventExecutor.INSTANCE, true);
-private volatile long lastAcceptNanos = System.nanoTime();
+    private volatile long lastAcceptNanos = System.nanoTime();
 
     /**
      * Checks the options and loads the files that they name.
@@ -72,7 +71,7 @@ private volatile long lastAcceptNanos = System.nanoTime();
         this.authenticator = access.userFile() == null ? null : new Authenticator(access.userFile());
         this.browserGuard = new BrowserGuard(access.allowedOrigins(), access.allowedHosts(), authenticator != null);
         this.corsConfig = access.allowedOrigins().isEmpty() ? null : createCorsConfig(access.allowedOrigins());
-this.listener = new ReflectiveChannelFactory<>(NettyTransport.getServerChannelClass()).newChannel();
+        this.listener = new ReflectiveChannelFactory<>(NettyTransport.getServerChannelClass()).newChannel();
     }
 
     private static @Nullable SslContext createTlsContext(AccessOptions access) throws IOException {
@@ -127,7 +126,8 @@ this.listener = new ReflectiveChannelFactory<>(NettyTransport.getServerChannelCl
      */
     public CompletableFuture<Void> drainConnections() {
         long startNanos = System.nanoTime();
-        while (System.nanoTime() - lastAcceptNanos < ACCEPT_IDLE_TIME.toNanos() && System.nanoTime() - startNanos < MAX_ACCEPT_TIME.toNanos()) {
+        while (System.nanoTime() - lastAcceptNanos < ACCEPT_IDLE_TIME.toNanos()
+                && System.nanoTime() - startNanos < MAX_ACCEPT_TIME.toNanos()) {
             LockSupport.parkNanos(RequestTable.TICK_NANOS);
         }
         if (listener.isRegistered()) {
@@ -162,7 +162,7 @@ this.listener = new ReflectiveChannelFactory<>(NettyTransport.getServerChannelCl
         @Override
         public void channelRead(ChannelHandlerContext context, Object message) {
             Channel channel = (Channel) message;
-lastAcceptNanos = System.nanoTime();
+            lastAcceptNanos = System.nanoTime();
             int excess = connections.size() - options.maxConnections();
             if (excess >= MAX_REFUSED_CONNECTIONS) {
                 channel.unsafe().closeForcibly();
@@ -173,14 +173,14 @@ lastAcceptNanos = System.nanoTime();
             channel.config().setOption(ChannelOption.TCP_NODELAY, true);
             channel.config().setOption(ChannelOption.SO_KEEPALIVE, true);
             ClientConnection connection = new ClientConnection(channel, lane, lanes);
-channel.pipeline().addLast(connection);
+            channel.pipeline().addLast(connection);
             if (tlsContext != null) {
                 channel.pipeline().addLast(tlsContext.newHandler(channel.alloc()));
             }
             channel.pipeline().addLast(new HttpServerCodec());
-if (corsConfig != null) {
-channel.pipeline().addLast(new CorsHandler(corsConfig));
-}
+            if (corsConfig != null) {
+                channel.pipeline().addLast(new CorsHandler(corsConfig));
+            }
             if (excess >= 0) {
                 channel.pipeline().addLast(new ConnectionRefusalHandler(options.maxConnections()));
             } else {

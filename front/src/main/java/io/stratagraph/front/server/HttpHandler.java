@@ -1,8 +1,5 @@
 package io.stratagraph.front.server;
 
-import io.stratagraph.protocol.admin.Json;
-import java.util.List;
-import java.nio.charset.StandardCharsets;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
@@ -25,7 +22,10 @@ import io.stratagraph.front.server.wire.WireFormat;
 import io.stratagraph.front.server.wire.WireRequest;
 import io.stratagraph.model.StratagraphException;
 import io.stratagraph.protocol.admin.AdminProtocol;
+import io.stratagraph.protocol.admin.Json;
+import java.nio.charset.StandardCharsets;
 import java.util.ArrayDeque;
+import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
@@ -67,8 +67,6 @@ final class HttpHandler extends ChannelInboundHandlerAdapter {
             context.channel().config().setAutoRead(false);
         }
     }
-
-    
 
     @Override
     public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
@@ -150,7 +148,8 @@ final class HttpHandler extends ChannelInboundHandlerAdapter {
 
         /** Returns the parameters of the URL and of a form in the body. */
         private Map<String, List<String>> decodeParameters() {
-            String form = new QueryStringDecoder(request.uri()).rawQuery() + "&" + request.content().toString(StandardCharsets.UTF_8);
+            String form = new QueryStringDecoder(request.uri()).rawQuery() + "&"
+                    + request.content().toString(StandardCharsets.UTF_8);
             try {
                 return new QueryStringDecoder(form, false).parameters();
             } catch (IllegalArgumentException e) {
@@ -163,7 +162,8 @@ final class HttpHandler extends ChannelInboundHandlerAdapter {
                 if (failure != null) {
                     sendFailure(ClientError.of(failure));
                 } else {
-                    sendResponse(HttpResponses.create(HttpResponseStatus.OK, "application/json", Unpooled.wrappedBuffer(Json.toBytes(result))));
+                    sendResponse(HttpResponses.create(
+                            HttpResponseStatus.OK, "application/json", Unpooled.wrappedBuffer(Json.toBytes(result))));
                 }
             });
         }
@@ -190,14 +190,20 @@ final class HttpHandler extends ChannelInboundHandlerAdapter {
                                         clusterId,
                                         connection.getLane().clusterId().get())));
             } else {
-                connection.getLane().dispatcher().runOperation(connection, operation, ByteBufUtil.getBytes(request.content())).whenComplete((result, failure) -> {
-                    if (failure != null) {
-                        sendFailure(ClientError.of(failure));
-                    } else {
-                        sendResponse(HttpResponses.create(
-                                HttpResponseStatus.OK, "application/octet-stream", Unpooled.wrappedBuffer(result)));
-                    }
-                });
+                connection
+                        .getLane()
+                        .dispatcher()
+                        .runOperation(connection, operation, ByteBufUtil.getBytes(request.content()))
+                        .whenComplete((result, failure) -> {
+                            if (failure != null) {
+                                sendFailure(ClientError.of(failure));
+                            } else {
+                                sendResponse(HttpResponses.create(
+                                        HttpResponseStatus.OK,
+                                        "application/octet-stream",
+                                        Unpooled.wrappedBuffer(result)));
+                            }
+                        });
             }
         }
 

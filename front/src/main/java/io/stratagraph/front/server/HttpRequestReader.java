@@ -1,8 +1,5 @@
 package io.stratagraph.front.server;
 
-import io.stratagraph.runtime.work.MemoryPool;
-import java.util.Objects;
-import io.stratagraph.front.server.wire.DriverProfile;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.buffer.UnpooledByteBufAllocator;
@@ -28,8 +25,11 @@ import io.stratagraph.front.query.QueryLimits;
 import io.stratagraph.front.server.access.BrowserGuard;
 import io.stratagraph.front.server.access.Credentials;
 import io.stratagraph.front.server.access.Login;
+import io.stratagraph.front.server.wire.DriverProfile;
 import io.stratagraph.front.server.wire.WireFormat;
+import io.stratagraph.runtime.work.MemoryPool;
 import java.util.ArrayDeque;
+import java.util.Objects;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
@@ -53,7 +53,7 @@ final class HttpRequestReader extends ChannelInboundHandlerAdapter {
 
     private final ConnectionAuthenticator authenticator;
     private final BrowserGuard browserGuard;
-private final BufferAccount bodyAccount;
+    private final BufferAccount bodyAccount;
 
     /** Not empty only while a password is verified, when reading pauses. */
     private final Queue<HttpObject> pendingParts = new ArrayDeque<>();
@@ -62,7 +62,8 @@ private final BufferAccount bodyAccount;
     private @Nullable PartialRequest current;
 
     HttpRequestReader(ConnectionAuthenticator authenticator, BrowserGuard browserGuard, MemoryPool memory) {
-this.bodyAccount = new BufferAccount(memory, () -> Objects.requireNonNull(current).discardBody(BufferAccount.REFUSAL));
+        this.bodyAccount =
+                new BufferAccount(memory, () -> Objects.requireNonNull(current).discardBody(BufferAccount.REFUSAL));
         this.authenticator = authenticator;
         this.browserGuard = browserGuard;
     }
@@ -78,7 +79,8 @@ this.bodyAccount = new BufferAccount(memory, () -> Objects.requireNonNull(curren
     }
 
     private static boolean isDriverHandshake(HttpRequest request) {
-        return isUpgrade(request) && DriverProfile.isStockDriver(request.headers().get(HttpHeaderNames.USER_AGENT, ""));
+        return isUpgrade(request)
+                && DriverProfile.isStockDriver(request.headers().get(HttpHeaderNames.USER_AGENT, ""));
     }
 
     @Override
@@ -90,7 +92,7 @@ this.bodyAccount = new BufferAccount(memory, () -> Objects.requireNonNull(curren
     public void handlerRemoved(ChannelHandlerContext context) {
         pendingParts.forEach(ReferenceCountUtil::release);
         pendingParts.clear();
-bodyAccount.setByteCount(0);
+        bodyAccount.setByteCount(0);
     }
 
     @Override
@@ -207,7 +209,7 @@ bodyAccount.setByteCount(0);
             }
             if (refusal == null) {
                 body.writeBytes(content);
-bodyAccount.setByteCount(body.capacity());
+                bodyAccount.setByteCount(body.capacity());
             } else if (!isEmitted) {
                 body.writeBytes(
                         content, Math.min(content.readableBytes(), MessageHeader.PREFIX_BYTES - body.readableBytes()));
@@ -231,7 +233,7 @@ bodyAccount.setByteCount(body.capacity());
 
         private void finishRequest() {
             current = null;
-bodyAccount.setByteCount(0);
+            bodyAccount.setByteCount(0);
             bodyEnd.complete(null);
             emitRequest();
         }

@@ -15,7 +15,7 @@ import java.util.UUID;
 final class HttpResponses {
     private static final int RETRY_DELAY_SECONDS = 1;
 
-private HttpResponses() {}
+    private HttpResponses() {}
 
     static FullHttpResponse create(HttpResponseStatus status, String contentType, ByteBuf body) {
         FullHttpResponse response = new DefaultFullHttpResponse(HttpVersion.HTTP_1_1, status, body);
@@ -27,9 +27,9 @@ private HttpResponses() {}
             response.headers().set(HttpHeaderNames.WWW_AUTHENTICATE, "Basic realm=\"stratagraph\", charset=\"UTF-8\"");
         }
         if (status.equals(HttpResponseStatus.SERVICE_UNAVAILABLE)) {
-response.headers().setInt(HttpHeaderNames.RETRY_AFTER, RETRY_DELAY_SECONDS);
-}
-return response;
+            response.headers().setInt(HttpHeaderNames.RETRY_AFTER, RETRY_DELAY_SECONDS);
+        }
+        return response;
     }
 
     static FullHttpResponse createJsonError(ClientError error, UUID requestId) {

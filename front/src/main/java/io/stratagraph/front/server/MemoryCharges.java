@@ -1,7 +1,8 @@
 package io.stratagraph.front.server;
 
-import io.stratagraph.runtime.work.MemoryPool;
 import io.stratagraph.model.StratagraphException;
+import io.stratagraph.runtime.work.MemoryPool;
+
 /** The charges for what has a limit of its own, such as a request's size or a transaction's writes. */
 final class MemoryCharges {
     /** The objects of a small request. */
@@ -21,6 +22,7 @@ final class MemoryCharges {
     }
 
     static StratagraphException createPressureError(String consumer) {
-        return StratagraphException.retryable("the front server is short of memory, and its largest consumer was " + consumer);
+        return StratagraphException.retryable(
+                "the front server is short of memory, and its largest consumer was " + consumer);
     }
 }

@@ -1,12 +1,13 @@
 package io.stratagraph.front.server;
 
 import io.stratagraph.runtime.Cancellable;
-import java.util.concurrent.CompletableFuture;
 import io.stratagraph.runtime.EventLoop;
 import io.stratagraph.runtime.work.MemoryAccount;
 import io.stratagraph.runtime.work.MemoryPool;
-import org.jspecify.annotations.Nullable;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
 /**
  * The output that one client has not read: pauses its producers and charges it to the lane's pool. Confined to the lane's loop.
  *

@@ -1,8 +1,8 @@
 package io.stratagraph.front.server;
 
-import io.stratagraph.front.fallback.structure.WorkThrottle;
 import io.stratagraph.front.execution.QueryDriver;
 import io.stratagraph.front.fallback.TraversalTask;
+import io.stratagraph.front.fallback.structure.WorkThrottle;
 import io.stratagraph.front.plan.QueryPlan;
 import io.stratagraph.front.plan.build.Compilation;
 import io.stratagraph.front.query.Query;
@@ -12,15 +12,10 @@ import io.stratagraph.front.transaction.GraphTransaction;
 import io.stratagraph.front.transaction.IdempotencyKey;
 import io.stratagraph.front.transaction.TransactionManager;
 import io.stratagraph.model.StratagraphException;
-import io.stratagraph.runtime.Cancellable;
 import io.stratagraph.runtime.EventLoop;
-import io.stratagraph.runtime.work.MemoryPool;
-import io.stratagraph.runtime.work.RequestContext;
-import io.stratagraph.runtime.work.WorkClass;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
-import java.util.function.Consumer;
 
 /**
  * Runs admitted requests and sends their results. A returned future fails if the caller has yet to send an error.
@@ -54,10 +49,13 @@ final class QueryExecutor {
             return CompletableFuture.completedFuture(null);
         }
         if (request.query().isMutating()) {
-            return runWrite(request, (transaction, stream) -> runTask(request, transaction, stream).thenApply(_ -> {
-                request.state().startCommit();
-                return stream;
-            }));
+            return runWrite(
+                    request,
+                    (transaction, stream) -> runTask(request, transaction, stream)
+                            .thenApply(_ -> {
+                                request.state().startCommit();
+                                return stream;
+                            }));
         }
         return transactions
                 .runRead(request.context(), transaction -> {
@@ -103,7 +101,9 @@ final class QueryExecutor {
     /** Runs {@code request} in a transaction of its own, and rolls that back. */
     CompletableFuture<ResultStream> runWithoutCommit(QueryRequest request, ResultStream.Mode mode) {
         return transactions
-                .begin(request.query().isMutating() ? GraphTransaction.Mode.WRITE : GraphTransaction.Mode.READ_ONLY, request.context())
+                .begin(
+                        request.query().isMutating() ? GraphTransaction.Mode.WRITE : GraphTransaction.Mode.READ_ONLY,
+                        request.context())
                 .thenCompose(transaction -> runTask(request, transaction, new ResultStream(request, mode))
                         .whenComplete((_, _) -> transactions.rollBack(transaction)));
     }
@@ -111,19 +111,23 @@ final class QueryExecutor {
     private CompletableFuture<ResultStream> runTask(
             QueryRequest request, GraphTransaction transaction, ResultStream stream) {
         request.state().startAttempt(transaction, request.options().idempotencyKey() != null);
-        return startQuery(request, transaction, stream).whenComplete((_, _) -> stream.stopStreaming()).thenApply(_ -> {
-            request.state().chargeTransaction();
-            return stream;
-        });
+        return startQuery(request, transaction, stream)
+                .whenComplete((_, _) -> stream.stopStreaming())
+                .thenApply(_ -> {
+                    request.state().chargeTransaction();
+                    return stream;
+                });
     }
 
-    private CompletableFuture<Void> startQuery(QueryRequest request, GraphTransaction transaction, ResultStream stream) {
+    private CompletableFuture<Void> startQuery(
+            QueryRequest request, GraphTransaction transaction, ResultStream stream) {
         if (request.compilation() instanceof Compilation.Planned(QueryPlan plan)) {
             return QueryDriver.start(plan, transaction, loop, request.context(), stream);
         }
         Compilation.Fallback fallback = (Compilation.Fallback) request.compilation();
         metrics.recordFallback(fallback.step());
-        return new TraversalTask(loop, transaction, request.context(), fallbackThrottle, stream).start(request.query(), fallback.describeCause());
+        return new TraversalTask(loop, transaction, request.context(), fallbackThrottle, stream)
+                .start(request.query(), fallback.describeCause());
     }
 
     /** Sends {@code results}, which are all that the request has, after its transaction has ended. */
@@ -131,8 +135,9 @@ final class QueryExecutor {
         Responder responder = request.responder();
         try {
             if (request.state().tryStartResponse()) {
-responder.sendLastMessages(responder.encodeMessages(results, request.options().batchSize(), true));
-}
+                responder.sendLastMessages(
+                        responder.encodeMessages(results, request.options().batchSize(), true));
+            }
         } catch (StratagraphException e) {
             throw request.query().isMutating()
                     ? StratagraphException.unknownOutcome("the write was applied, but: " + e.getDetail())

@@ -1,11 +1,18 @@
 package io.stratagraph.front.server;
 
 import io.stratagraph.front.plan.build.Compilation;
-import io.stratagraph.runtime.EventLoop;
 import io.stratagraph.front.query.Query;
+import io.stratagraph.runtime.EventLoop;
 import io.stratagraph.runtime.work.RequestContext;
+
 /** An admitted request. {@code state} and {@code responder} are confined to {@code loop}, which runs it. */
-record QueryRequest(Query query, Compilation compilation, RequestOptions options, EventLoop loop, ActiveRequest state, Responder responder) {
+record QueryRequest(
+        Query query,
+        Compilation compilation,
+        RequestOptions options,
+        EventLoop loop,
+        ActiveRequest state,
+        Responder responder) {
     RequestContext context() {
         return state.getContext();
     }

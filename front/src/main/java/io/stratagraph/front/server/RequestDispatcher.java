@@ -1,12 +1,5 @@
 package io.stratagraph.front.server;
 
-import io.stratagraph.runtime.process.NettyRuntime;
-import io.stratagraph.runtime.Cancellable;
-import java.util.function.LongSupplier;
-import io.stratagraph.runtime.work.MemoryAccount;
-import io.stratagraph.runtime.work.MemoryPool;
-import io.stratagraph.runtime.work.RequestContext;
-import io.stratagraph.runtime.work.WorkClass;
 import io.stratagraph.front.plan.build.Compilation;
 import io.stratagraph.front.plan.build.QueryCompiler;
 import io.stratagraph.front.query.Query;
@@ -19,15 +12,21 @@ import io.stratagraph.front.server.wire.WireRequest;
 import io.stratagraph.front.transaction.TransactionManager;
 import io.stratagraph.model.ErrorCode;
 import io.stratagraph.model.StratagraphException;
+import io.stratagraph.runtime.Cancellable;
 import io.stratagraph.runtime.EventLoop;
 import io.stratagraph.runtime.Futures;
-import io.stratagraph.runtime.NodeRuntime;
+import io.stratagraph.runtime.process.NettyRuntime;
+import io.stratagraph.runtime.work.MemoryAccount;
+import io.stratagraph.runtime.work.MemoryPool;
+import io.stratagraph.runtime.work.RequestContext;
+import io.stratagraph.runtime.work.WorkClass;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import org.apache.tinkerpop.gremlin.process.traversal.Bytecode;
 import org.apache.tinkerpop.gremlin.util.Tokens;
 import org.jspecify.annotations.Nullable;
@@ -36,8 +35,10 @@ import org.jspecify.annotations.Nullable;
 public final class RequestDispatcher {
     private static final int LARGE_REQUEST_BYTES = 64 << 10;
 
-    private static final ClientError OVERLOADED = ClientError.of(StratagraphException.retryable("the cluster is overloaded: too many requests are in progress"));
-    private static final StratagraphException STOPPING_REASON = StratagraphException.retryable("the front server is stopping");
+    private static final ClientError OVERLOADED = ClientError.of(
+            StratagraphException.retryable("the cluster is overloaded: too many requests are in progress"));
+    private static final StratagraphException STOPPING_REASON =
+            StratagraphException.retryable("the front server is stopping");
     static final ClientError STOPPING = ClientError.of(STOPPING_REASON);
 
     private final EventLoop loop;
@@ -49,7 +50,7 @@ public final class RequestDispatcher {
     private final QueryExecutor executor;
     private final SessionTable sessions;
     private final RequestTable requests;
-private final StarvationDetector starvation;
+    private final StarvationDetector starvation;
     private final AdmissionControl admission = new AdmissionControl();
 
     public RequestDispatcher(NettyRuntime runtime, TransactionManager transactions, ServerOptions options) {
@@ -62,7 +63,7 @@ private final StarvationDetector starvation;
         this.executor = new QueryExecutor(transactions, metrics);
         this.sessions = new SessionTable(transactions, executor, memory);
         this.starvation = new StarvationDetector(loop.getNanos(), runtime.getLoop()::getCpuNanos);
-this.requests = new RequestTable(loop, memory, this::recordDelay);
+        this.requests = new RequestTable(loop, memory, this::recordDelay);
     }
 
     /** Answers {@code message} through {@code responder}, exactly once. */
@@ -106,7 +107,8 @@ this.requests = new RequestTable(loop, memory, this::recordDelay);
 
     /** Runs an operator command in a context of its own. */
     CompletableFuture<byte[]> runOperation(ClientConnection connection, AdminOperation operation, byte[] body) {
-        RequestContext context = new RequestContext(memory, WorkClass.BACKGROUND, loop.getNanos() + AdminOperation.TRANSACTION_TIMEOUT.toNanos());
+        RequestContext context = new RequestContext(
+                memory, WorkClass.BACKGROUND, loop.getNanos() + AdminOperation.TRANSACTION_TIMEOUT.toNanos());
         connection.addRequest(context);
         return Futures.callSafely(() -> {
                     context.reserveMemory(MemoryCharges.computeRequestCharge(memory, body.length));
@@ -124,14 +126,15 @@ this.requests = new RequestTable(loop, memory, this::recordDelay);
         if (request == null) {
             return CompletableFuture.failedFuture(StratagraphException.retryable("the request was not admitted"));
         }
-        return executor.runWithoutCommit(request, mode).whenComplete((_, _) -> request.context().close());
+        return executor.runWithoutCommit(request, mode)
+                .whenComplete((_, _) -> request.context().close());
     }
 
     List<ActiveRequest> listRequests() {
-return requests.listRequests();
-}
+        return requests.listRequests();
+    }
 
-int getForegroundCount() {
+    int getForegroundCount() {
         return requests.getForegroundCount();
     }
 
@@ -154,15 +157,22 @@ int getForegroundCount() {
 
     private void recordDelay(long timerDelayNanos) {
         starvation.recordDelay(loop.getNanos(), timerDelayNanos);
-long laneDelayNanos = Math.max(timerDelayNanos, loop.getQueueDelayNanos(WorkClass.SHORT_READ));
-        admission.recordDelay(loop.getNanos(), Math.max(laneDelayNanos, storageDelaySupplier.getAsLong()), getForegroundCount());
+        long laneDelayNanos = Math.max(timerDelayNanos, loop.getQueueDelayNanos(WorkClass.SHORT_READ));
+        admission.recordDelay(
+                loop.getNanos(), Math.max(laneDelayNanos, storageDelaySupplier.getAsLong()), getForegroundCount());
     }
 
     /**
      * Calls {@code listener} once, with the error to send or with null after the results. With a {@code session}, {@code
      * connection} may belong to another lane.
      */
-    private void runRequest(ClientConnection connection, Login login, WireRequest message, @Nullable SessionKey session, Responder responder, Consumer<@Nullable ClientError> listener) {
+    private void runRequest(
+            ClientConnection connection,
+            Login login,
+            WireRequest message,
+            @Nullable SessionKey session,
+            Responder responder,
+            Consumer<@Nullable ClientError> listener) {
         if (session == null && isRefusing(connection, responder)) {
             listener.accept(STOPPING);
             return;
@@ -173,7 +183,7 @@ long laneDelayNanos = Math.max(timerDelayNanos, loop.getQueueDelayNanos(WorkClas
         }
         ActiveRequest state = request.state();
         state.runningQuery = new StatusEndpoints.RunningQuery(message.id(), login.userName(), request.query());
-requests.addRequest(state);
+        requests.addRequest(state);
         if (session == null) {
             connection.addRequest(request.context());
         }
@@ -184,7 +194,11 @@ requests.addRequest(state);
             }
             ClientError error = failure == null ? null : ClientError.of(failure);
             listener.accept(error);
-            metrics.recordCompletion(request, state.getStartNanos(), loop.getNanos(), error == null ? "OK" : error.code().name());
+            metrics.recordCompletion(
+                    request,
+                    state.getStartNanos(),
+                    loop.getNanos(),
+                    error == null ? "OK" : error.code().name());
         });
         Futures.callSafely(() -> {
                     request.context().reserveMemory(MemoryCharges.computeRequestCharge(memory, message.byteCount()));
@@ -194,11 +208,15 @@ requests.addRequest(state);
     }
 
     /** Returns null after it has passed an error to {@code listener}. */
-    private @Nullable QueryRequest tryAdmitRequest(Login login, WireRequest message, Responder responder, Consumer<@Nullable ClientError> listener) {
+    private @Nullable QueryRequest tryAdmitRequest(
+            Login login, WireRequest message, Responder responder, Consumer<@Nullable ClientError> listener) {
         long startNanos = loop.getNanos();
         try {
             // Each check precedes the work that the next one needs, so that a refusal costs little.
-            if (!tryAdmit(startNanos, message.byteCount() > LARGE_REQUEST_BYTES ? Priority.HEAVY : Priority.WRITE, listener)) {
+            if (!tryAdmit(
+                    startNanos,
+                    message.byteCount() > LARGE_REQUEST_BYTES ? Priority.HEAVY : Priority.WRITE,
+                    listener)) {
                 return null;
             }
             Query query = parseQuery(message);
@@ -209,16 +227,27 @@ requests.addRequest(state);
             if (!query.isMutating() && !tryAdmit(startNanos, Priority.READ, listener)) {
                 return null;
             }
-            RequestOptions options = RequestOptions.parse(message.arguments(), query.getOptions(), query.allowsCustomOptions(), defaultTimeoutMillis);
+            RequestOptions options = RequestOptions.parse(
+                    message.arguments(), query.getOptions(), query.allowsCustomOptions(), defaultTimeoutMillis);
             Compilation compilation = QueryCompiler.compileQuery(query, options.materializesProperties());
-            if (!query.isMutating() && query.hasStatements() && compilation instanceof Compilation.Fallback && !tryAdmit(startNanos, Priority.HEAVY, listener)) {
+            if (!query.isMutating()
+                    && query.hasStatements()
+                    && compilation instanceof Compilation.Fallback
+                    && !tryAdmit(startNanos, Priority.HEAVY, listener)) {
                 return null;
             }
-            return new QueryRequest(query, compilation, options, loop, new ActiveRequest(memory, startNanos, options.timeoutMillis()), responder);
+            return new QueryRequest(
+                    query,
+                    compilation,
+                    options,
+                    loop,
+                    new ActiveRequest(memory, startNanos, options.timeoutMillis()),
+                    responder);
         } catch (StratagraphException e) {
             listener.accept(ClientError.of(e));
         } catch (RuntimeException | OutOfMemoryError | StackOverflowError e) {
-            listener.accept(ClientError.of(new StratagraphException(ErrorCode.INVALID_REQUEST, "cannot read the query: " + e, e)));
+            listener.accept(ClientError.of(
+                    new StratagraphException(ErrorCode.INVALID_REQUEST, "cannot read the query: " + e, e)));
         }
         return null;
     }
@@ -241,15 +270,15 @@ requests.addRequest(state);
         boolean checksCluster = isGuarded && !responder.isStreaming();
         long deadlineNanos = loop.getNanos() + TimeUnit.MILLISECONDS.toNanos(defaultTimeoutMillis);
         RequestDispatcher owner = connection.getSessionLane(key).dispatcher();
-Cancellable use = connection.keepOpen();
-CompletableFuture<Void> closed = Futures.callAcrossLoops(loop, owner.loop, () -> {
-Session session = owner.sessions.activateSession(key);
+        Cancellable use = connection.keepOpen();
+        CompletableFuture<Void> closed = Futures.callAcrossLoops(loop, owner.loop, () -> {
+            Session session = owner.sessions.activateSession(key);
             CompletableFuture<Void> aborted = session.abort("its session was closed");
             return checksCluster ? session.closeInCluster(deadlineNanos) : aborted;
         });
         closed.whenComplete((_, failure) -> {
             use.cancel();
-ClientError commitError = connection.getCommitGuard().takeFailure(message);
+            ClientError commitError = connection.getCommitGuard().takeFailure(message);
             ClientError error = commitError == null && failure != null ? ClientError.of(failure) : commitError;
             if (!isGuarded || error == null) {
                 responder.send(responder.encodeResults(List.of(), true));

@@ -1,6 +1,5 @@
 package io.stratagraph.front.server;
 
-import java.util.function.LongConsumer;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.UnpooledByteBufAllocator;
 import io.netty.buffer.UnpooledHeapByteBuf;
@@ -16,6 +15,7 @@ import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
 import java.util.List;
+import java.util.function.LongConsumer;
 
 /**
  * Unmasks each small binary frame that has arrived whole into a heap array, from which the request is decoded without a
@@ -60,10 +60,12 @@ final class RequestFrameDecoder extends WebSocket13FrameDecoder {
             isDelegating = frame instanceof CloseWebSocketFrame;
             if (!(frame instanceof PingWebSocketFrame || frame instanceof PongWebSocketFrame)) {
                 isWithinFragmentedMessage = !frame.isFinalFragment();
-fragmentBytes = isWithinFragmentedMessage ? fragmentBytes + frame.content().readableBytes() : 0;
-}
-}
-bufferListener.accept(fragmentBytes + (output.isEmpty() ? input.readableBytes() : 0));
+                fragmentBytes = isWithinFragmentedMessage
+                        ? fragmentBytes + frame.content().readableBytes()
+                        : 0;
+            }
+        }
+        bufferListener.accept(fragmentBytes + (output.isEmpty() ? input.readableBytes() : 0));
     }
 
     private static boolean tryDecodeSmallFrame(ByteBuf input, List<Object> output) {

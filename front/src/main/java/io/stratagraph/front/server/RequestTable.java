@@ -1,13 +1,13 @@
 package io.stratagraph.front.server;
 
-import java.util.ArrayList;
+import io.stratagraph.model.StratagraphException;
 import io.stratagraph.runtime.EventLoop;
-import java.util.List;
 import io.stratagraph.runtime.work.MemoryPool;
 import io.stratagraph.runtime.work.RequestContext;
-import io.stratagraph.model.StratagraphException;
-import java.util.concurrent.TimeUnit;
 import io.stratagraph.runtime.work.WorkClass;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
 import java.util.function.LongConsumer;
 
 /**
@@ -40,7 +40,8 @@ final class RequestTable {
     RequestTable(EventLoop loop, MemoryPool pool, LongConsumer delayListener) {
         this.loop = loop;
         this.delayListener = delayListener;
-        this.maxStalledCount = Math.clamp(pool.getLimitBytes() / POOL_BYTES_PER_STALLED_REQUEST, 1, AdmissionControl.MAX_LIMIT);
+        this.maxStalledCount =
+                Math.clamp(pool.getLimitBytes() / POOL_BYTES_PER_STALLED_REQUEST, 1, AdmissionControl.MAX_LIMIT);
     }
 
     void addRequest(ActiveRequest request) {
@@ -58,8 +59,6 @@ final class RequestTable {
         longRunningCount -= request.isLongRunning ? 1 : 0;
         request.getContext().close();
     }
-
-    
 
     /** Returns the number of requests that compete with a new one. */
     int getForegroundCount() {
@@ -102,13 +101,17 @@ final class RequestTable {
             long overdueNanos = nowNanos - context.getDeadlineNanos();
             if (context.getCancellation() != null) {
                 if (overdueNanos >= COMMIT_GRACE_NANOS) {
-                    request.finish(StratagraphException.unknownOutcome(request.createTimeoutError().getDetail() + ", and its commit may have begun"), nowNanos);
+                    request.finish(
+                            StratagraphException.unknownOutcome(
+                                    request.createTimeoutError().getDetail() + ", and its commit may have begun"),
+                            nowNanos);
                 }
             } else if (overdueNanos >= 0) {
                 context.cancel(request.createTimeoutError());
             } else if (isStalled && ++stalledCount > maxStalledCount) {
                 context.cancel(StratagraphException.retryable(
-                        "over %d requests have waited for storage or for their clients for more than a second".formatted(maxStalledCount)));
+                        "over %d requests have waited for storage or for their clients for more than a second"
+                                .formatted(maxStalledCount)));
             } else {
                 chargeTransaction(request);
             }

@@ -1,7 +1,5 @@
 package io.stratagraph.front.server;
 
-import java.util.ArrayList;
-import java.util.Collection;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.UnpooledByteBufAllocator;
 import io.netty.buffer.UnpooledHeapByteBuf;
@@ -11,11 +9,12 @@ import io.stratagraph.front.server.wire.WireFormat;
 import io.stratagraph.front.server.wire.WireResponse;
 import io.stratagraph.model.StratagraphException;
 import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Consumer;
 import org.apache.tinkerpop.gremlin.util.message.ResponseStatusCode;
 import org.jspecify.annotations.Nullable;
 

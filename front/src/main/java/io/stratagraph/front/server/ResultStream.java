@@ -1,16 +1,17 @@
 package io.stratagraph.front.server;
 
+import io.netty.buffer.ByteBuf;
+import io.stratagraph.front.execution.ResultSink;
 import io.stratagraph.front.plan.value.Values;
+import io.stratagraph.front.query.QueryLimits;
+import io.stratagraph.runtime.work.WorkClass;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import io.netty.buffer.ByteBuf;
-import java.util.concurrent.CompletableFuture;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
-import io.stratagraph.front.query.QueryLimits;
 import java.util.Queue;
-import io.stratagraph.front.execution.ResultSink;
-import io.stratagraph.runtime.work.WorkClass;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
 /**
  * Encodes the results of one attempt, and sends or holds the messages. Confined to the request's loop. The final message is
  * always held until the transaction has ended. The request is charged for a message until its connection takes it.
@@ -36,11 +37,11 @@ final class ResultStream implements ResultSink {
     private final Mode mode;
     private final List<@Nullable Object> retainedResults = new ArrayList<>();
     private final Queue<ByteBuf> heldMessages = new ArrayDeque<>(1);
-    
-/** What waits for the encoding thread. A failed attempt drops it, because it is no longer charged. */
-private volatile List<@Nullable Object> unencodedResults = List.of();
 
-private long resultCount;
+    /** What waits for the encoding thread. A failed attempt drops it, because it is no longer charged. */
+    private volatile List<@Nullable Object> unencodedResults = List.of();
+
+    private long resultCount;
     private long encodedByteCount;
     /** Keeps a failed attempt from sending or charging results that were being encoded. */
     private boolean stopped;
@@ -65,7 +66,8 @@ private long resultCount;
     public CompletableFuture<Void> offerResults(List<@Nullable Object> results, boolean last) {
         resultCount += results.size();
         if (resultCount > MAX_UNSTREAMED_RESULTS && (mode == Mode.RETAINING || !responder.isStreaming())) {
-            throw QueryLimits.newLimitError("results in one response; a WebSocket streams any number", MAX_UNSTREAMED_RESULTS);
+            throw QueryLimits.newLimitError(
+                    "results in one response; a WebSocket streams any number", MAX_UNSTREAMED_RESULTS);
         }
         if (mode == Mode.RETAINING) {
             retainedResults.addAll(results);
@@ -84,7 +86,6 @@ private long resultCount;
                     request.state().releaseMemory(stopped ? 0 : resultBytes);
                     return addMessages(messages, last);
                 });
-    
     }
 
     private CompletableFuture<Void> addMessages(List<ByteBuf> messages, boolean last) {
@@ -94,15 +95,19 @@ private long resultCount;
         for (ByteBuf message : messages) {
             encodedByteCount += message.readableBytes();
             if (mode != Mode.STREAMING && encodedByteCount > MAX_HELD_BYTES) {
-                throw QueryLimits.newLimitError("bytes in the results of a write; end it with iterate()", MAX_HELD_BYTES);
+                throw QueryLimits.newLimitError(
+                        "bytes in the results of a write; end it with iterate()", MAX_HELD_BYTES);
             }
             if (!responder.isStreaming() && encodedByteCount > Responder.MAX_MESSAGE_BYTES) {
-                throw QueryLimits.newLimitError("bytes in one response; a WebSocket streams any number", Responder.MAX_MESSAGE_BYTES);
+                throw QueryLimits.newLimitError(
+                        "bytes in one response; a WebSocket streams any number", Responder.MAX_MESSAGE_BYTES);
             }
             request.state().reserveMemory(message.capacity());
             heldMessages.add(message);
         }
-        return mode == Mode.STREAMING && responder.isStreaming() ? sendPartials(last ? 1 : 0) : CompletableFuture.completedFuture(null);
+        return mode == Mode.STREAMING && responder.isStreaming()
+                ? sendPartials(last ? 1 : 0)
+                : CompletableFuture.completedFuture(null);
     }
 
     /** Sends all but {@code keptCount} messages, as fast as the client reads them. */
@@ -125,7 +130,7 @@ private long resultCount;
 
     void stopStreaming() {
         stopped = true;
-unencodedResults = List.of();
+        unencodedResults = List.of();
     }
 
     void sendHeldMessages() {

@@ -1,11 +1,11 @@
 package io.stratagraph.front.server;
 
-import java.util.concurrent.CompletableFuture;
-import java.util.Optional;
-import io.stratagraph.runtime.work.MemoryPool;
 import io.stratagraph.model.ClusterId;
 import io.stratagraph.runtime.net.NettyLoop;
+import io.stratagraph.runtime.work.MemoryPool;
 import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 
 /**
@@ -16,7 +16,9 @@ import java.util.function.Supplier;
  * @param healthProblem yields, on any thread, why the server is unhealthy
  */
 public record ServerLane(
-        NettyLoop loop, MemoryPool memory,
+        NettyLoop loop,
+        MemoryPool memory,
         RequestDispatcher dispatcher,
         Map<String, AdminOperation> adminOperations,
-        Supplier<ClusterId> clusterId, Supplier<CompletableFuture<Optional<String>>> healthProblem) {}
+        Supplier<ClusterId> clusterId,
+        Supplier<CompletableFuture<Optional<String>>> healthProblem) {}

@@ -1,10 +1,5 @@
 package io.stratagraph.front.server;
 
-import java.util.LinkedHashSet;
-import io.stratagraph.runtime.work.MemoryAccount;
-import io.stratagraph.runtime.work.MemoryPool;
-import io.stratagraph.runtime.work.RequestContext;
-import java.util.Set;
 import io.stratagraph.front.query.Query;
 import io.stratagraph.front.query.TransactionControl;
 import io.stratagraph.front.transaction.GraphTransaction;
@@ -15,9 +10,14 @@ import io.stratagraph.model.StratagraphException;
 import io.stratagraph.runtime.Cancellable;
 import io.stratagraph.runtime.EventLoop;
 import io.stratagraph.runtime.Futures;
+import io.stratagraph.runtime.work.MemoryAccount;
+import io.stratagraph.runtime.work.MemoryPool;
+import io.stratagraph.runtime.work.RequestContext;
 import java.util.HashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
@@ -44,7 +44,7 @@ final class Session {
     private final TransactionManager transactions;
     private final EventLoop loop;
     private final QueryExecutor executor;
-private final MemoryPool memory;
+    private final MemoryPool memory;
     private final SessionClaim claim;
     private final Consumer<Session> idleListener;
 
@@ -54,10 +54,9 @@ private final MemoryPool memory;
     private final Set<RequestContext> pendingRequests = new LinkedHashSet<>();
     private CompletableFuture<?> lastTask = CompletableFuture.completedFuture(null);
     private int pendingTaskCount;
-    
-/** The timeout and the memory charge of a transaction between its requests. */
-private Cancellable idleState = () -> {};
 
+    /** The timeout and the memory charge of a transaction between its requests. */
+    private Cancellable idleState = () -> {};
 
     private @Nullable GraphTransaction transaction;
 
@@ -70,8 +69,13 @@ private Cancellable idleState = () -> {};
     private boolean hasCommittedAlone;
 
     /** Calls {@code idleListener} whenever its last pending task has finished. */
-    Session(SessionKey key, TransactionManager transactions, QueryExecutor executor, MemoryPool memory, Consumer<Session> idleListener) {
-this.memory = memory;
+    Session(
+            SessionKey key,
+            TransactionManager transactions,
+            QueryExecutor executor,
+            MemoryPool memory,
+            Consumer<Session> idleListener) {
+        this.memory = memory;
         this.transactions = transactions;
         this.loop = transactions.getLoop();
         this.executor = executor;
@@ -94,7 +98,7 @@ this.memory = memory;
             closeListeners.put(connection, connection.addCloseListener(loop, () -> handleConnectionClose(connection)));
         }
         pendingRequests.add(request.context());
-request.state().getOutcome().whenComplete((_, _) -> pendingRequests.remove(request.context()));
+        request.state().getOutcome().whenComplete((_, _) -> pendingRequests.remove(request.context()));
         return enqueueTask(() -> {
             // The client has reconnected and starts over, or repeats begin() within its transaction.
             if (isNewConnection && transaction != null && request.query().beginsTransaction()) {
@@ -157,8 +161,11 @@ request.state().getOutcome().whenComplete((_, _) -> pendingRequests.remove(reque
     }
 
     private void startIdling(GraphTransaction current) {
-        Cancellable timeout = loop.schedule(TimeUnit.MINUTES.toNanos(IDLE_TIMEOUT_MINUTES), () -> abort("it was idle for " + IDLE_TIMEOUT_MINUTES + " minutes"));
-        MemoryAccount account = memory.openAccount(() -> abort("the front server was short of memory, and it was the largest consumer"));
+        Cancellable timeout = loop.schedule(
+                TimeUnit.MINUTES.toNanos(IDLE_TIMEOUT_MINUTES),
+                () -> abort("it was idle for " + IDLE_TIMEOUT_MINUTES + " minutes"));
+        MemoryAccount account = memory.openAccount(
+                () -> abort("the front server was short of memory, and it was the largest consumer"));
         account.forceReserve(MemoryCharges.limitCharge(memory, current.estimateRetainedBytes()));
         idleState = () -> {
             timeout.cancel();
@@ -169,7 +176,9 @@ request.state().getOutcome().whenComplete((_, _) -> pendingRequests.remove(reque
     private void handleConnectionClose(ClientConnection connection) {
         if (closeListeners.remove(connection) != null) {
             abort("its connection was lost");
-List.copyOf(pendingRequests).forEach(request -> request.cancel(StratagraphException.retryable("a connection of the session was lost")));
+            List.copyOf(pendingRequests)
+                    .forEach(request ->
+                            request.cancel(StratagraphException.retryable("a connection of the session was lost")));
         }
     }
 
@@ -287,7 +296,7 @@ List.copyOf(pendingRequests).forEach(request -> request.cancel(StratagraphExcept
         return opened.thenCompose(current -> {
             transaction = current;
             current.setContext(request.context());
-request.state().startAttempt(current, false);
+            request.state().startAttempt(current, false);
             if (!query.hasStatements()) {
                 return endTransaction(current, request).thenRun(() -> executor.sendResults(request, List.of()));
             }
@@ -299,7 +308,7 @@ request.state().startAttempt(current, false);
     private CompletableFuture<?> endTransaction(GraphTransaction current, QueryRequest request) {
         TransactionControl end = request.query().getTransactionEnd();
         if (end == TransactionControl.COMMIT) {
-request.state().startCommit();
+            request.state().startCommit();
             transaction = null;
             return claim.commitAndRelease(current, token);
         }

@@ -1,17 +1,13 @@
 package io.stratagraph.front.server;
 
-import io.stratagraph.runtime.work.MemoryPool;
 import io.stratagraph.front.transaction.SessionClaim;
 import io.stratagraph.front.transaction.TransactionManager;
-import io.stratagraph.runtime.EventLoop;
-import io.stratagraph.runtime.Futures;
+import io.stratagraph.runtime.work.MemoryPool;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.Map;
 import java.util.Objects;
 import java.util.SequencedSet;
-import java.util.concurrent.CompletableFuture;
-import java.util.function.Function;
 
 /**
  * The sessions whose keys hash to one lane, whichever connections carry their requests. Confined to that lane's loop.
@@ -24,7 +20,7 @@ final class SessionTable {
 
     private final TransactionManager transactions;
     private final QueryExecutor executor;
-private final MemoryPool memory;
+    private final MemoryPool memory;
     private final Map<SessionKey, Session> sessions = new HashMap<>();
 
     /** The sessions without a request in progress, least recently used first. */
@@ -33,7 +29,7 @@ private final MemoryPool memory;
     private final SequencedSet<SessionKey> idleWithoutTransaction = new LinkedHashSet<>();
 
     SessionTable(TransactionManager transactions, QueryExecutor executor, MemoryPool memory) {
-this.memory = memory;
+        this.memory = memory;
         this.transactions = transactions;
         this.executor = executor;
     }

@@ -1,7 +1,8 @@
 package io.stratagraph.front.server;
 
-import java.util.function.LongSupplier;
 import java.util.concurrent.TimeUnit;
+import java.util.function.LongSupplier;
+
 /**
  * Detects a lane that is delayed although it gets little processor time, as on a crowded machine or with a full heap.
  * Another front server would be faster. That is not true of overload, in which the lane's thread runs all the time.
@@ -36,7 +37,8 @@ final class StarvationDetector {
             return;
         }
         long cpuNanos = delaySumNanos > windowNanos * MIN_DELAYED_FRACTION ? cpuClock.getAsLong() : -1;
-        boolean isStarved = startCpuNanos >= 0 && cpuNanos >= 0 && cpuNanos - startCpuNanos < windowNanos * MAX_RUNNING_FRACTION;
+        boolean isStarved =
+                startCpuNanos >= 0 && cpuNanos >= 0 && cpuNanos - startCpuNanos < windowNanos * MAX_RUNNING_FRACTION;
         starvedWindowCount = isStarved ? starvedWindowCount + 1 : 0;
         if (starvedWindowCount >= MIN_WINDOW_COUNT) {
             starvedUntilNanos = nowNanos + MIN_WINDOW_COUNT * WINDOW_NANOS;

@@ -1,19 +1,19 @@
 package io.stratagraph.front.server;
 
-import java.util.ArrayList;
-import java.util.concurrent.CompletableFuture;
-import io.stratagraph.runtime.Futures;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
-import java.util.List;
-import io.stratagraph.front.server.access.Login;
-import java.util.Map;
-import java.util.function.Predicate;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.stratagraph.front.query.Query;
+import io.stratagraph.front.server.access.Login;
 import io.stratagraph.front.server.access.Role;
 import io.stratagraph.model.StratagraphException;
-import java.util.concurrent.TimeUnit;
+import io.stratagraph.runtime.Futures;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
 import java.util.UUID;
-import com.fasterxml.jackson.databind.node.ObjectNode;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Predicate;
 
 /** Builds the responses of {@code /status} and {@code /gremlin/status}, with the members that tools for Amazon Neptune read. */
 final class StatusEndpoints {
@@ -26,35 +26,55 @@ final class StatusEndpoints {
     private StatusEndpoints() {}
 
     static CompletableFuture<ObjectNode> getServerStatus(ServerLane lane) {
-        return lane.healthProblem().get().thenApplyAsync(problem -> {
-            if (problem.isPresent()) {
-                throw StratagraphException.retryable(problem.get());
-            }
-            return JsonNodeFactory.instance.objectNode().put("status", "healthy").put("role", "writer").put("dbEngine", "Stratagraph");
-        }, lane.loop());
+        return lane.healthProblem()
+                .get()
+                .thenApplyAsync(
+                        problem -> {
+                            if (problem.isPresent()) {
+                                throw StratagraphException.retryable(problem.get());
+                            }
+                            return JsonNodeFactory.instance
+                                    .objectNode()
+                                    .put("status", "healthy")
+                                    .put("role", "writer")
+                                    .put("dbEngine", "Stratagraph");
+                        },
+                        lane.loop());
     }
 
     /** Lists the queries of all lanes that {@code login} may see, or shows or cancels the one with the parameter {@code queryId}. */
-    static CompletableFuture<ObjectNode> handleQueryStatus(ClientConnection connection, Login login, Map<String, List<String>> parameters) {
+    static CompletableFuture<ObjectNode> handleQueryStatus(
+            ClientConnection connection, Login login, Map<String, List<String>> parameters) {
         String queryId = parameters.getOrDefault("queryId", List.of("")).getFirst();
-        boolean cancels = !parameters.getOrDefault("cancelQuery", List.of("false")).getFirst().equalsIgnoreCase("false");
+        boolean cancels = !parameters
+                .getOrDefault("cancelQuery", List.of("false"))
+                .getFirst()
+                .equalsIgnoreCase("false");
         if (cancels && queryId.isEmpty()) {
             throw StratagraphException.invalidRequest("cancelQuery needs a queryId");
         }
-        Predicate<RunningQuery> filter = query -> (login.role().includes(Role.ADMIN) || login.userName().equals(query.userName()))
+        Predicate<RunningQuery> filter = query -> (login.role().includes(Role.ADMIN)
+                        || login.userName().equals(query.userName()))
                 && (queryId.isEmpty() || queryId.equalsIgnoreCase(query.id().toString()));
         List<CompletableFuture<List<ObjectNode>>> laneResults = connection.getAllLanes().stream()
-                .map(lane -> Futures.callAcrossLoops(connection.getLane().loop(), lane.loop(), () -> CompletableFuture.completedFuture(visitQueries(lane, filter, cancels))))
+                .map(lane -> Futures.callAcrossLoops(
+                        connection.getLane().loop(),
+                        lane.loop(),
+                        () -> CompletableFuture.completedFuture(visitQueries(lane, filter, cancels))))
                 .toList();
         return Futures.collectAll(laneResults).thenApply(results -> {
             List<ObjectNode> queries = results.stream().flatMap(List::stream).toList();
             ObjectNode response = JsonNodeFactory.instance.objectNode();
             if (queryId.isEmpty()) {
-                response.put("acceptedQueryCount", queries.size()).put("runningQueryCount", queries.size()).putArray("queries").addAll(queries);
+                response.put("acceptedQueryCount", queries.size())
+                        .put("runningQueryCount", queries.size())
+                        .putArray("queries")
+                        .addAll(queries);
                 return response;
             }
             if (queries.isEmpty()) {
-                throw StratagraphException.invalidRequest("no query with queryId=%s is running on this front server".formatted(queryId));
+                throw StratagraphException.invalidRequest(
+                        "no query with queryId=%s is running on this front server".formatted(queryId));
             }
             return cancels ? response.put("status", "200 OK") : queries.getFirst();
         });
@@ -72,11 +92,13 @@ final class StatusEndpoints {
                 request.getContext().cancel(StratagraphException.invalidRequest("the query was cancelled"));
             }
             String shape = query.query().describeShape();
-            ObjectNode description = JsonNodeFactory.instance.objectNode()
+            ObjectNode description = JsonNodeFactory.instance
+                    .objectNode()
                     .put("queryId", query.id().toString())
                     .put("user", query.userName())
                     .put("queryString", shape.substring(0, Math.min(shape.length(), MAX_QUERY_LENGTH)));
-            description.putObject("queryEvalStats")
+            description
+                    .putObject("queryEvalStats")
                     .put("waited", 0)
                     .put("elapsed", TimeUnit.NANOSECONDS.toMillis(lane.loop().getNanos() - request.getStartNanos()))
                     .put("memoryBytes", request.getContext().getMemory().getReservedBytes())

@@ -1,29 +1,30 @@
 package io.stratagraph.front.server;
 
-import java.util.ArrayList;
 import io.netty.buffer.ByteBuf;
-import java.util.concurrent.CompletableFuture;
-import io.stratagraph.front.server.wire.DriverProfile;
-import java.time.Duration;
-import io.stratagraph.runtime.Futures;
-import java.util.List;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
-import org.jspecify.annotations.Nullable;
-import java.util.Objects;
-import java.util.UUID;
 import io.netty.buffer.Unpooled;
+import io.stratagraph.front.server.wire.DriverProfile;
 import io.stratagraph.front.server.wire.WireFormat;
 import io.stratagraph.front.server.wire.WireRequest;
+import io.stratagraph.runtime.Futures;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
 /**
  * Runs queries on one lane until the JVM has compiled the request path, so that the first clients meet no interpreter. They
  * read a sample of the real graph, and their writes are rolled back before anything is sent. Confined to the lane's loop.
  */
 public final class WarmUp {
     /** Includes the sample, whose query loads most classes. */
-public static final Duration MAX_DURATION = Duration.ofSeconds(10);
+    public static final Duration MAX_DURATION = Duration.ofSeconds(10);
 
-private static final Duration QUERY_DURATION = Duration.ofSeconds(3);
+    private static final Duration QUERY_DURATION = Duration.ofSeconds(3);
 
     private static final Logger LOG = LoggerFactory.getLogger(WarmUp.class);
     private static final int CONCURRENT_QUERY_COUNT = 32;
@@ -52,7 +53,8 @@ private static final Duration QUERY_DURATION = Duration.ofSeconds(3);
                 .thenApply(ResultStream::getRetainedResults)
                 .exceptionally(_ -> List.of())
                 .thenAccept(warmUp::startQueries);
-        return warmUp.completion.thenRun(() -> LOG.info("Warmed up with successCount={} failureCount={}", warmUp.successCount, warmUp.failureCount));
+        return warmUp.completion.thenRun(() ->
+                LOG.info("Warmed up with successCount={} failureCount={}", warmUp.successCount, warmUp.failureCount));
     }
 
     private void startQueries(List<@Nullable Object> vertexIds) {
@@ -64,13 +66,15 @@ private static final Duration QUERY_DURATION = Duration.ofSeconds(3);
             requests.addAll(WarmUpQueries.encodeQueries(drawVertexId(vertexIds), drawVertexId(vertexIds)));
         }
         Futures.forward(lane.loop().delay(QUERY_DURATION.toNanos()), completion);
-for (int count = 0; count < CONCURRENT_QUERY_COUNT; count++) {
+        for (int count = 0; count < CONCURRENT_QUERY_COUNT; count++) {
             runNextQuery();
         }
     }
 
     private Object drawVertexId(List<@Nullable Object> vertexIds) {
-        return vertexIds.isEmpty() ? 1L : Objects.requireNonNull(vertexIds.get(lane.loop().getRandom().nextInt(vertexIds.size())));
+        return vertexIds.isEmpty()
+                ? 1L
+                : Objects.requireNonNull(vertexIds.get(lane.loop().getRandom().nextInt(vertexIds.size())));
     }
 
     /** A failure ends its sequence of queries, so that a cluster in trouble gets no further load. */
@@ -80,14 +84,16 @@ for (int count = 0; count < CONCURRENT_QUERY_COUNT; count++) {
         }
         runQuery(requests.get(lane.loop().getRandom().nextInt(requests.size())), ResultStream.Mode.STREAMING)
                 .thenAccept(ResultStream::sendHeldMessages)
-                .whenCompleteAsync((_, failure) -> {
-                    if (failure == null) {
-                        successCount++;
-                        runNextQuery();
-                    } else {
-                        failureCount++;
-                    }
-                }, lane.loop());
+                .whenCompleteAsync(
+                        (_, failure) -> {
+                            if (failure == null) {
+                                successCount++;
+                                runNextQuery();
+                            } else {
+                                failureCount++;
+                            }
+                        },
+                        lane.loop());
     }
 
     private CompletableFuture<ResultStream> runQuery(byte[] request, ResultStream.Mode mode) {

@@ -1,23 +1,23 @@
 package io.stratagraph.front.server;
 
-import java.util.ArrayList;
 import io.netty.buffer.ByteBufUtil;
-import org.apache.tinkerpop.gremlin.util.ser.GraphBinaryMessageSerializerV1;
-import org.apache.tinkerpop.gremlin.process.traversal.dsl.graph.GraphTraversal;
-import org.apache.tinkerpop.gremlin.process.traversal.dsl.graph.GraphTraversalSource;
+import io.netty.buffer.UnpooledByteBufAllocator;
 import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import org.apache.tinkerpop.gremlin.util.message.RequestMessage;
-import org.apache.tinkerpop.gremlin.util.Tokens;
-import java.io.UncheckedIOException;
-import io.netty.buffer.UnpooledByteBufAllocator;
-import org.apache.tinkerpop.gremlin.process.traversal.dsl.graph.__;
-import org.apache.tinkerpop.gremlin.process.traversal.P;
 import org.apache.tinkerpop.gremlin.process.traversal.Order;
-import org.apache.tinkerpop.gremlin.structure.T;
+import org.apache.tinkerpop.gremlin.process.traversal.P;
+import org.apache.tinkerpop.gremlin.process.traversal.dsl.graph.GraphTraversal;
+import org.apache.tinkerpop.gremlin.process.traversal.dsl.graph.GraphTraversalSource;
+import org.apache.tinkerpop.gremlin.process.traversal.dsl.graph.__;
 import org.apache.tinkerpop.gremlin.structure.Direction;
+import org.apache.tinkerpop.gremlin.structure.T;
 import org.apache.tinkerpop.gremlin.structure.util.empty.EmptyGraph;
+import org.apache.tinkerpop.gremlin.util.Tokens;
+import org.apache.tinkerpop.gremlin.util.message.RequestMessage;
+import org.apache.tinkerpop.gremlin.util.ser.GraphBinaryMessageSerializerV1;
 
 /** Requests with the common steps, as a driver encodes them. Each does little work on any graph. */
 final class WarmUpQueries {
@@ -35,17 +35,57 @@ final class WarmUpQueries {
         GraphTraversalSource g = new GraphTraversalSource(EmptyGraph.instance());
         List<GraphTraversal<?, ?>> traversals = List.of(
                 g.V(vertexId).local(__.out().limit(10)).elementMap(),
-                g.V(vertexId).local(__.out().limit(10)).local(__.in().limit(10)).dedup().has(KEY, true).count(),
-                g.V(vertexId).local(__.in().limit(5)).local(__.out().limit(5)).dedup().limit(20).id(),
-                g.V(vertexId).repeat(__.local(__.both().limit(3)).simplePath()).times(2).limit(5).path().by(T.id),
-                g.V(vertexId).outE(LABEL).has(KEY, P.gt(1L)).limit(10).values(KEY).fold().project("count", "sum").by(__.unfold().count()).by(__.unfold().sum()),
+                g.V(vertexId)
+                        .local(__.out().limit(10))
+                        .local(__.in().limit(10))
+                        .dedup()
+                        .has(KEY, true)
+                        .count(),
+                g.V(vertexId)
+                        .local(__.in().limit(5))
+                        .local(__.out().limit(5))
+                        .dedup()
+                        .limit(20)
+                        .id(),
+                g.V(vertexId)
+                        .repeat(__.local(__.both().limit(3)).simplePath())
+                        .times(2)
+                        .limit(5)
+                        .path()
+                        .by(T.id),
+                g.V(vertexId)
+                        .outE(LABEL)
+                        .has(KEY, P.gt(1L))
+                        .limit(10)
+                        .values(KEY)
+                        .fold()
+                        .project("count", "sum")
+                        .by(__.unfold().count())
+                        .by(__.unfold().sum()),
                 g.V(vertexId).inE(LABEL).order().by(KEY, Order.desc).limit(5).elementMap(),
                 g.V(vertexId).inE().limit(5).elementMap(),
-                g.V(vertexId).property(KEY, 1L).addE(LABEL).to(__.V(otherId)).property(KEY, 1.5).id(),
-                g.V(vertexId).mergeE(Map.of(T.label, LABEL, Direction.OUT, vertexId, Direction.IN, otherId)).count(),
-                g.mergeV(Map.of(T.id, vertexId)).as("start").addV(LABEL).property(KEY, "text").addE(LABEL).from("start").outV().out(LABEL).limit(5).valueMap());
+                g.V(vertexId)
+                        .property(KEY, 1L)
+                        .addE(LABEL)
+                        .to(__.V(otherId))
+                        .property(KEY, 1.5)
+                        .id(),
+                g.V(vertexId)
+                        .mergeE(Map.of(T.label, LABEL, Direction.OUT, vertexId, Direction.IN, otherId))
+                        .count(),
+                g.mergeV(Map.of(T.id, vertexId))
+                        .as("start")
+                        .addV(LABEL)
+                        .property(KEY, "text")
+                        .addE(LABEL)
+                        .from("start")
+                        .outV()
+                        .out(LABEL)
+                        .limit(5)
+                        .valueMap());
         List<byte[]> requests = new ArrayList<>();
-        traversals.forEach(traversal -> requests.add(encodeRequest(Tokens.OPS_BYTECODE, traversal.asAdmin().getBytecode(), Map.of())));
+        traversals.forEach(traversal -> requests.add(
+                encodeRequest(Tokens.OPS_BYTECODE, traversal.asAdmin().getBytecode(), Map.of())));
         requests.add(encodeRequest(Tokens.OPS_EVAL, "g.V(start).out().limit(5).label()", Map.of("start", vertexId)));
         return requests;
     }
@@ -57,7 +97,8 @@ final class WarmUpQueries {
                 .addArg(Tokens.ARGS_BINDINGS, bindings)
                 .create();
         try {
-            return ByteBufUtil.getBytes(new GraphBinaryMessageSerializerV1().serializeRequestAsBinary(request, new UnpooledByteBufAllocator(false)));
+            return ByteBufUtil.getBytes(new GraphBinaryMessageSerializerV1()
+                    .serializeRequestAsBinary(request, new UnpooledByteBufAllocator(false)));
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }

@@ -62,12 +62,16 @@ final class WebSocketHandler extends SimpleChannelInboundHandler<WebSocketFrame>
     static void upgrade(
             ChannelHandlerContext context, FullHttpRequest request, ClientConnection connection, SaslGate gate) {
         try {
-            new Handshaker(request.uri(), new BufferAccount(connection.getLane().memory(), () -> connection.abort(BufferAccount.REFUSAL))).handshake(context.channel(), request);
+            new Handshaker(
+                            request.uri(),
+                            new BufferAccount(
+                                    connection.getLane().memory(), () -> connection.abort(BufferAccount.REFUSAL)))
+                    .handshake(context.channel(), request);
         } catch (WebSocketHandshakeException e) {
             throw StratagraphException.invalidRequest("invalid WebSocket handshake: " + e.getMessage());
         }
         connection.markWebSocket();
-DriverProfile driver = DriverProfile.fromUserAgent(request.headers().get(HttpHeaderNames.USER_AGENT, ""), true);
+        DriverProfile driver = DriverProfile.fromUserAgent(request.headers().get(HttpHeaderNames.USER_AGENT, ""), true);
         context.pipeline()
                 .addLast(
                         new FrameBatcher(),
@@ -160,8 +164,6 @@ DriverProfile driver = DriverProfile.fromUserAgent(request.headers().get(HttpHea
         context.writeAndFlush(new CloseWebSocketFrame(status, reason)).addListener(ChannelFutureListener.CLOSE);
     }
 
-    
-
     @Override
     public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
         if (cause instanceof TooLongFrameException) {
@@ -177,10 +179,10 @@ DriverProfile driver = DriverProfile.fromUserAgent(request.headers().get(HttpHea
     private static final class Handshaker extends WebSocketServerHandshaker13 {
         private final BufferAccount input;
 
-Handshaker(String uri, BufferAccount input) {
-super(uri, null, false, MAX_FRAME_BYTES);
-this.input = input;
-}
+        Handshaker(String uri, BufferAccount input) {
+            super(uri, null, false, MAX_FRAME_BYTES);
+            this.input = input;
+        }
 
         @Override
         protected WebSocketFrameDecoder newWebsocketDecoder() {
@@ -203,8 +205,8 @@ this.input = input;
 
         @Override
         CompletableFuture<Void> awaitCapacity() {
-return connection.getBacklog().awaitCapacity();
-}
+            return connection.getBacklog().awaitCapacity();
+        }
 
         @Override
         void send(ByteBuf message) {

@@ -1,8 +1,8 @@
 package io.stratagraph.front.transaction;
 
-import io.stratagraph.protocol.transaction.AbortReason;
 import io.stratagraph.model.ErrorCode;
 import io.stratagraph.model.StratagraphException;
+import io.stratagraph.protocol.transaction.AbortReason;
 import io.stratagraph.protocol.transaction.CommitResult;
 
 /** A commit that is aborted for good, so that a new attempt cannot apply the writes twice. */
@@ -13,7 +13,9 @@ final class AbortedException extends StratagraphException {
 
     AbortedException(CommitResult.Aborted abort) {
         // Retry code that was written for Amazon Neptune looks for this name.
-super(ErrorCode.RETRYABLE, abort.message() + (abort.reason() == AbortReason.CONFLICT ? " (ConcurrentModificationException)" : ""));
+        super(
+                ErrorCode.RETRYABLE,
+                abort.message() + (abort.reason() == AbortReason.CONFLICT ? " (ConcurrentModificationException)" : ""));
         this.abort = abort;
     }
 }

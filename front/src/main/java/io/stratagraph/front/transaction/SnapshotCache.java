@@ -73,10 +73,10 @@ final class SnapshotCache {
     }
 
     int getEntryCount() {
-return vertices.size() + claims.size();
-}
+        return vertices.size() + claims.size();
+    }
 
-/** Remembers whole {@code records} that a search returned. */
+    /** Remembers whole {@code records} that a search returned. */
     void addVertices(List<VertexRecord> records) {
         records.forEach(record -> putVertex(record.id(), new Entry(record, true)));
     }

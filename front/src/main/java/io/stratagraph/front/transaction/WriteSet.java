@@ -56,14 +56,14 @@ final class WriteSet {
     }
 
     int getWriteCount() {
-return writeCount;
-}
+        return writeCount;
+    }
 
-long getByteCount() {
-return byteCount;
-}
+    long getByteCount() {
+        return byteCount;
+    }
 
-void addVertex(VertexRecord vertex, boolean isIdGenerated) {
+    void addVertex(VertexRecord vertex, boolean isIdGenerated) {
         chargeWrite(TransactionLimits.measureName("label", vertex.label()));
         VertexChange change = vertices.get(vertex.id());
         if (change != null && !change.isDropped()) {

@@ -15,9 +15,9 @@ import org.jspecify.annotations.Nullable;
 /** What a write transaction has beyond its snapshot. */
 record WriteState(SnapshotCache cache, WriteSet writes, ReadSet reads) {
     /** A write, a read condition or a cached record, with its entries in hash tables. */
-private static final long ENTRY_BYTES = 200;
+    private static final long ENTRY_BYTES = 200;
 
-static WriteState create(Snapshot snapshot) {
+    static WriteState create(Snapshot snapshot) {
         WriteSet writes = new WriteSet(snapshot.getSchema());
         return new WriteState(new SnapshotCache(snapshot), writes, new ReadSet(writes));
     }
@@ -76,6 +76,7 @@ static WriteState create(Snapshot snapshot) {
     }
 
     long estimateRetainedBytes() {
-        return writes.getByteCount() + ENTRY_BYTES * (writes.getWriteCount() + reads.getConditions().size() + cache.getEntryCount());
+        return writes.getByteCount()
+                + ENTRY_BYTES * (writes.getWriteCount() + reads.getConditions().size() + cache.getEntryCount());
     }
 }

@@ -1,15 +1,16 @@
 package io.stratagraph.front.server;
 
 import static org.assertj.core.api.Assertions.assertThat;
+
+import io.stratagraph.front.server.AdmissionControl.Priority;
 import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.Comparator;
-import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.ParameterizedTest;
 import java.util.Queue;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
-import io.stratagraph.front.server.AdmissionControl.Priority;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Random arrivals at one first-in, first-out bottleneck, after which each request spends a fixed time in the network. */
 class AdmissionControlTest {
@@ -32,7 +33,8 @@ class AdmissionControlTest {
         for (int millis = 0; millis < durationMillis; millis++, nowNanos += MILLISECOND) {
             for (int count = random.nextInt(2 * offeredRate + 1); count > 0; count--) {
                 int priority = random.nextInt(refusalCounts.length);
-                if (admission.tryAdmit(nowNanos, arrivalTimes.size() + completionTimes.size(), Priority.values()[priority])) {
+                if (admission.tryAdmit(
+                        nowNanos, arrivalTimes.size() + completionTimes.size(), Priority.values()[priority])) {
                     arrivalTimes.add(nowNanos);
                 } else {
                     refusalCounts[priority]++;

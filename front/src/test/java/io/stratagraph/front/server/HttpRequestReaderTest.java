@@ -1,7 +1,5 @@
 package io.stratagraph.front.server;
 
-import io.stratagraph.runtime.work.MemoryPool;
-import org.junit.jupiter.params.provider.CsvSource;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.netty.buffer.Unpooled;
@@ -12,6 +10,7 @@ import io.stratagraph.front.server.access.BrowserGuard;
 import io.stratagraph.front.server.access.PasswordHash;
 import io.stratagraph.front.server.access.Role;
 import io.stratagraph.front.server.access.UserFile;
+import io.stratagraph.runtime.work.MemoryPool;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
@@ -22,13 +21,14 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A connection without credentials to a server that requires them. */
 class HttpRequestReaderTest {
     private final EmbeddedChannel channel = new EmbeddedChannel();
     private final MemoryPool memory = new MemoryPool(1 << 20);
-private Authenticator authenticator;
+    private Authenticator authenticator;
 
     @BeforeEach
     void createAuthenticator(@TempDir Path directory) throws IOException {
@@ -50,7 +50,8 @@ private Authenticator authenticator;
                         new HttpServerCodec(),
                         new HttpRequestReader(
                                 new ConnectionAuthenticator(channel, serverAuthenticator),
-                                new BrowserGuard(List.of(), List.of(), true), memory));
+                                new BrowserGuard(List.of(), List.of(), true),
+                                memory));
     }
 
     private ReceivedRequest sendText(String text) {
@@ -137,7 +138,8 @@ private Authenticator authenticator;
         assertThat(memory.openAccount(null).tryReserve(100)).isTrue();
 
         assertThat(sendText("x").refusal()).isEqualTo(BufferAccount.REFUSAL);
-        assertThat(sendText("POST / HTTP/1.1\r\nContent-Length: 1\r\n\r\nx").refusal()).isNull();
+        assertThat(sendText("POST / HTTP/1.1\r\nContent-Length: 1\r\n\r\nx").refusal())
+                .isNull();
         assertThat(memory.getReservedBytes()).isEqualTo(900_100);
     }
 }

@@ -1,15 +1,17 @@
 package io.stratagraph.front.server;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import java.util.ArrayList;
-import java.util.concurrent.CompletableFuture;
-import java.time.Duration;
+
 import io.stratagraph.runtime.EventLoop;
-import java.util.List;
 import io.stratagraph.runtime.work.MemoryAccount;
 import io.stratagraph.runtime.work.MemoryPool;
 import io.stratagraph.simulation.Simulation;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
+
 class OutputBacklogTest {
     private final Simulation simulation = new Simulation(1);
     private final EventLoop loop = simulation.addNode("front").start().getLoop();
@@ -40,7 +42,7 @@ class OutputBacklogTest {
     @Test
     void exemptsNewOutputUpToAQuarterOfThePool() {
         pool.openAccount(null).forceReserve(550);
-createBacklog("first", 240);
+        createBacklog("first", 240);
         createBacklog("second", 200);
 
         assertThat(pool.openAccount(null).tryReserve(150)).isTrue();

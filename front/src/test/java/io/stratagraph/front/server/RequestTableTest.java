@@ -1,23 +1,26 @@
 package io.stratagraph.front.server;
 
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.assertThat;
-import java.util.ArrayList;
-import java.time.Duration;
-import io.stratagraph.runtime.EventLoop;
-import java.util.stream.IntStream;
-import java.util.List;
-import io.stratagraph.runtime.work.MemoryPool;
-import java.util.Random;
-import io.stratagraph.simulation.Simulation;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
 import io.stratagraph.model.StratagraphException;
+import io.stratagraph.runtime.EventLoop;
+import io.stratagraph.runtime.work.MemoryPool;
+import io.stratagraph.simulation.Simulation;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Random;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+
 class RequestTableTest {
     private static final int MAX_STALLED_COUNT = 10;
 
     private final Simulation simulation = new Simulation(1);
     private final EventLoop loop = simulation.addNode("front").start().getLoop();
-    private final MemoryPool pool = new MemoryPool((long) MAX_STALLED_COUNT * RequestTable.POOL_BYTES_PER_STALLED_REQUEST);
+    private final MemoryPool pool =
+            new MemoryPool((long) MAX_STALLED_COUNT * RequestTable.POOL_BYTES_PER_STALLED_REQUEST);
     private final RequestTable table = new RequestTable(loop, pool, _ -> {});
 
     private ActiveRequest startRequest(long timeoutMillis) {
@@ -34,7 +37,9 @@ class RequestTableTest {
         List<Long> overdueNanos = new ArrayList<>();
         for (int count = 0; count < 500; count++) {
             ActiveRequest request = startRequest(1 + random.nextInt(900));
-            request.getOutcome().whenComplete((_, _) -> overdueNanos.add(loop.getNanos() - request.getContext().getDeadlineNanos()));
+            request.getOutcome()
+                    .whenComplete((_, _) -> overdueNanos.add(
+                            loop.getNanos() - request.getContext().getDeadlineNanos()));
             simulation.runFor(Duration.ofMillis(random.nextInt(10) == 0 ? 1_000 : 3));
         }
         simulation.runFor(Duration.ofSeconds(1));
@@ -67,9 +72,12 @@ class RequestTableTest {
     void blamesNoNodeForATimeout() {
         ActiveRequest request = startRequest(50);
 
-        request.finish(StratagraphException.retryable("No leader of partition=1 responded"), request.getContext().getDeadlineNanos());
+        request.finish(
+                StratagraphException.retryable("No leader of partition=1 responded"),
+                request.getContext().getDeadlineNanos());
 
-        assertThat(request.getOutcome().exceptionNow()).hasMessage("RETRYABLE: the request did not finish within evaluationTimeout=50 ms");
+        assertThat(request.getOutcome().exceptionNow())
+                .hasMessage("RETRYABLE: the request did not finish within evaluationTimeout=50 ms");
     }
 
     @Test

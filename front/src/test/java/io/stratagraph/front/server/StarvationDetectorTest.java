@@ -1,15 +1,18 @@
 package io.stratagraph.front.server;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.ParameterizedTest;
+
 import java.util.concurrent.TimeUnit;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
 class StarvationDetectorTest {
     private long nowNanos;
 
     @ParameterizedTest
     @CsvSource({"200, 40, 10, true", "200, 40, 95, false", "1000, 1, 10, false", "1, 9000, 0, false"})
-    void reportsOnlyASustainedDelayWithLittleProcessorTime(int tickCount, long delayMillis, int cpuPercent, boolean expected) {
+    void reportsOnlyASustainedDelayWithLittleProcessorTime(
+            int tickCount, long delayMillis, int cpuPercent, boolean expected) {
         StarvationDetector detector = new StarvationDetector(nowNanos, () -> nowNanos * cpuPercent / 100);
         long delayNanos = TimeUnit.MILLISECONDS.toNanos(delayMillis);
         for (int count = 0; count < tickCount; count++) {

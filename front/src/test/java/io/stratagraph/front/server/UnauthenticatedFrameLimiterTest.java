@@ -33,9 +33,11 @@ class UnauthenticatedFrameLimiterTest {
     private EmbeddedChannel openChannel(UnauthenticatedFrameLimiter limiter) {
         return new EmbeddedChannel(
                 limiter,
-                new RequestFrameDecoder(WebSocketDecoderConfig.newBuilder()
-                        .maxFramePayloadLength(1 << 30)
-                        .build(), _ -> {}),
+                new RequestFrameDecoder(
+                        WebSocketDecoderConfig.newBuilder()
+                                .maxFramePayloadLength(1 << 30)
+                                .build(),
+                        _ -> {}),
                 new WebSocketFrameAggregator(1 << 30),
                 new SimpleChannelInboundHandler<BinaryWebSocketFrame>() {
                     @Override

@@ -20,9 +20,9 @@ public final class AdminProtocol {
     public static final String CLUSTER_ID_HEADER = "Stratagraph-Cluster-Id";
 
     /** Lists and cancels queries. It is outside {@code /admin/}, where tools for Amazon Neptune expect it. */
-public static final String QUERY_STATUS_PATH = "/gremlin/status";
+    public static final String QUERY_STATUS_PATH = "/gremlin/status";
 
-/** The operation that returns the text form of the server's cluster id. */
+    /** The operation that returns the text form of the server's cluster id. */
     public static final String CLUSTER_ID_OPERATION = "cluster/id";
 
     public static final AdminMethod<Void, StatusReport> GET_STATUS =

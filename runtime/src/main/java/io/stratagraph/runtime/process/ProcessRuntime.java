@@ -109,13 +109,18 @@ public final class ProcessRuntime implements AutoCloseable {
 
     /** Serves {@code /metrics} and {@code /health}, and returns the bound address. {@code isReady} runs on {@code loop}. */
     public synchronized NodeAddress startAdminServer(NodeAddress address, EventLoop loop, BooleanSupplier isReady) {
-        return startAdminServer(address, () -> CompletableFuture.supplyAsync(() -> isReady.getAsBoolean() ? Optional.empty() : Optional.of("not ready"), loop));
+        return startAdminServer(
+                address,
+                () -> CompletableFuture.supplyAsync(
+                        () -> isReady.getAsBoolean() ? Optional.empty() : Optional.of("not ready"), loop));
     }
 
     /** Like the other overload; {@code healthCheck} yields the reason why the node is unhealthy, if it is. */
-    public synchronized NodeAddress startAdminServer(NodeAddress address, Supplier<CompletableFuture<Optional<String>>> healthCheck) {
+    public synchronized NodeAddress startAdminServer(
+            NodeAddress address, Supplier<CompletableFuture<Optional<String>>> healthCheck) {
         Supplier<CompletableFuture<Optional<String>>> findProblem = () -> failure.isDone()
-                ? failure.thenApply(message -> Optional.of("out of service: " + message)) : healthCheck.get();
+                ? failure.thenApply(message -> Optional.of("out of service: " + message))
+                : healthCheck.get();
         adminServer = new AdminServer(address, registry, findProblem);
         return adminServer.getAddress();
     }

@@ -1,7 +1,5 @@
 package io.stratagraph.verification.gremlin;
 
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
 import static io.stratagraph.verification.gremlin.DriverErrors.assertRefused;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -24,10 +22,12 @@ import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.Base64;
 import java.util.List;
-import java.util.concurrent.Future;
 import java.util.Locale;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
 import java.util.stream.IntStream;
 import javax.net.ssl.SSLException;
 import org.apache.tinkerpop.gremlin.driver.Channelizer;
@@ -62,7 +62,10 @@ class AccessTest {
                         .map(role -> new UserFile.User(role.name().toLowerCase(Locale.ROOT), role, hash))
                         .toList());
         List<String> arguments = List.of(
-                "--users=" + users, "--allow-origin=https://explorer.example", "--tls-certificate=" + certificate, "--tls-key=" + directory.resolve("server.key"));
+                "--users=" + users,
+                "--allow-origin=https://explorer.example",
+                "--tls-certificate=" + certificate,
+                "--tls-key=" + directory.resolve("server.key"));
         cluster = TestCluster.start(
                 directory,
                 new ClusterLayout(
@@ -277,10 +280,14 @@ class AccessTest {
             assertThat(https.get("/status", user).body()).contains("healthy");
         }
         try (ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor()) {
-            Future<String> response = threads.submit(() -> https.postScript(HttpProbe.ENDLESS_SCRIPT, owner).body());
+            Future<String> response = threads.submit(
+                    () -> https.postScript(HttpProbe.ENDLESS_SCRIPT, owner).body());
             String queryId = "";
             while (queryId.isEmpty() && !response.isDone()) {
-                queryId = HttpProbe.JSON.readTree(https.get("/gremlin/status", owner).body()).at("/queries/0/queryId").asText();
+                queryId = HttpProbe.JSON
+                        .readTree(https.get("/gremlin/status", owner).body())
+                        .at("/queries/0/queryId")
+                        .asText();
             }
             String form = "cancelQuery=True&queryId=" + queryId;
 
@@ -295,8 +302,22 @@ class AccessTest {
     void sendsCorsHeadersOnlyToAnAllowedOrigin() throws Exception {
         String header = "Access-Control-Allow-Origin";
         String origin = "https://explorer.example";
-        assertThat(https.send("OPTIONS", "/gremlin", "", "Origin", origin, "Access-Control-Request-Method", "POST").headers().firstValue(header)).contains(origin);
-        assertThat(https.postScript("g.V()", "Origin", origin).headers().firstValue(header)).contains(origin);
-        assertThat(https.send("OPTIONS", "/gremlin", "", "Origin", "https://page.example", "Access-Control-Request-Method", "POST").headers().firstValue(header)).isEmpty();
+        assertThat(https.send("OPTIONS", "/gremlin", "", "Origin", origin, "Access-Control-Request-Method", "POST")
+                        .headers()
+                        .firstValue(header))
+                .contains(origin);
+        assertThat(https.postScript("g.V()", "Origin", origin).headers().firstValue(header))
+                .contains(origin);
+        assertThat(https.send(
+                                "OPTIONS",
+                                "/gremlin",
+                                "",
+                                "Origin",
+                                "https://page.example",
+                                "Access-Control-Request-Method",
+                                "POST")
+                        .headers()
+                        .firstValue(header))
+                .isEmpty();
     }
 }

@@ -1,21 +1,22 @@
 package io.stratagraph.verification.gremlin;
 
-import java.nio.file.Files;
 import static org.assertj.core.api.Assertions.assertThat;
-import org.junit.jupiter.api.AfterEach;
-import org.junit.jupiter.api.BeforeEach;
+
 import io.stratagraph.cli.cluster.ClusterLayout;
+import io.stratagraph.verification.cluster.TestCluster;
 import java.net.ConnectException;
+import java.net.http.HttpResponse;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
-import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.api.Test;
-import io.stratagraph.verification.cluster.TestCluster;
-import org.junit.jupiter.api.Timeout;
-import java.net.http.HttpResponse;
-import java.nio.file.Path;
 import java.util.concurrent.Future;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
 
 /** What clients and load balancers see of a front server that has lost its storage, or is stopping. */
 @Tag("cluster")
@@ -39,7 +40,8 @@ class FrontHealthTest {
     void reportsThatItReachesNoStorageAndRespondsAtTheDeadline() throws Exception {
         cluster.getCluster().killNode("storage1");
 
-        assertThat(http.postScript("g.with('evaluationTimeout', 100).addV()").body()).contains("RETRYABLE: the request did not finish within evaluationTimeout=100 ms");
+        assertThat(http.postScript("g.with('evaluationTimeout', 100).addV()").body())
+                .contains("RETRYABLE: the request did not finish within evaluationTimeout=100 ms");
         assertThat(waitForHealth(503)).contains("no snapshot from the storage nodes");
         cluster.getCluster().startNode("storage1");
         assertThat(waitForHealth(200)).contains("ready");
@@ -74,8 +76,11 @@ class FrontHealthTest {
 
         cluster.getCluster().startNode("front1");
 
-        assertThat(Files.readString(cluster.getCluster().getDirectory().resolve("logs/front1.log"))).containsPattern("successCount=[1-9]\\d* failureCount=0");
-        assertThat(http.query("g.V().union(count(), outE().count(), properties().count(), outE().properties().count())").toString()).isEqualTo("[2000,2000,0,0]");
+        assertThat(Files.readString(cluster.getCluster().getDirectory().resolve("logs/front1.log")))
+                .containsPattern("successCount=[1-9]\\d* failureCount=0");
+        assertThat(http.query("g.V().union(count(), outE().count(), properties().count(), outE().properties().count())")
+                        .toString())
+                .isEqualTo("[2000,2000,0,0]");
     }
 
     private String waitForHealth(int expectedStatus) throws Exception {

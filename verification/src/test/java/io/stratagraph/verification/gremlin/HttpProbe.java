@@ -16,9 +16,10 @@ record HttpProbe(HttpClient client, String baseUrl) {
     static final String PLAIN_JSON = "application/vnd.gremlin-v3.0+json;types=false";
 
     /** Runs for minutes, in little memory. */
-static final String ENDLESS_SCRIPT = "g.inject(1..30000).unfold().local(constant(1..30000).unfold().math('_ + 1').sum()).count()";
+    static final String ENDLESS_SCRIPT =
+            "g.inject(1..30000).unfold().local(constant(1..30000).unfold().math('_ + 1').sum()).count()";
 
-static HttpProbe of(NodeAddress endpoint) {
+    static HttpProbe of(NodeAddress endpoint) {
         return new HttpProbe(
                 HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build(), "http://" + endpoint);
     }
@@ -31,8 +32,10 @@ static HttpProbe of(NodeAddress endpoint) {
         return send("GET", path, "", headers);
     }
 
-    HttpResponse<String> send(String method, String path, String body, String... headers) throws IOException, InterruptedException {
-        HttpRequest.Builder request = HttpRequest.newBuilder(URI.create(baseUrl + path)).method(method, HttpRequest.BodyPublishers.ofString(body));
+    HttpResponse<String> send(String method, String path, String body, String... headers)
+            throws IOException, InterruptedException {
+        HttpRequest.Builder request = HttpRequest.newBuilder(URI.create(baseUrl + path))
+                .method(method, HttpRequest.BodyPublishers.ofString(body));
         return client.send(
                 (headers.length == 0 ? request : request.headers(headers)).build(),
                 HttpResponse.BodyHandlers.ofString());

@@ -1,7 +1,5 @@
 package io.stratagraph.verification.gremlin;
 
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
 import static io.stratagraph.verification.gremlin.DriverErrors.assertRefused;
 import static org.apache.tinkerpop.gremlin.process.traversal.AnonymousTraversalSource.traversal;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -15,10 +13,12 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.OffsetDateTime;
 import java.util.List;
-import java.util.concurrent.Future;
 import java.util.Map;
 import java.util.Set;
 import java.util.UUID;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
 import java.util.function.Function;
 import org.apache.tinkerpop.gremlin.driver.Channelizer;
 import org.apache.tinkerpop.gremlin.driver.Client;
@@ -392,7 +392,8 @@ class ProtocolTest {
     @Test
     void listsAndCancelsAQueryByCommand() throws Exception {
         try (ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor()) {
-            Future<TestCluster.CommandResult> query = threads.submit(() -> cluster.runCommand("query", HttpProbe.ENDLESS_SCRIPT));
+            Future<TestCluster.CommandResult> query =
+                    threads.submit(() -> cluster.runCommand("query", HttpProbe.ENDLESS_SCRIPT));
             String listing = "";
             while (!listing.contains("math(?)") && !query.isDone()) {
                 listing = cluster.runSuccessfully("queries", "list");
@@ -402,7 +403,8 @@ class ProtocolTest {
             cluster.runSuccessfully("queries", "cancel", queryId, "--endpoint=" + cluster.getEndpoint(1));
 
             assertThat(query.get().errorOutput()).startsWith("INVALID_REQUEST: the query was cancelled");
-            assertThat(cluster.runCommand("queries", "cancel", queryId).errorOutput()).contains("No query with id=");
+            assertThat(cluster.runCommand("queries", "cancel", queryId).errorOutput())
+                    .contains("No query with id=");
         }
     }
 }

@@ -124,7 +124,7 @@ class QueryLimitsTest {
             }
             HttpResponse<String> response = HttpProbe.of(cluster.getEndpoint(0)).postScript("g.V()");
             assertThat(response.statusCode()).isEqualTo(503);
-assertThat(response.headers().firstValue("Retry-After")).contains("1");
+            assertThat(response.headers().firstValue("Retry-After")).contains("1");
             assertThat(response.body()).contains("RETRYABLE: ", "20 connections");
         } finally {
             for (Socket socket : idleSockets) {

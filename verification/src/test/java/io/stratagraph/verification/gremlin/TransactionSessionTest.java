@@ -1,6 +1,5 @@
 package io.stratagraph.verification.gremlin;
 
-import org.junit.jupiter.params.provider.ValueSource;
 import static io.stratagraph.verification.gremlin.DriverErrors.assertRefused;
 import static io.stratagraph.verification.gremlin.WebSocketProbe.OK;
 import static org.apache.tinkerpop.gremlin.process.traversal.AnonymousTraversalSource.traversal;
@@ -36,6 +35,7 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** {@code g.tx()} through the Java driver, and in the request sequences of the other stock drivers. {@code observer} is connected to another front server. */
 @Tag("cluster")
@@ -347,7 +347,11 @@ class TransactionSessionTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"g.addV('%1$s').property(id, '%1$s')", "g.addV().as('v').addE('%1$s').to('v').property(id, '%1$s')"})
+    @ValueSource(
+            strings = {
+                "g.addV('%1$s').property(id, '%1$s')",
+                "g.addV().as('v').addE('%1$s').to('v').property(id, '%1$s')"
+            })
     void refusesTheCommitOfATakenId(String template) throws Exception {
         WebSocketProbe probe = openProbe(0, DOTNET);
         String write = template.formatted(sessionId);
@@ -364,7 +368,10 @@ class TransactionSessionTest {
         WebSocketProbe probe = openProbe(0, DOTNET);
         assertThat(probe.submit(sessionId, createWrite(1))).isEqualTo(WebSocketProbe.OK);
 
-        assertThat(probe.submit(sessionId, "g.with('evaluationTimeout', 50).inject(1).repeat(constant(1..1000).unfold().where(math('_ + 1'))).count()"))
+        assertThat(
+                        probe.submit(
+                                sessionId,
+                                "g.with('evaluationTimeout', 50).inject(1).repeat(constant(1..1000).unfold().where(math('_ + 1'))).count()"))
                 .isEqualTo("RETRYABLE: the request did not finish within evaluationTimeout=50 ms");
 
         assertThat(probe.submit(sessionId, COMMIT)).startsWith("RETRYABLE:");

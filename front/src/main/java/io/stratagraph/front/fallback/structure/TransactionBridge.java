@@ -1,7 +1,5 @@
 package io.stratagraph.front.fallback.structure;
 
-import java.util.concurrent.Executor;
-import io.stratagraph.runtime.work.WorkClass;
 import io.stratagraph.front.transaction.GraphReader;
 import io.stratagraph.front.transaction.GraphTransaction;
 import io.stratagraph.model.ElementId;
@@ -9,11 +7,13 @@ import io.stratagraph.model.graph.PropertyValue;
 import io.stratagraph.model.graph.ReadCondition;
 import io.stratagraph.runtime.EventLoop;
 import io.stratagraph.runtime.Futures;
+import io.stratagraph.runtime.work.WorkClass;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.apache.tinkerpop.gremlin.process.traversal.util.TraversalInterruptedException;
@@ -38,7 +38,7 @@ public final class TransactionBridge {
 
     private final EventLoop loop;
     private final GraphTransaction transaction;
-private final WorkThrottle.Permit permit;
+    private final WorkThrottle.Permit permit;
     private List<Consumer<GraphTransaction>> queuedOperations = new ArrayList<>();
     /** Written on the loop while the request's thread waits. */
     private int readCount;
@@ -46,8 +46,8 @@ private final WorkThrottle.Permit permit;
     private boolean closed;
 
     public TransactionBridge(EventLoop loop, GraphTransaction transaction, WorkThrottle.Permit permit) {
-this.permit = permit;
-this.loop = loop;
+        this.permit = permit;
+        this.loop = loop;
         this.transaction = transaction;
     }
 
@@ -55,9 +55,9 @@ this.loop = loop;
     public <T> T await(CompletableFuture<T> future) {
         try {
             permit.releaseProcessor();
-T result = future.get();
-permit.acquireProcessor();
-return result;
+            T result = future.get();
+            permit.acquireProcessor();
+            return result;
         } catch (InterruptedException e) {
             throw new TraversalInterruptedException();
         } catch (ExecutionException e) {
@@ -66,10 +66,10 @@ return result;
     }
 
     WorkThrottle.Permit getPermit() {
-return permit;
-}
+        return permit;
+    }
 
-boolean isReadOnly() {
+    boolean isReadOnly() {
         return transaction.isReadOnly();
     }
 
@@ -95,11 +95,15 @@ boolean isReadOnly() {
     <T> T callOnLoop(Function<GraphReader, CompletableFuture<T>> operation) {
         List<Consumer<GraphTransaction>> operations = queuedOperations;
         queuedOperations = new ArrayList<>();
-        Executor executor = permit.isHeavy() ? task -> loop.execute(() -> loop.execute(WorkClass.BACKGROUND, task)) : loop;
-        return await(CompletableFuture.completedFuture(operations).thenComposeAsync(queued -> {
-            applyOperations(queued);
-            return operation.apply(transaction.getPrefetchReader());
-        }, executor));
+        Executor executor =
+                permit.isHeavy() ? task -> loop.execute(() -> loop.execute(WorkClass.BACKGROUND, task)) : loop;
+        return await(CompletableFuture.completedFuture(operations)
+                .thenComposeAsync(
+                        queued -> {
+                            applyOperations(queued);
+                            return operation.apply(transaction.getPrefetchReader());
+                        },
+                        executor));
     }
 
     void registerRead(ReadCondition condition) {

@@ -56,7 +56,7 @@ public final class TransactionGraph implements Graph {
             TraversalStrategies lookupStrategies,
             boolean isMutating) {
         this.bridge = bridge;
-this.budget = new WorkBudget(bridge.getPermit());
+        this.budget = new WorkBudget(bridge.getPermit());
         this.random = random;
         this.lookupStrategies = lookupStrategies;
         this.elements = new ElementCache(this, bridge);

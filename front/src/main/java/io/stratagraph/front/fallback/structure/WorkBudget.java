@@ -35,7 +35,6 @@ public final class WorkBudget {
         return usedUnits;
     }
 
-    
     public void charge(long units) {
         if (units < 0 || units > MAX_WORK_UNITS - usedUnits) {
             throw QueryLimits.newLimitError("elements read, looped over or collected", MAX_WORK_UNITS);
@@ -44,9 +43,9 @@ public final class WorkBudget {
         if (usedUnits >= nextCheckUnits) {
             nextCheckUnits = usedUnits + CHECK_INTERVAL;
             if (usedUnits >= HEAVY_UNITS) {
-permit.yieldProcessor();
-}
-checkHeap(units);
+                permit.yieldProcessor();
+            }
+            checkHeap(units);
         }
     }
 
@@ -54,7 +53,10 @@ checkHeap(units);
     private void checkHeap(long pendingUnits) {
         minHeapFraction = Math.min(minHeapFraction, TenuredHeap.getUsedFraction(0));
         double heapFraction = TenuredHeap.getUsedFraction(pendingUnits * 3 * Integer.BYTES);
-        if (heapFraction > HEAP_LIMIT_FRACTION && heapFraction - minHeapFraction > HEAP_GROWTH_FRACTION) {
+        // A heap that was already past the limit holds the garbage of a failed request, until the next collection.
+        if (minHeapFraction < HEAP_LIMIT_FRACTION
+                && heapFraction > HEAP_LIMIT_FRACTION
+                && heapFraction - minHeapFraction > HEAP_GROWTH_FRACTION) {
             throw createMemoryError();
         }
     }

@@ -2,6 +2,7 @@ package io.stratagraph.front.fallback.structure;
 
 import java.util.concurrent.Semaphore;
 import org.apache.tinkerpop.gremlin.process.traversal.util.TraversalInterruptedException;
+
 /**
  * Limits the heavy fallback queries of one lane: {@link #MAX_HEAVY_COUNT} are in progress, and they take turns on one core.
  * Virtual threads are not time-sliced, so without turns they would occupy every core. Thread-safe.

@@ -1,11 +1,11 @@
 package io.stratagraph.front.server.wire;
 
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
-import io.netty.buffer.Unpooled;
-import io.netty.buffer.ByteBuf;
-import java.io.IOException;
 
 /** GraphBinary 1, and the variant for Gremlin Console in which every result is its string form. */
 public final class GraphBinaryFormat implements WireFormat {

@@ -1,18 +1,18 @@
 package io.stratagraph.front.server.wire;
 
-import java.util.Arrays;
-import io.netty.buffer.ByteBufUtil;
-import java.util.Collection;
-import io.netty.buffer.Unpooled;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufInputStream;
 import io.netty.buffer.ByteBufOutputStream;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
 import io.stratagraph.front.query.QueryLimits;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
@@ -150,10 +150,14 @@ public final class GraphSonFormat implements WireFormat {
     @Override
     public ByteBuf joinResponses(ByteBuf emptyResponse, Collection<ByteBuf> responses) {
         byte[] empty = ByteBufUtil.getBytes(emptyResponse);
-        int start = Arrays.mismatch(empty, ByteBufUtil.getBytes(responses.iterator().next(), 0, empty.length));
+        int start =
+                Arrays.mismatch(empty, ByteBufUtil.getBytes(responses.iterator().next(), 0, empty.length));
         List<ByteBuf> parts = new ArrayList<>();
         for (ByteBuf response : responses) {
-            parts.add(parts.isEmpty() ? Unpooled.wrappedBuffer(empty, 0, start) : Unpooled.wrappedBuffer(new byte[] {','}));
+            parts.add(
+                    parts.isEmpty()
+                            ? Unpooled.wrappedBuffer(empty, 0, start)
+                            : Unpooled.wrappedBuffer(new byte[] {','}));
             parts.add(response.slice(start, response.readableBytes() - empty.length));
         }
         parts.add(emptyResponse.skipBytes(start));

@@ -1,8 +1,8 @@
 package io.stratagraph.front.server.wire;
 
-import java.util.Collection;
 import io.netty.buffer.ByteBuf;
 import java.io.IOException;
+import java.util.Collection;
 import org.jspecify.annotations.Nullable;
 
 /** Decodes requests and encodes responses for one MIME type. Thread-safe. */

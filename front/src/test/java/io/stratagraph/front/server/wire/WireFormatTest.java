@@ -1,6 +1,5 @@
 package io.stratagraph.front.server.wire;
 
-import java.util.ArrayList;
 import static org.apache.tinkerpop.gremlin.process.traversal.dsl.graph.__.out;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -19,6 +18,7 @@ import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.time.OffsetDateTime;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
@@ -291,7 +291,11 @@ class WireFormatTest {
     @Test
     void joinsResponsesToTheBytesOfOne() throws IOException {
         List<?> values = Arrays.asList(null, "", "]", 1, 2L, List.of(), List.of(List.of()), Map.of("key", "value"));
-        List<WireFormat> formats = List.of(GraphBinaryFormat.STANDARD, GraphBinaryFormat.STRING_RESULTS, GraphSonFormat.TYPED, GraphSonFormat.UNTYPED);
+        List<WireFormat> formats = List.of(
+                GraphBinaryFormat.STANDARD,
+                GraphBinaryFormat.STRING_RESULTS,
+                GraphSonFormat.TYPED,
+                GraphSonFormat.UNTYPED);
         Random random = new Random(1);
         for (int round = 0; round < 400; round++) {
             WireFormat format = formats.get(round % formats.size());
@@ -299,19 +303,25 @@ class WireFormatTest {
             List<Object> results = new ArrayList<>();
             List<ByteBuf> parts = new ArrayList<>();
             for (int count = 2 + random.nextInt(3); count > 0; count--) {
-                List<?> chunk = random.ints(1 + random.nextInt(3), 0, values.size()).mapToObj(values::get).toList();
+                List<?> chunk = random.ints(1 + random.nextInt(3), 0, values.size())
+                        .mapToObj(values::get)
+                        .toList();
                 results.addAll(chunk);
                 parts.add(encodeSuccess(format, chunk, asTraversers));
             }
 
-            assertThat(ByteBufUtil.getBytes(format.joinResponses(encodeSuccess(format, List.of(), asTraversers), parts)))
+            assertThat(ByteBufUtil.getBytes(
+                            format.joinResponses(encodeSuccess(format, List.of(), asTraversers), parts)))
                     .isEqualTo(ByteBufUtil.getBytes(encodeSuccess(format, results, asTraversers)));
         }
     }
 
     private static ByteBuf encodeSuccess(WireFormat format, List<?> results, boolean asTraversers) throws IOException {
         ByteBuf message = Unpooled.buffer();
-        format.encodeResponse(WireResponse.ofResults(new UUID(1, 2), ResponseStatusCode.SUCCESS, results, asTraversers, DriverProfile.UNKNOWN), message);
+        format.encodeResponse(
+                WireResponse.ofResults(
+                        new UUID(1, 2), ResponseStatusCode.SUCCESS, results, asTraversers, DriverProfile.UNKNOWN),
+                message);
         return message;
     }
 }
