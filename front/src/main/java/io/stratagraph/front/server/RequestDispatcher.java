@@ -4,6 +4,7 @@ import io.stratagraph.front.plan.build.Compilation;
 import io.stratagraph.front.plan.build.QueryCompiler;
 import io.stratagraph.front.query.Query;
 import io.stratagraph.front.query.QueryLimits;
+import io.stratagraph.front.read.ReadLoad;
 import io.stratagraph.front.server.AdmissionControl.Priority;
 import io.stratagraph.front.server.access.Login;
 import io.stratagraph.front.server.access.Role;
@@ -26,7 +27,6 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
-import java.util.function.LongSupplier;
 import org.apache.tinkerpop.gremlin.process.traversal.Bytecode;
 import org.apache.tinkerpop.gremlin.util.Tokens;
 import org.jspecify.annotations.Nullable;
@@ -37,14 +37,13 @@ public final class RequestDispatcher {
 
     private static final ClientError OVERLOADED = ClientError.of(
             StratagraphException.retryable("the cluster is overloaded: too many requests are in progress"));
-    private static final StratagraphException STOPPING_REASON =
-            StratagraphException.retryable("the front server is stopping");
-    static final ClientError STOPPING = ClientError.of(STOPPING_REASON);
+    private static final String STOPPING_DETAIL = "the front server is stopping";
+    static final ClientError STOPPING = ClientError.of(StratagraphException.retryable(STOPPING_DETAIL));
 
     private final EventLoop loop;
     private final MemoryPool memory;
     private final MemoryAccount exemptOutput;
-    private final LongSupplier storageDelaySupplier;
+    private final ReadLoad readLoad;
     private final long defaultTimeoutMillis;
     private final RequestMetrics metrics;
     private final QueryExecutor executor;
@@ -57,7 +56,7 @@ public final class RequestDispatcher {
         this.loop = runtime.getLoop();
         this.memory = runtime.getMemoryPool();
         this.exemptOutput = memory.openAccount(null);
-        this.storageDelaySupplier = () -> 0;
+        this.readLoad = transactions.getReadLoad();
         this.defaultTimeoutMillis = options.defaultTimeout().toMillis();
         this.metrics = new RequestMetrics(runtime.getMeterRegistry(), options.slowQueryThreshold());
         this.executor = new QueryExecutor(transactions, metrics);
@@ -97,7 +96,8 @@ public final class RequestDispatcher {
 
     /** Fails the requests in progress, except for those whose commit may have begun. */
     public void cancelRequests() {
-        requests.listRequests().forEach(request -> request.getContext().cancel(STOPPING_REASON));
+        requests.listRequests()
+                .forEach(request -> request.getContext().cancel(StratagraphException.retryable(STOPPING_DETAIL)));
     }
 
     /** Returns whether the lane is slow for lack of processor time. Thread-safe. */
@@ -159,7 +159,7 @@ public final class RequestDispatcher {
         starvation.recordDelay(loop.getNanos(), timerDelayNanos);
         long laneDelayNanos = Math.max(timerDelayNanos, loop.getQueueDelayNanos(WorkClass.SHORT_READ));
         admission.recordDelay(
-                loop.getNanos(), Math.max(laneDelayNanos, storageDelaySupplier.getAsLong()), getForegroundCount());
+                loop.getNanos(), Math.max(laneDelayNanos, readLoad.getQueueDelayNanos()), getForegroundCount());
     }
 
     /**

@@ -53,6 +53,8 @@ final class RequestMetrics {
         this.generalPathCounter = Counter.builder("stratagraph.front.general.path.requests")
                 .description("Requests that ran on TinkerPop's steps")
                 .register(registry);
+        // A metric without a series is not exported.
+        getFallbackCounter(registry, "match");
         this.slowQueryNanos = slowQueryThreshold.toNanos();
     }
 
@@ -74,12 +76,15 @@ final class RequestMetrics {
 
     /** {@code step} is a name from Gremlin's fixed vocabulary, which bounds the number of series. */
     void recordFallback(String step) {
-        Counter.builder("stratagraph.front.fallbacks")
+        getFallbackCounter(registry, step).increment();
+        generalPathCounter.increment();
+    }
+
+    private static Counter getFallbackCounter(MeterRegistry registry, String step) {
+        return Counter.builder("stratagraph.front.fallbacks")
                 .description("Requests that ran on TinkerPop's steps, by the step that the executor lacks")
                 .tag("step", step)
-                .register(registry)
-                .increment();
-        generalPathCounter.increment();
+                .register(registry);
     }
 
     void recordCompletion(QueryRequest request, long startNanos, long endNanos, String outcome) {
