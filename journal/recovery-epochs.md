@@ -72,6 +72,7 @@ ids are equal attempts.
 | A group resumed in a configuration from before a move, and the regained map deleted its only replica | The groups' voters are added to the placements |
 | A node that was down while the metadata partition moved knew only lost replicas of it | The request for its stored map names the replicas |
 | A replica that was added in the lost interval kept the lost history, and old disks repeated its term | Raft skips a random number of terms, and such a replica discards its state |
+| `cluster recover` found no outage, because a leader had not yet noticed that its followers were empty | The command also counts the empty voters |
 
 I had expected the repair rules to be the hard part. No seed failed on them; nearly all failures needed a replica move in the lost
 interval. Two deliberate bugs, in regaining the schema and the timestamps, were first missed, because a running node's stored map

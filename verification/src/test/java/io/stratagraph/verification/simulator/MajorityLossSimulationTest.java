@@ -1,0 +1,19 @@
+package io.stratagraph.verification.simulator;
+
+import static org.assertj.core.api.Assertions.assertThatNoException;
+
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+
+/** A failed seed replays with {@code bin/simulate --lose-majority --seed N --trace}. */
+class MajorityLossSimulationTest {
+    private static final int SEED_COUNT = 100;
+
+    @Test
+    void promisesHoldAfterRecovery() {
+        LongStream.rangeClosed(1, SEED_COUNT)
+                .parallel()
+                .forEach(seed ->
+                        assertThatNoException().as("seed=%d", seed).isThrownBy(new SeedRun(seed, true, null)::run));
+    }
+}
