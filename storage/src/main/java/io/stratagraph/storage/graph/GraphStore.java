@@ -180,14 +180,6 @@ public final class GraphStore implements AutoCloseable {
     }
 
     /**
-     * Returns a test that accepts only edges whose addition cannot change the answer to {@code read} at {@code timestamp},
-     * because its limit is reached before them. It is valid until the next commit.
-     */
-    public Predicate<EdgeRecord> createPastLimitPredicate(ReadOperation.Adjacency read, long timestamp) {
-        return new PastLimitPredicate(read, timestamp, adjacency, edges);
-    }
-
-    /**
      * Returns the key of the edge at which {@code read} reaches its limit at {@code vertex} and {@code timestamp}, or null if the
      * cache cannot tell. Adding an edge whose {@link #findEdgeKey} is higher, in unsigned order, cannot change the result.
      */

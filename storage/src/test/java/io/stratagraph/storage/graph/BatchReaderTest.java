@@ -1,5 +1,6 @@
 package io.stratagraph.storage.graph;
 
+import java.util.Arrays;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.stratagraph.model.ElementId;
@@ -148,7 +149,9 @@ class BatchReaderTest {
             List<EdgeRecord> snapshot = snapshots.get(readTimestamp);
             List<ElementId> expected = selectNeighbors(snapshot.stream(), read.query());
             assertThat(decodeNeighbors(fixture.read(read, readTimestamp))).isEqualTo(expected);
-            Predicate<EdgeRecord> isPastLimit = fixture.graph.createPastLimitPredicate(read, readTimestamp);
+            byte[] limitKey = fixture.graph.findLimitKey(read, read.ids().getFirst(), readTimestamp);
+            Predicate<EdgeRecord> isPastLimit = edge ->
+                    limitKey != null && Arrays.compareUnsigned(fixture.graph.findEdgeKey(Direction.OUT, edge), limitKey) > 0;
             assertThat(Stream.generate(() -> createEdge(random)).limit(10).filter(isPastLimit))
                     .allMatch(pending -> selectNeighbors(
                                     Stream.concat(snapshot.stream(), Stream.of(pending)), read.query())

@@ -46,7 +46,7 @@ public final class LeaderTerm {
         this.state = state;
         this.group = group;
         this.pollListener = pollListener;
-        this.locks = new LockTable(state.getGraph()::createPastLimitPredicate);
+        this.locks = new LockTable(state);
         this.batcher = new CommandBatcher(context, group);
         this.clock = new LeaderClock(context, batcher, state.getLeaseTimestamp());
         this.proposedSchemaVersion = state.getSchema().version();

@@ -1,5 +1,12 @@
 package io.stratagraph.storage.partition.lock;
 
+import java.util.Arrays;
+import java.util.LinkedHashSet;
+import java.util.Set;
+import static io.stratagraph.storage.partition.lock.LockScope.getEdgeKind;
+import static io.stratagraph.storage.partition.lock.LockScope.ANY_NAME;
+import static io.stratagraph.storage.partition.lock.LockScope.PROPERTIES;
+import static io.stratagraph.storage.partition.lock.LockScope.EXISTENCE;
 import io.stratagraph.model.graph.Direction;
 import io.stratagraph.model.graph.EdgeRecord;
 import io.stratagraph.model.graph.Mutation;
@@ -22,28 +29,20 @@ import org.jspecify.annotations.Nullable;
  * reads with each other, so any number of transactions can add edges to a vertex and overwrite its properties at once.
  */
 public final class Footprint {
-    /** Whether the vertex exists, or the whole claim. */
-    static final int EXISTENCE = 1;
-
-    private static final int PROPERTIES = 2;
-    private static final int OUT_EDGES = 4;
-    private static final int IN_EDGES = 8;
-    static final int KIND_COUNT = 4;
-
     /** Above this many pairs of a read and a write of the same kind, a conflict is assumed instead of searched for. */
     private static final long MAX_COMPARISON_COUNT = 1 << 20;
+
+    /** A limited read waits for a footprint with more writes than this, instead of computing their keys. */
+    private static final int MAX_KEYED_WRITE_COUNT = 256;
+
+    private static final byte[] LOWEST_KEY = new byte[0];
 
     /** An {@code ElementId} or a {@code ClaimKey}. */
     public final Object key;
 
-    /** The neighbors in {@link KeyLocks}. */
-    @Nullable
-    Footprint older;
-
-    @Nullable
-    Footprint newer;
-
     private @Nullable PendingTransaction owner;
+    private long sequence;
+    private @Nullable List<LockScope> scopes;
 
     /** Every read and write depends on existence, so a write of existence conflicts with every other footprint. */
     private int readKinds = EXISTENCE;
@@ -101,16 +100,43 @@ public final class Footprint {
         };
     }
 
-    private static int getEdgeKind(Direction direction) {
-        return direction == Direction.OUT ? OUT_EDGES : IN_EDGES;
-    }
-
-    private void addRead(ReadCondition condition) {
-        int kind = switch (condition) {
+    private static int getKind(ReadCondition condition) {
+        return switch (condition) {
             case ReadCondition.VertexExistence _, ReadCondition.Claim _ -> EXISTENCE;
             case ReadCondition.Property _, ReadCondition.AllProperties _ -> PROPERTIES;
             case ReadCondition.Adjacency adjacency -> getEdgeKind(adjacency.direction());
         };
+    }
+
+    private static int getKind(Mutation mutation) {
+        return switch (mutation) {
+            case Mutation.CreateVertex _, Mutation.DropVertex _, Mutation.PutClaim _, Mutation.RemoveClaim _ ->
+                EXISTENCE;
+            case Mutation.SetProperty _ -> PROPERTIES;
+            case Mutation.AddEdge add -> getEdgeKind(add.half());
+            case Mutation.RemoveEdge remove -> getEdgeKind(remove.half());
+        };
+    }
+
+    private static String getName(ReadCondition condition) {
+        return switch (condition) {
+            case ReadCondition.Property property -> property.key();
+            case ReadCondition.Adjacency adjacency -> Objects.requireNonNullElse(adjacency.label(), ANY_NAME);
+            default -> ANY_NAME;
+        };
+    }
+
+    private static String getName(Mutation mutation) {
+        return switch (mutation) {
+            case Mutation.SetProperty set -> set.key();
+            case Mutation.AddEdge add -> add.edge().key().label();
+            case Mutation.RemoveEdge remove -> remove.edge().key().label();
+            default -> ANY_NAME;
+        };
+    }
+
+    private void addRead(ReadCondition condition) {
+        int kind = getKind(condition);
         readKinds |= kind;
         if (kind != EXISTENCE) {
             reads = append(reads, condition);
@@ -118,13 +144,7 @@ public final class Footprint {
     }
 
     private void addWrite(Mutation mutation) {
-        int kind = switch (mutation) {
-            case Mutation.CreateVertex _, Mutation.DropVertex _, Mutation.PutClaim _, Mutation.RemoveClaim _ ->
-                EXISTENCE;
-            case Mutation.SetProperty _ -> PROPERTIES;
-            case Mutation.AddEdge add -> getEdgeKind(add.half());
-            case Mutation.RemoveEdge remove -> getEdgeKind(remove.half());
-        };
+        int kind = getKind(mutation);
         writeKinds |= kind;
         if (kind != EXISTENCE) {
             writes = append(writes, mutation);
@@ -137,10 +157,6 @@ public final class Footprint {
         return result;
     }
 
-    int getReadKinds() {
-        return readKinds;
-    }
-
     int getWriteKinds() {
         return writeKinds;
     }
@@ -150,19 +166,65 @@ public final class Footprint {
         return Objects.requireNonNull(owner);
     }
 
-    void setOwner(PendingTransaction transaction) {
+    /** {@code ownerSequence} orders the transactions of one {@link LockTable}. */
+    void setOwner(PendingTransaction transaction, long ownerSequence) {
         owner = transaction;
+        sequence = ownerSequence;
     }
 
-    /** Returns the kinds of writes that can change the answer to {@code query}. */
-    static int getKinds(VertexQuery query) {
-        boolean returnsProperties = query.returnsRecord()
-                && (query.propertyKeys() == null || !query.propertyKeys().isEmpty());
-        return returnsProperties || !query.filters().isEmpty() ? EXISTENCE | PROPERTIES : EXISTENCE;
+    long getSequence() {
+        return sequence;
     }
 
-    static int getKinds(AdjacencyQuery query) {
-        return getEdgeKind(query.direction());
+    long getMinCommitTimestamp() {
+        return getOwner().prepared.getMinCommitTimestamp();
+    }
+
+    boolean writesKind(int kind) {
+        return (writeKinds & kind) != 0;
+    }
+
+    /** Returns about the work of testing this footprint against a query. */
+    int getAccessCount() {
+        return Math.max(1, reads.size() + writes.size());
+    }
+
+    /** Returns the encoded size of all of the owner's mutations if some of them write a property of this vertex, or else 0. */
+    int getPropertyWriteBytes() {
+        return writesKind(PROPERTIES) ? getOwner().prepared.getRecord().encodedMutations().length : 0;
+    }
+
+    /** Returns the distinct scopes of the reads and writes, apart from the implied read of existence. */
+    List<LockScope> getScopes() {
+        if (scopes == null) {
+            Set<LockScope> distinct = new LinkedHashSet<>();
+            for (int kinds = writeKinds; kinds != 0; kinds &= kinds - 1) {
+                distinct.add(new LockScope(true, Integer.lowestOneBit(kinds), ANY_NAME));
+            }
+            writes.forEach(mutation -> distinct.add(new LockScope(true, getKind(mutation), getName(mutation))));
+            reads.forEach(condition -> distinct.add(new LockScope(false, getKind(condition), getName(condition))));
+            scopes = List.copyOf(distinct);
+        }
+        return scopes;
+    }
+
+    /** Returns the lowest key of the edges written in {@code scope}. It is empty if one of them is removed or has no key yet. */
+    byte[] findLowestEdgeKey(LockScope scope, EdgeKeySource edgeKeys) {
+        if (writes.size() > MAX_KEYED_WRITE_COUNT) {
+            return LOWEST_KEY;
+        }
+        byte[] lowestKey = null;
+        for (Mutation mutation : writes) {
+            if (getKind(mutation) == scope.kind()
+                    && (scope.name().equals(ANY_NAME) || scope.name().equals(getName(mutation)))) {
+                byte[] edgeKey = mutation instanceof Mutation.AddEdge addition ? edgeKeys.findEdgeKey(addition) : null;
+                if (edgeKey == null) {
+                    return LOWEST_KEY;
+                }
+                lowestKey = lowestKey == null || Arrays.compareUnsigned(edgeKey, lowestKey) < 0 ? edgeKey : lowestKey;
+            }
+        }
+        return Objects.requireNonNull(lowestKey);
     }
 
     boolean conflictsWith(Footprint other) {
@@ -205,7 +267,7 @@ public final class Footprint {
         };
     }
 
-    /** Returns whether the writes can change this vertex's answer to {@code query}. */
+    /** Returns whether the writes can change this vertex's result of {@code query}. */
     boolean changes(VertexQuery query) {
         if ((writeKinds & EXISTENCE) != 0) {
             return true;
@@ -230,14 +292,13 @@ public final class Footprint {
                 && (query.propertyKeys() == null || query.propertyKeys().contains(key));
     }
 
-    /** Returns whether the writes can change this vertex's answer to {@code query}. */
-    boolean changes(AdjacencyQuery query, Predicate<EdgeRecord> isPastLimit) {
+    /** Returns whether the writes can change this vertex's result of {@code query}. */
+    boolean changes(AdjacencyQuery query) {
         if ((writeKinds & getEdgeKind(query.direction())) != 0) {
             for (Mutation mutation : writes) {
                 if ((mutation instanceof Mutation.AddEdge add
                                 && add.half() == query.direction()
-                                && query.matches(add.edge())
-                                && !isPastLimit.test(add.edge()))
+                                && query.matches(add.edge()))
                         || (mutation instanceof Mutation.RemoveEdge remove
                                 && remove.half() == query.direction()
                                 && query.matches(remove.edge()))) {

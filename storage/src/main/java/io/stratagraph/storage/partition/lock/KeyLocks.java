@@ -1,95 +1,109 @@
 package io.stratagraph.storage.partition.lock;
 
 import java.util.function.Predicate;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.ArrayList;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The footprints of the pending transactions on one vertex or claim.
  *
  * <p>A hot vertex has thousands while a participant stalls, and a cost per request that grew with their number would
- * keep the leader overloaded afterwards. Counts by kind therefore answer the usual request without visiting them.
- *
- * <p>Invariant: {@code minCommitTimestamp} never decreases from {@code oldest} to {@code newest}.
+ * keep the leader overloaded afterwards. Beyond a few accesses they are therefore indexed by {@link LockScope}, and a request
+ * visits only those that concern its own property keys and edge labels.
  */
 final class KeyLocks {
-    /** The count of each write kind, and then of each read kind. */
-    private final int[] kindCounts = new int[2 * Footprint.KIND_COUNT];
+    private static final int MAX_UNINDEXED_ACCESS_COUNT = 8;
 
-    /** Bit {@code i} is set while {@code kindCounts[i] > 0}. */
-    private int heldKinds;
+    private final FootprintList all = new FootprintList();
 
-    private @Nullable Footprint oldest;
-    private @Nullable Footprint newest;
+    /** Has no empty list. */
+    private @Nullable Map<LockScope, FootprintList> byScope;
+
+    private int accessCount;
+    private long propertyWriteBytes;
 
     boolean isEmpty() {
-        return oldest == null;
+        return all.isEmpty();
+    }
+
+    /** Returns the encoded size of the transactions that write properties of this vertex. */
+    long getPropertyWriteBytes() {
+        return propertyWriteBytes;
     }
 
     void add(Footprint footprint) {
-        footprint.older = newest;
-        if (newest == null) {
-            oldest = footprint;
-        } else {
-            newest.newer = footprint;
+        all.add(footprint);
+        accessCount += footprint.getAccessCount();
+        propertyWriteBytes += footprint.getPropertyWriteBytes();
+        if (byScope != null) {
+            indexFootprint(byScope, footprint);
         }
-        newest = footprint;
-        countKinds(footprint, 1);
     }
 
     void remove(Footprint footprint) {
-        if (footprint.older == null) {
-            oldest = footprint.newer;
-        } else {
-            footprint.older.newer = footprint.newer;
+        all.remove(footprint);
+        accessCount -= footprint.getAccessCount();
+        propertyWriteBytes -= footprint.getPropertyWriteBytes();
+        if (byScope != null) {
+            for (LockScope scope : footprint.getScopes()) {
+                byScope.computeIfPresent(scope, (_, list) -> {
+                    list.remove(footprint);
+                    return list.isEmpty() ? null : list;
+                });
+            }
         }
-        if (footprint.newer == null) {
-            newest = footprint.older;
-        } else {
-            footprint.newer.older = footprint.older;
-        }
-        countKinds(footprint, -1);
     }
 
     /** Returns the newest footprint that conflicts with {@code requested}, or null. */
     @Nullable
     Footprint findConflict(Footprint requested) {
-        int conflictingKinds = requested.getReadKinds() | requested.getWriteKinds() << Footprint.KIND_COUNT;
-        return (heldKinds & conflictingKinds) == 0 ? null : findFrom(newest, requested::conflictsWith);
+        if (accessCount <= MAX_UNINDEXED_ACCESS_COUNT || requested.writesKind(LockScope.EXISTENCE)) {
+            return all.findNewest(Long.MAX_VALUE, requested::conflictsWith);
+        }
+        List<LockScope> scopes = new ArrayList<>();
+        scopes.add(LockScope.EXISTENCE_WRITES);
+        requested.getScopes().forEach(scope -> scopes.add(scope.getOpposite()));
+        return findNewest(scopes, Long.MAX_VALUE, requested::conflictsWith);
     }
 
-    /** Returns the newest footprint that may be visible at {@code readTimestamp} and {@code changesResult}, or null. */
+    /**
+     * Returns the newest footprint that may be visible at {@code readTimestamp} and that {@code predicate} accepts, or null.
+     * The predicate must reject every footprint outside {@code scopes}.
+     */
     @Nullable
-    Footprint findWriter(int readKinds, long readTimestamp, Predicate<Footprint> changesResult) {
-        return (heldKinds & readKinds) == 0 ? null : findFrom(findNewestVisible(readTimestamp), changesResult);
-    }
-
-    /** Searches from both ends: the result is near the newest for a new read, and near the oldest for a resumed one. */
-    private @Nullable Footprint findNewestVisible(long readTimestamp) {
-        for (Footprint high = newest, low = oldest; high != null && low != null; high = high.older, low = low.newer) {
-            if (high.getOwner().mayBeVisibleAt(readTimestamp)) {
-                return high;
-            }
-            if (!low.getOwner().mayBeVisibleAt(readTimestamp)) {
-                return low.older;
+    Footprint findNewest(List<LockScope> scopes, long readTimestamp, Predicate<Footprint> predicate) {
+        if (accessCount <= MAX_UNINDEXED_ACCESS_COUNT) {
+            return all.findNewest(readTimestamp, predicate);
+        }
+        Footprint newest = null;
+        for (LockScope scope : scopes) {
+            FootprintList list = findList(scope);
+            Footprint found = list == null ? null : list.findNewest(readTimestamp, predicate);
+            if (found != null && (newest == null || found.getSequence() > newest.getSequence())) {
+                newest = found;
             }
         }
-        return null;
+        return newest;
     }
 
-    private static @Nullable Footprint findFrom(@Nullable Footprint start, Predicate<Footprint> predicate) {
-        Footprint footprint = start;
-        while (footprint != null && !predicate.test(footprint)) {
-            footprint = footprint.older;
+    /** Returns the footprints in {@code scope}, or null if there is none. */
+    @Nullable
+    FootprintList findList(LockScope scope) {
+        if (byScope == null) {
+            byScope = new HashMap<>();
+            for (Footprint footprint : all.getFootprints()) {
+                indexFootprint(byScope, footprint);
+            }
         }
-        return footprint;
+        return byScope.get(scope);
     }
 
-    private void countKinds(Footprint footprint, int delta) {
-        int kinds = footprint.getWriteKinds() | footprint.getReadKinds() << Footprint.KIND_COUNT;
-        for (; kinds != 0; kinds &= kinds - 1) {
-            int kind = Integer.numberOfTrailingZeros(kinds);
-            kindCounts[kind] += delta;
-            heldKinds = kindCounts[kind] > 0 ? heldKinds | 1 << kind : heldKinds & ~(1 << kind);
+    private static void indexFootprint(Map<LockScope, FootprintList> index, Footprint footprint) {
+        for (LockScope scope : footprint.getScopes()) {
+            index.computeIfAbsent(scope, _ -> new FootprintList()).add(footprint);
         }
     }
 }

@@ -1,5 +1,8 @@
 package io.stratagraph.storage.partition.lock;
 
+import java.util.function.ToLongFunction;
+import io.stratagraph.storage.partition.state.PartitionState;
+import io.stratagraph.model.ElementId;
 import io.stratagraph.model.graph.EdgeRecord;
 import io.stratagraph.protocol.storage.ReadOperation;
 import io.stratagraph.storage.graph.GraphStore;
@@ -28,18 +31,23 @@ public final class LockTable {
     /** Counts the footprints that write, by the low bits of their key's hash code. */
     private final int[] writerCounts = new int[WRITER_COUNTER_COUNT];
 
-    private final BiFunction<ReadOperation.Adjacency, Long, Predicate<EdgeRecord>> pastLimitFactory;
+    private final EdgeKeySource edgeKeys;
+    private long addedCount;
 
-    /** @param pastLimitFactory see {@link GraphStore#createPastLimitPredicate} */
-    public LockTable(BiFunction<ReadOperation.Adjacency, Long, Predicate<EdgeRecord>> pastLimitFactory) {
-        this.pastLimitFactory = pastLimitFactory;
+    public LockTable(PartitionState state) {
+        this(new EdgeKeySource.Stored(state));
+    }
+
+    LockTable(EdgeKeySource edgeKeys) {
+        this.edgeKeys = edgeKeys;
     }
 
     /** Transactions are added in the order of their {@code minCommitTimestamp}. */
     public void add(PendingTransaction transaction) {
         transactions.put(transaction.prepared.getId(), transaction);
+        addedCount++;
         for (Footprint footprint : transaction.footprints) {
-            footprint.setOwner(transaction);
+            footprint.setOwner(transaction, addedCount);
             locksByKey.computeIfAbsent(footprint.key, _ -> new KeyLocks()).add(footprint);
             countWriter(footprint, 1);
         }
@@ -80,6 +88,23 @@ public final class LockTable {
         return null;
     }
 
+    /**
+     * Returns a pending write to the properties of a vertex whose properties {@code requested} writes too, if the pending writes
+     * to it may exceed its {@code freeBytes}. Otherwise returns null.
+     */
+    @Nullable
+    public Footprint findSizeConflict(List<Footprint> requested, ToLongFunction<ElementId> freeBytes) {
+        for (Footprint footprint : requested) {
+            KeyLocks locks = footprint.writesKind(LockScope.PROPERTIES) ? locksByKey.get(footprint.key) : null;
+            long pendingBytes = locks == null ? 0 : locks.getPropertyWriteBytes();
+            if (locks != null && pendingBytes > 0 && pendingBytes > freeBytes.applyAsLong((ElementId) footprint.key)) {
+                return locks.findNewest(
+                        List.of(LockScope.PROPERTY_WRITES), Long.MAX_VALUE, held -> held.writesKind(LockScope.PROPERTIES));
+            }
+        }
+        return null;
+    }
+
     /** Returns false if no transaction writes a key whose hash code is {@code keyHash}. */
     public boolean mayHaveWriter(int keyHash) {
         return writerCounts[keyHash & (WRITER_COUNTER_COUNT - 1)] > 0;
@@ -93,21 +118,13 @@ public final class LockTable {
         }
         return switch (operation) {
             case ReadOperation.Vertices read ->
-                findWriter(
-                        read.ids(),
-                        Footprint.getKinds(read.query()),
-                        readTimestamp,
-                        held -> held.changes(read.query()));
-            case ReadOperation.Adjacency read -> {
-                Predicate<EdgeRecord> isPastLimit = pastLimitFactory.apply(read, readTimestamp);
-                yield findWriter(
-                        read.ids(),
-                        Footprint.getKinds(read.query()),
-                        readTimestamp,
-                        held -> held.changes(read.query(), isPastLimit));
-            }
+                findWriter(read.ids(), (_, locks) -> locks.findNewest(
+                        LockScope.listWriteScopes(read.query()), readTimestamp, held -> held.changes(read.query())));
+            case ReadOperation.Adjacency read ->
+                findWriter(read.ids(), (vertex, locks) -> findEdgeWriter(locks, read, vertex, readTimestamp));
             case ReadOperation.Claims read ->
-                findWriter(read.keys(), Footprint.EXISTENCE, readTimestamp, held -> held.getWriteKinds() != 0);
+                findWriter(read.keys(), (_, locks) -> locks.findNewest(
+                        List.of(LockScope.EXISTENCE_WRITES), readTimestamp, held -> held.writesKind(LockScope.EXISTENCE)));
             case ReadOperation.VertexScan _, ReadOperation.EdgeScan _ -> findAnyWriter(readTimestamp);
         };
     }
@@ -130,13 +147,32 @@ public final class LockTable {
         }
     }
 
-    private @Nullable PendingTransaction findWriter(
-            List<?> keys, int readKinds, long readTimestamp, Predicate<Footprint> changesResult) {
-        for (Object key : keys) {
+    private <K> @Nullable PendingTransaction findWriter(
+            List<K> keys, BiFunction<K, KeyLocks, @Nullable Footprint> search) {
+        for (K key : keys) {
             KeyLocks locks = locksByKey.get(key);
-            Footprint writer = locks == null ? null : locks.findWriter(readKinds, readTimestamp, changesResult);
+            Footprint writer = locks == null ? null : search.apply(key, locks);
             if (writer != null) {
                 return writer.getOwner();
+            }
+        }
+        return null;
+    }
+
+    /** The vertex with the most edges also has the most pending ones, and those past the limit of {@code read} are ignored. */
+    private @Nullable Footprint findEdgeWriter(
+            KeyLocks locks, ReadOperation.Adjacency read, ElementId vertex, long readTimestamp) {
+        List<LockScope> scopes = LockScope.listWriteScopes(read.query());
+        Footprint newest = locks.findNewest(scopes, readTimestamp, held -> held.changes(read.query()));
+        byte[] limitKey = newest == null ? null : edgeKeys.findLimitKey(read, vertex, readTimestamp);
+        if (limitKey == null) {
+            return newest;
+        }
+        for (LockScope scope : scopes) {
+            FootprintList writers = locks.findList(scope);
+            Footprint writer = writers == null ? null : writers.findEdgeWriter(scope, limitKey, readTimestamp, edgeKeys);
+            if (writer != null) {
+                return writer;
             }
         }
         return null;

@@ -1,5 +1,14 @@
 package io.stratagraph.storage.partition.lock;
 
+import io.stratagraph.model.query.AdjacencyQuery;
+import io.stratagraph.model.graph.EdgeKey;
+import io.stratagraph.model.graph.EdgeRecord;
+import io.stratagraph.model.graph.Direction;
+import java.nio.ByteBuffer;
+import java.util.Map;
+import java.util.Collections;
+import java.util.stream.Stream;
+import net.jqwik.api.Example;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.stratagraph.model.ElementId;
@@ -27,7 +36,7 @@ class LockTableTest {
     @Property(tries = 200, seed = "1")
     void findsTheSameConflictsAndWritersAsAFullSearch(@ForAll long seed) {
         Random random = new Random(seed);
-        LockTable table = new LockTable((_, _) -> _ -> false);
+        LockTable table = new LockTable(new NeighborKeys());
         List<Access> held = new ArrayList<>();
         int timestamp = 1;
         for (int id = 0; id < 100; id++) {
@@ -59,19 +68,124 @@ class LockTableTest {
         }
     }
 
+    @Property(tries = 200, seed = "2")
+    void limitedReadWaitsExactlyForVisibleEdgesBeforeItsLimit(@ForAll long seed) {
+        Random random = new Random(seed);
+        NeighborKeys keys = new NeighborKeys();
+        LockTable table = new LockTable(keys);
+        List<PendingTransaction> held = new ArrayList<>();
+        for (int id = 1; id <= 30; id++) {
+            List<Mutation> mutations = Stream.<Mutation>generate(() -> addEdge("label" + random.nextInt(3), random.nextInt(100)))
+                    .limit(1 + random.nextInt(3))
+                    .toList();
+            held.add(createTransaction(id, id, List.of(), mutations));
+            table.add(held.getLast());
+            if (random.nextInt(3) == 0) {
+                table.remove(held.remove(random.nextInt(held.size())));
+            }
+            keys.schemaVersion += random.nextInt(10) == 0 ? 5 : 0;
+            ReadOperation.Adjacency read = readEdges(List.of("label0", "label1").subList(0, random.nextInt(3)), random.nextInt(40));
+            long readTimestamp = random.nextInt(id + 1);
+            List<PendingTransaction> expected = held.stream()
+                    .filter(transaction -> transaction.mayBeVisibleAt(readTimestamp))
+                    .filter(transaction -> transaction.prepared.getMutations().stream()
+                            .map(Mutation.AddEdge.class::cast)
+                            .anyMatch(addition -> read.query().matches(addition.edge())
+                                    && keys.getPosition(addition) <= read.query().limit()))
+                    .toList();
+
+            assertThat(table.findBlockingWriter(read, readTimestamp))
+                    .isIn(expected.isEmpty() ? Collections.singletonList(null) : expected);
+        }
+    }
+
+    @Example
+    void readVisitsNoWriteOfAnotherKeyOrLabel() {
+        KeyLocks locks = new KeyLocks();
+        for (int id = 1; id <= 5_000; id++) {
+            PendingTransaction payment = createTransaction(
+                    id, id, List.of(), List.of(addEdge("paid", id), new Mutation.SetProperty(VERTEX, "seen", List.of())));
+            payment.footprints.getFirst().setOwner(payment, id);
+            locks.add(payment.footprints.getFirst());
+        }
+        List<Footprint> visited = new ArrayList<>();
+
+        for (String key : List.of("risk", "seen")) {
+            VertexQuery query = new VertexQuery(List.of(), List.of(), true, List.of(key));
+            locks.findNewest(LockScope.listWriteScopes(query), 2_000, visited::add);
+        }
+        for (String label : List.of("owns", "paid")) {
+            locks.findNewest(LockScope.listWriteScopes(readEdges(List.of(label), 10).query()), 3_000, visited::add);
+        }
+
+        assertThat(visited).extracting(Footprint::getSequence).containsExactly(2_000L, 3_000L);
+    }
+
+    @Example
+    void limitedReadsComputeTheKeyOfEachPendingEdgeOnce() {
+        NeighborKeys keys = new NeighborKeys();
+        LockTable table = new LockTable(keys);
+
+        for (int id = 1; id <= 5_000; id++) {
+            table.add(createTransaction(id, id, List.of(), List.of(addEdge("paid", 100 + id))));
+            assertThat(table.findBlockingWriter(readEdges(List.of("paid"), 100), id)).isNull();
+        }
+
+        assertThat(keys.computedKeyCount).isEqualTo(5_000);
+    }
+
     private static Access createAccess(long id, boolean isWrite, String key, long minCommitTimestamp) {
         List<Mutation> mutations = isWrite ? List.of(new Mutation.SetProperty(VERTEX, key, List.of())) : List.of();
         List<ReadCondition> conditions = isWrite ? List.of() : List.of(new ReadCondition.Property(VERTEX, key));
+        return new Access(isWrite, key, createTransaction(id, minCommitTimestamp, conditions, mutations));
+    }
+
+    private static PendingTransaction createTransaction(
+            long id, long minCommitTimestamp, List<ReadCondition> conditions, List<Mutation> mutations) {
         PrepareRecord record =
                 new PrepareRecord(new TransactionKey(id, 0), 0, 0, 0, new int[] {0}, new byte[0], new byte[0]);
-        return new Access(
-                isWrite,
-                key,
-                new PendingTransaction(
-                        new PreparedTransaction(record, minCommitTimestamp, mutations),
-                        Footprint.createAll(conditions, mutations),
-                        0,
-                        null,
-                        PendingTransaction.Phase.PREPARED));
+        return new PendingTransaction(
+                new PreparedTransaction(record, minCommitTimestamp, mutations),
+                Footprint.createAll(conditions, mutations),
+                0,
+                null,
+                PendingTransaction.Phase.PREPARED);
+    }
+
+    private static Mutation.AddEdge addEdge(String label, long neighbor) {
+        return new Mutation.AddEdge(
+                Direction.OUT,
+                new EdgeRecord(new EdgeKey(VERTEX, label, ElementId.of(neighbor), ElementId.of(0), false), Map.of()));
+    }
+
+    private static ReadOperation.Adjacency readEdges(List<String> labels, int limit) {
+        return new ReadOperation.Adjacency(
+                AdjacencyQuery.of(Direction.OUT, labels, limit, AdjacencyQuery.Output.COUNT), List.of(VERTEX), null);
+    }
+
+    /** Orders edges by {@code neighbor + schemaVersion}. The limit of a read is its limit key. */
+    private static final class NeighborKeys implements EdgeKeySource {
+        int computedKeyCount;
+        long schemaVersion;
+
+        long getPosition(Mutation.AddEdge addition) {
+            return (Long) addition.edge().key().inVertex().toValue() + schemaVersion;
+        }
+
+        @Override
+        public byte[] findLimitKey(ReadOperation.Adjacency read, ElementId vertex, long timestamp) {
+            return ByteBuffer.allocate(Long.BYTES).putLong(read.query().limit()).array();
+        }
+
+        @Override
+        public byte[] findEdgeKey(Mutation.AddEdge addition) {
+            computedKeyCount++;
+            return ByteBuffer.allocate(Long.BYTES).putLong(getPosition(addition)).array();
+        }
+
+        @Override
+        public long getSchemaVersion() {
+            return schemaVersion;
+        }
     }
 }
