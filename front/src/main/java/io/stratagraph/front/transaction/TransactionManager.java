@@ -225,6 +225,9 @@ public final class TransactionManager {
     }
 
     private static StratagraphException convertAbort(GraphTransaction transaction, CommitResult.Aborted abort) {
+        if (abort.reason() == AbortReason.TOO_LARGE) {
+            return StratagraphException.invalidRequest(abort.message());
+        }
         if (abort.reason() != AbortReason.ID_TAKEN) {
             return new AbortedException(abort);
         }

@@ -2,6 +2,7 @@ package io.stratagraph.model.graph;
 
 import io.stratagraph.model.ElementId;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One write of a transaction, to one slot. The mutations of a transaction apply in order, under one version.
@@ -18,6 +19,14 @@ public sealed interface Mutation
                 Mutation.PutClaim,
                 Mutation.RemoveClaim {
     int getSlot();
+
+    /** Returns the vertex whose stored label and properties applying this reads and replaces, or null. */
+    default @Nullable ElementId findRewrittenVertex() {
+        if (this instanceof SetProperty write) {
+            return write.vertex();
+        }
+        return this instanceof DropVertex drop ? drop.vertex() : null;
+    }
 
     /** Validation rejects it when the id is taken, unless an earlier mutation of the transaction drops that vertex. */
     record CreateVertex(VertexRecord vertex) implements Mutation {

@@ -1,6 +1,6 @@
 package io.stratagraph.protocol.transaction;
 
-/** Why a transaction was aborted. After every reason but {@link #ID_TAKEN}, a new attempt may succeed. */
+/** Why a transaction was aborted. After every reason but {@link #ID_TAKEN} and {@link #TOO_LARGE}, a new attempt may succeed. */
 public enum AbortReason {
     /** Something that it read has a newer or pending write, or something that it writes is read-locked. */
     CONFLICT,
@@ -13,5 +13,7 @@ public enum AbortReason {
     /** A participant has too much work queued. */
     OVERLOADED,
     /** A participant has no leader, or the transaction was fenced because a prepare did not arrive in time. */
-    UNAVAILABLE
+    UNAVAILABLE,
+    /** It makes a vertex too large, or a participant lacks the memory to apply it even when idle. */
+    TOO_LARGE
 }

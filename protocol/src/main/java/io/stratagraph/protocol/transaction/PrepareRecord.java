@@ -41,6 +41,14 @@ public record PrepareRecord(
         return CONDITIONS_CODEC.fromBytes(encodedConditions);
     }
 
+    public int getMutationCount() {
+        return new ByteReader(encodedMutations).readCount();
+    }
+
+    public int getConditionCount() {
+        return new ByteReader(encodedConditions).readCount();
+    }
+
     public int getByteCount() {
         return encodedMutations.length + encodedConditions.length;
     }

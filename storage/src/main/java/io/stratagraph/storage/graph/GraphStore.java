@@ -205,8 +205,8 @@ public final class GraphStore implements AutoCloseable {
     }
 
     /**
-     * Loads the vertices that {@code mutations} write, so that {@link #containsVertex}, {@link #getVertexBytes}, {@link
-     * #estimateApplyBytes} and {@link #findOversizedVertex} don't block on the disk. Returns null if all of them are cached.
+     * Loads the vertices that {@code mutations} write, so that {@link #containsVertex}, {@link #getVertexBytes} and {@link
+     * #findOversizedVertex} don't block on the disk. Returns null if all of them are cached.
      */
     public @Nullable LoadedKeys loadRows(List<Mutation> mutations, int maxVertexBytes) {
         return commitLoader.loadRows(mutations, maxVertexBytes);
@@ -220,11 +220,6 @@ public final class GraphStore implements AutoCloseable {
     /** Returns the stored size of a vertex's label and properties after all applied commits, or 0 if it does not exist. */
     public int getVertexBytes(ElementId id) {
         return vertices.getRowLength(id);
-    }
-
-    /** Returns about the most heap that applying and writing back {@code mutations} takes. They have {@code encodedBytes} in the log. */
-    public long estimateApplyBytes(List<Mutation> mutations, int encodedBytes) {
-        return writeCosts.estimateApplyBytes(mutations, encodedBytes);
     }
 
     /** Returns a vertex that {@code mutations} would make larger than both {@code maxVertexBytes} and its present size, or null. */

@@ -7,7 +7,6 @@ import io.stratagraph.model.graph.Mutation;
 import io.stratagraph.model.graph.PropertyValue;
 import io.stratagraph.model.graph.VertexRecord;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -15,17 +14,8 @@ import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
-/** Tells a leader what mutations will cost and how large they make their vertices, before it admits them. Changes nothing. */
+/** Tells a leader how large mutations make their vertices, before it admits them. Changes nothing. */
 final class WriteCosts {
-    /** The decoded mutation, its change log record and its entry in a write batch, apart from their values. */
-    private static final int BYTES_PER_MUTATION = 256;
-
-    /** A written value is held decoded, in the change log, and twice in a write batch. */
-    private static final int COPIES_PER_WRITTEN_BYTE = 4;
-
-    /** A rewritten row is held as loaded, as changed, and twice in a write batch. */
-    private static final int COPIES_PER_ROW = 4;
-
     /** The rows that one transaction may have loaded in full to compute their exact lengths. */
     private static final long MAX_INSPECTED_BYTES = 64 << 20;
 
@@ -62,20 +52,6 @@ final class WriteCosts {
             case Mutation.DropVertex drop -> drop.vertex();
             default -> null;
         };
-    }
-
-    long estimateApplyBytes(List<Mutation> mutations, int encodedBytes) {
-        Set<ElementId> ids = new HashSet<>();
-        long rowBytes = 0;
-        for (Mutation mutation : mutations) {
-            ElementId id = findVertex(mutation);
-            if (id != null && ids.add(id)) {
-                rowBytes += vertices.getRowLength(id);
-            }
-        }
-        return rowBytes * COPIES_PER_ROW
-                + (long) encodedBytes * COPIES_PER_WRITTEN_BYTE
-                + (long) mutations.size() * BYTES_PER_MUTATION;
     }
 
     /** Returns the vertices whose whole rows {@link #findOversizedVertex} reads. */

@@ -1,6 +1,5 @@
 package io.stratagraph.storage.graph;
 
-import java.util.Arrays;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.stratagraph.model.ElementId;
@@ -22,6 +21,7 @@ import io.stratagraph.protocol.storage.ReadResult;
 import io.stratagraph.runtime.work.RequestContext;
 import io.stratagraph.storage.AnswerDecoder;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
@@ -150,8 +150,8 @@ class BatchReaderTest {
             List<ElementId> expected = selectNeighbors(snapshot.stream(), read.query());
             assertThat(decodeNeighbors(fixture.read(read, readTimestamp))).isEqualTo(expected);
             byte[] limitKey = fixture.graph.findLimitKey(read, read.ids().getFirst(), readTimestamp);
-            Predicate<EdgeRecord> isPastLimit = edge ->
-                    limitKey != null && Arrays.compareUnsigned(fixture.graph.findEdgeKey(Direction.OUT, edge), limitKey) > 0;
+            Predicate<EdgeRecord> isPastLimit = edge -> limitKey != null
+                    && Arrays.compareUnsigned(fixture.graph.findEdgeKey(Direction.OUT, edge), limitKey) > 0;
             assertThat(Stream.generate(() -> createEdge(random)).limit(10).filter(isPastLimit))
                     .allMatch(pending -> selectNeighbors(
                                     Stream.concat(snapshot.stream(), Stream.of(pending)), read.query())

@@ -142,6 +142,13 @@ final class StorageCluster {
                 .sum();
     }
 
+    /** Sums what the requests on the storage nodes have reserved. */
+    long sumReservedBytes() {
+        return processes.values().stream()
+                .mapToLong(process -> process.runtime.getMemoryPool().getReservedBytes())
+                .sum();
+    }
+
     /** Messages that were taken off the network. */
     record HeldMessages(List<SimulatedMessage> messages, Cancellable interception) {
         void release() {

@@ -5,6 +5,7 @@ import io.stratagraph.runtime.EventLoop;
 import io.stratagraph.storage.partition.state.Command;
 import io.stratagraph.storage.partition.state.PartitionContext;
 import io.stratagraph.storage.partition.state.PartitionMetrics;
+import io.stratagraph.storage.partition.state.PreparedTransaction;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.ArrayDeque;
@@ -26,20 +27,25 @@ final class CommandBatcher {
     private static final class Entry {
         final List<Command> commands = new ArrayList<>();
         int byteCount;
+
+        /** What its commits write, with the rows that they rewrite. At most {@link #MAX_ENTRY_BYTES}, unless it has one command. */
+        long applyBytes;
+
         long index;
     }
 
     private final EventLoop loop;
     private final RaftGroup group;
+    private final WriteQuota quota;
     private final PartitionMetrics metrics;
     private final Deque<Entry> unproposed = new ArrayDeque<>();
     private final Long2ObjectMap<Entry> unapplied = new Long2ObjectOpenHashMap<>();
-    private long queuedByteCount;
     private boolean isFlushScheduled;
     private boolean isTimerScheduled;
     private boolean isClosed;
 
-    CommandBatcher(PartitionContext context, RaftGroup group) {
+    CommandBatcher(PartitionContext context, RaftGroup group, WriteQuota quota) {
+        this.quota = quota;
         this.loop = context.loop();
         this.group = group;
         this.metrics = context.metrics();
@@ -68,20 +74,11 @@ final class CommandBatcher {
         }
     }
 
-    /** Returns the approximate size of the commands that are not applied yet. */
-    long getQueuedByteCount() {
-        return queuedByteCount;
-    }
-
     /** Returns the commands of the entry at {@code index}, which is being applied, if it was proposed here. */
     @Nullable
     List<Command> takeProposed(long index) {
         Entry entry = unapplied.remove(index);
-        if (entry == null) {
-            return null;
-        }
-        queuedByteCount -= entry.byteCount;
-        return entry.commands;
+        return entry == null ? null : entry.commands;
     }
 
     /** Like {@link #takeProposed}, for an entry that is applied later. */
@@ -96,7 +93,10 @@ final class CommandBatcher {
     }
 
     private void enqueue(Command command) {
-        if (unproposed.isEmpty() || unproposed.getLast().byteCount >= MAX_ENTRY_BYTES) {
+        long applyBytes = getApplyBytes(command);
+        if (unproposed.isEmpty()
+                || unproposed.getLast().byteCount >= MAX_ENTRY_BYTES
+                || unproposed.getLast().applyBytes + applyBytes > MAX_ENTRY_BYTES) {
             unproposed.addLast(new Entry());
         }
         int byteCount = COMMAND_OVERHEAD_BYTES
@@ -106,7 +106,16 @@ final class CommandBatcher {
         Entry entry = unproposed.getLast();
         entry.commands.add(command);
         entry.byteCount += byteCount;
-        queuedByteCount += byteCount;
+        entry.applyBytes += applyBytes;
+    }
+
+    private long getApplyBytes(Command command) {
+        return switch (command) {
+            case Command.Prepare(PreparedTransaction transaction)
+            when transaction.getRecord().hasSingleParticipant() -> quota.getApplyBytes(transaction.getId());
+            case Command.Resolve resolve -> quota.getApplyBytes(resolve.transactionId());
+            default -> 0;
+        };
     }
 
     private void scheduleTimer() {

@@ -33,6 +33,7 @@ public final class LeaderTerm {
     final CommandBatcher batcher;
     final LeaderClock clock;
     final LockTable locks;
+    final WriteQuota quota;
 
     private final RaftGroup group;
     private final Runnable pollListener;
@@ -47,7 +48,8 @@ public final class LeaderTerm {
         this.group = group;
         this.pollListener = pollListener;
         this.locks = new LockTable(state);
-        this.batcher = new CommandBatcher(context, group);
+        this.quota = new WriteQuota(context, state);
+        this.batcher = new CommandBatcher(context, group, quota);
         this.clock = new LeaderClock(context, batcher, state.getLeaseTimestamp());
         this.proposedSchemaVersion = state.getSchema().version();
         this.proposedFeatureVersion = state.getFeatureVersion();
@@ -115,6 +117,7 @@ public final class LeaderTerm {
 
     void unlock(PendingTransaction transaction) {
         locks.remove(transaction);
+        quota.releaseReservation(transaction.prepared.getId());
         transaction.waiters.resumeAll();
     }
 
@@ -134,6 +137,7 @@ public final class LeaderTerm {
         isEnded = true;
         batcher.close();
         clock.close();
+        quota.close();
         if (pollTimer != null) {
             pollTimer.cancel();
         }

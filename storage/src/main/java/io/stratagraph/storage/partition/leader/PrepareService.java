@@ -3,7 +3,6 @@ package io.stratagraph.storage.partition.leader;
 import io.stratagraph.model.ElementId;
 import io.stratagraph.model.StratagraphException;
 import io.stratagraph.model.graph.ClaimKey;
-import io.stratagraph.model.graph.Mutation;
 import io.stratagraph.model.graph.ReadCondition;
 import io.stratagraph.protocol.transaction.AbortReason;
 import io.stratagraph.protocol.transaction.PrepareRecord;
@@ -11,7 +10,6 @@ import io.stratagraph.protocol.transaction.TransactionKey;
 import io.stratagraph.protocol.transaction.TransactionStatus;
 import io.stratagraph.protocol.transaction.TransactionStatus.Aborted;
 import io.stratagraph.runtime.RpcPeer;
-import io.stratagraph.storage.graph.LoadedKeys;
 import io.stratagraph.storage.partition.lock.Footprint;
 import io.stratagraph.storage.partition.lock.PendingTransaction;
 import io.stratagraph.storage.partition.lock.PendingTransaction.Phase;
@@ -28,26 +26,38 @@ import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A leader's vote on each transaction: it turns a prepare or a fence into one command, and answers from the state after
+ * A leader's vote on each transaction: it turns a prepare or a fence into one command, and responds from the state after
  * that command is applied. A rejection is replicated too, so it is final whatever copies of the prepare are under way.
  *
  * <p>Validation, the choice of {@code minCommitTimestamp} and locking happen in one step of the loop.
  */
 public final class PrepareService {
-    /** Transactions of this size are the first to be refused under overload. */
-    static final int LARGE_TRANSACTION_BYTES = 8 << 10;
+    /** Transactions of this size are refused while the state store is overloaded. */
+    private static final int LARGE_TRANSACTION_BYTES = 8 << 10;
 
     private static final int MAX_OPEN_VOTE_COUNT = 16_384;
-    private static final long MAX_QUEUED_BYTES = 48 << 20;
-    private static final long MAX_DIRTY_BYTES = 64 << 20;
 
     /** A request that arrives before its command is applied. Copies of the request share it. */
     private static final class Vote {
-        final CompletableFuture<TransactionStatus> answer = new CompletableFuture<>();
+        final CompletableFuture<TransactionStatus> response = new CompletableFuture<>();
         boolean returnsIntents;
 
         @Nullable
         Aborted rejection;
+
+        @Nullable
+        PrepareLoader loader;
+
+        void releaseRows() {
+            if (loader != null) {
+                loader.close();
+            }
+        }
+
+        void sendResponse(TransactionStatus status) {
+            releaseRows();
+            response.complete(status);
+        }
     }
 
     private final LeaderTerm term;
@@ -59,7 +69,7 @@ public final class PrepareService {
 
     public CompletableFuture<TransactionStatus> prepare(
             RpcPeer coordinator, long epoch, PrepareRecord record, boolean returnsIntents) {
-        CompletableFuture<TransactionStatus> known = findAnswer(record.key());
+        CompletableFuture<TransactionStatus> known = findResponse(record.key());
         if (known != null) {
             return known;
         }
@@ -67,29 +77,21 @@ public final class PrepareService {
         if (isOverloaded(record)) {
             return reject(record.key(), openVote(record.key()), AbortReason.OVERLOADED, "has too many writes queued");
         }
-        List<ReadCondition> conditions = record.decodeConditions();
-        List<Mutation> mutations = record.decodeMutations();
         Vote vote = openVote(record.key());
         vote.returnsIntents = returnsIntents;
-        Admission admission = new Admission(vote, coordinator, epoch, record, conditions, mutations);
-        LoadedKeys loaded = term.state.getGraph().loadRows(mutations, Integer.MAX_VALUE);
-        if (loaded == null) {
-            admission.run();
-        } else {
-            loaded.getFuture().whenComplete((_, _) -> term.context.loop().execute(admission));
-            vote.answer.whenComplete((_, _) -> loaded.close());
-        }
-        return vote.answer;
+        vote.loader = new PrepareLoader(term, record, new Admission(vote, coordinator, epoch, record));
+        vote.loader.start();
+        return vote.response;
     }
 
     public CompletableFuture<TransactionStatus> fence(TransactionKey key) {
-        CompletableFuture<TransactionStatus> known = findAnswer(key);
+        CompletableFuture<TransactionStatus> known = findResponse(key);
         return known != null
                 ? known
                 : reject(key, openVote(key), AbortReason.UNAVAILABLE, "did not receive the prepare in time");
     }
 
-    /** Answers the vote on {@code key}, whose command was applied when the intent log ended at {@code intentStart}. */
+    /** Reports the vote on {@code key}, whose command was applied when the intent log ended at {@code intentStart}. */
     void onVoteApplied(TransactionKey key, long intentStart) {
         TransactionStatus status = Objects.requireNonNull(term.state.findStatus(key));
         Vote vote = Objects.requireNonNull(openVotes.remove(key.id()));
@@ -107,18 +109,18 @@ public final class PrepareService {
         } else if (pending != null) {
             term.unlock(pending);
         }
-        vote.answer.complete(status);
+        vote.sendResponse(status);
     }
 
     void close() {
         TransactionStatus notLeader = new TransactionStatus.NotLeader(term.getLeaderHint());
-        List.copyOf(openVotes.values()).forEach(vote -> vote.answer.complete(notLeader));
+        List.copyOf(openVotes.values()).forEach(vote -> vote.sendResponse(notLeader));
     }
 
-    private @Nullable CompletableFuture<TransactionStatus> findAnswer(TransactionKey key) {
+    private @Nullable CompletableFuture<TransactionStatus> findResponse(TransactionKey key) {
         Vote vote = openVotes.get(key.id());
         if (vote != null) {
-            return vote.answer;
+            return vote.response;
         }
         TransactionStatus status = term.state.findStatus(key);
         return status == null ? null : CompletableFuture.completedFuture(status);
@@ -136,13 +138,10 @@ public final class PrepareService {
     }
 
     private boolean isOverloaded(PrepareRecord record) {
-        boolean isLarge = record.getByteCount() >= LARGE_TRANSACTION_BYTES;
-        int share = isLarge ? 2 : 1;
         return openVotes.size() >= MAX_OPEN_VOTE_COUNT
                 || term.locks.getAll().size() >= MAX_OPEN_VOTE_COUNT
-                || term.batcher.getQueuedByteCount() > MAX_QUEUED_BYTES / share
-                || term.state.getGraph().getDirtyBytes() > MAX_DIRTY_BYTES / share
-                || (isLarge && term.context.store().isOverloaded());
+                || (record.getByteCount() >= LARGE_TRANSACTION_BYTES
+                        && term.context.store().isOverloaded());
     }
 
     private CompletableFuture<TransactionStatus> reject(
@@ -154,35 +153,39 @@ public final class PrepareService {
     private CompletableFuture<TransactionStatus> reject(TransactionKey key, Vote vote, Aborted rejection) {
         term.context.metrics().countRejection(rejection.reason());
         vote.rejection = rejection;
+        vote.releaseRows();
+        term.quota.releaseReservation(key.id());
         term.batcher.append(new Command.Fence(key, rejection.reason()));
-        return vote.answer;
+        return vote.response;
     }
 
     /** One prepare on its way to the log. Each run either proposes its command or waits. */
-    private final class Admission implements WaitList.Waiter {
+    private final class Admission implements WaitList.Waiter, PrepareLoader.Listener {
         private final Vote vote;
         private final RpcPeer coordinator;
         private final long epoch;
         private final PrepareRecord record;
-        private final List<ReadCondition> conditions;
-        private final List<Mutation> mutations;
-        private final List<Footprint> footprints;
         private final long arrivalNanos = term.getNanos();
 
-        Admission(
-                Vote vote,
-                RpcPeer coordinator,
-                long epoch,
-                PrepareRecord record,
-                List<ReadCondition> conditions,
-                List<Mutation> mutations) {
+        /** Set before the first run. */
+        private PrepareLoader.@Nullable Contents loadedContents;
+
+        Admission(Vote vote, RpcPeer coordinator, long epoch, PrepareRecord record) {
             this.vote = vote;
             this.coordinator = coordinator;
             this.epoch = epoch;
             this.record = record;
-            this.conditions = conditions;
-            this.mutations = mutations;
-            this.footprints = Footprint.createAll(conditions, mutations);
+        }
+
+        @Override
+        public void onLoaded(PrepareLoader.Contents contents) {
+            loadedContents = contents;
+            run();
+        }
+
+        @Override
+        public void onRejected(AbortReason reason, String cause) {
+            reject(record.key(), vote, reason, cause);
         }
 
         @Override
@@ -205,20 +208,31 @@ public final class PrepareService {
                 waitForMetadata();
                 return;
             }
+            PrepareLoader.Contents contents = Objects.requireNonNull(loadedContents);
+            List<Footprint> footprints = contents.footprints();
             Footprint conflict = term.locks.findConflict(footprints);
+            if (conflict == null) {
+                conflict = term.locks.findSizeConflict(footprints, this::getFreeBytes);
+            }
             if (conflict != null) {
                 waitOrReject(conflict);
                 return;
             }
-            Aborted rejection = PrepareValidator.findRejection(
-                    term.state.getGraph(), record.startTimestamp(), conditions, mutations);
+            Aborted rejection = PrepareValidator.findRejection(term.state.getGraph(), record, contents);
             if (rejection != null) {
                 reject(record.key(), vote, rejection);
                 return;
             }
-            PreparedTransaction prepared = new PreparedTransaction(record, minCommitTimestamp, mutations);
+            PreparedTransaction prepared = new PreparedTransaction(record, minCommitTimestamp, contents.mutations());
             term.lock(new PendingTransaction(prepared, footprints, term.getNanos(), coordinator, Phase.PROPOSED));
             term.batcher.append(new Command.Prepare(prepared));
+        }
+
+        /** Returns about how much other transactions can add to {@code vertex} beside this one. */
+        private long getFreeBytes(ElementId vertex) {
+            return (long) WriteQuota.MAX_VERTEX_BYTES
+                    - term.state.getGraph().getVertexBytes(vertex)
+                    - record.encodedMutations().length;
         }
 
         /** Waiting ends well before the other participants start recovery, since they hold their locks meanwhile. */
@@ -227,7 +241,8 @@ public final class PrepareService {
             return arrivalNanos + TimeUnit.MILLISECONDS.toNanos(record.recoveryDelayMillis()) / 3;
         }
 
-        private boolean canWait() {
+        @Override
+        public boolean canWait() {
             return term.getNanos() - getDeadlineNanos() < 0;
         }
 

@@ -4,11 +4,11 @@ import io.stratagraph.model.ElementId;
 import io.stratagraph.model.graph.Mutation;
 import io.stratagraph.model.graph.ReadCondition;
 import io.stratagraph.protocol.transaction.AbortReason;
+import io.stratagraph.protocol.transaction.PrepareRecord;
 import io.stratagraph.protocol.transaction.TransactionStatus.Aborted;
 import io.stratagraph.storage.graph.GraphStore;
 import io.stratagraph.storage.partition.lock.LockTable;
 import java.util.HashSet;
-import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -17,9 +17,9 @@ final class PrepareValidator {
     private PrepareValidator() {}
 
     /** Returns why the transaction cannot commit, or null. */
-    static @Nullable Aborted findRejection(
-            GraphStore graph, long startTimestamp, List<ReadCondition> conditions, List<Mutation> mutations) {
-        ReadCondition changed = graph.findChangedCondition(conditions, startTimestamp);
+    static @Nullable Aborted findRejection(GraphStore graph, PrepareRecord record, PrepareLoader.Contents contents) {
+        long startTimestamp = record.startTimestamp();
+        ReadCondition changed = graph.findChangedCondition(contents.conditions(), startTimestamp);
         if (changed != null) {
             return new Aborted(
                     AbortReason.CONFLICT,
@@ -27,8 +27,11 @@ final class PrepareValidator {
                     changed);
         }
         Set<ElementId> droppedIds = new HashSet<>();
-        for (Mutation mutation : mutations) {
-            if (mutation instanceof Mutation.DropVertex drop) {
+        int largestVertexBytes = 0;
+        for (Mutation mutation : contents.mutations()) {
+            if (mutation instanceof Mutation.SetProperty write) {
+                largestVertexBytes = Math.max(largestVertexBytes, graph.getVertexBytes(write.vertex()));
+            } else if (mutation instanceof Mutation.DropVertex drop) {
                 droppedIds.add(drop.vertex());
             } else if (mutation instanceof Mutation.CreateVertex create) {
                 ElementId id = create.vertex().id();
@@ -40,6 +43,15 @@ final class PrepareValidator {
                 }
             }
         }
-        return null;
+        ElementId oversized = PrepareLoader.mayExceedVertexLimit(record, largestVertexBytes)
+                ? graph.findOversizedVertex(contents.mutations(), WriteQuota.MAX_VERTEX_BYTES)
+                : null;
+        return oversized == null
+                ? null
+                : new Aborted(
+                        AbortReason.TOO_LARGE,
+                        "The properties of the vertex with id=%s would exceed maxVertexBytes=%d"
+                                .formatted(oversized, WriteQuota.MAX_VERTEX_BYTES),
+                        null);
     }
 }

@@ -62,7 +62,7 @@ public final class ResolveService {
         }
     }
 
-    /** Logs a commit decision, and answers with its intent records unless it was applied before. */
+    /** Logs a commit decision, and responds with its intent records unless it was applied before. */
     public CompletableFuture<TransactionStatus> commitWithIntents(long transactionId, long commitTimestamp) {
         resolve(transactionId, commitTimestamp);
         PendingTransaction pending = term.locks.find(transactionId);
@@ -75,9 +75,9 @@ public final class ResolveService {
     /** Releases the locks of {@code resolve}, which was applied when the intent log ended at {@code intentStart}. */
     void onResolveApplied(Command.Resolve resolve, long intentStart) {
         term.clock.observe(resolve.commitTimestamp());
-        CompletableFuture<TransactionStatus> answer = intentResponses.remove(resolve.transactionId());
-        if (answer != null && resolve.commitTimestamp() != ResolveRequest.ABORTED) {
-            answer.complete(term.createCommittedStatus(resolve.commitTimestamp(), intentStart));
+        CompletableFuture<TransactionStatus> response = intentResponses.remove(resolve.transactionId());
+        if (response != null && resolve.commitTimestamp() != ResolveRequest.ABORTED) {
+            response.complete(term.createCommittedStatus(resolve.commitTimestamp(), intentStart));
         }
         PendingTransaction pending = term.locks.find(resolve.transactionId());
         if (pending != null) {
@@ -101,7 +101,7 @@ public final class ResolveService {
 
     void close() {
         TransactionStatus notLeader = new TransactionStatus.NotLeader(term.getLeaderHint());
-        List.copyOf(intentResponses.values()).forEach(answer -> answer.complete(notLeader));
+        List.copyOf(intentResponses.values()).forEach(response -> response.complete(notLeader));
     }
 
     private void recover(PendingTransaction pending) {

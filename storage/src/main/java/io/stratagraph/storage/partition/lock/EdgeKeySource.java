@@ -1,10 +1,10 @@
 package io.stratagraph.storage.partition.lock;
 
-import io.stratagraph.storage.partition.state.PartitionState;
-import io.stratagraph.model.graph.Mutation;
 import io.stratagraph.model.ElementId;
+import io.stratagraph.model.graph.Mutation;
 import io.stratagraph.protocol.storage.ReadOperation;
 import io.stratagraph.storage.graph.GraphStore;
+import io.stratagraph.storage.partition.state.PartitionState;
 import org.jspecify.annotations.Nullable;
 
 /** The storage keys that tell whether a pending edge lies past the limit of a read. */

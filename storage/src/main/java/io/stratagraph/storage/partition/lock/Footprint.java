@@ -1,25 +1,23 @@
 package io.stratagraph.storage.partition.lock;
 
-import java.util.Arrays;
-import java.util.LinkedHashSet;
-import java.util.Set;
-import static io.stratagraph.storage.partition.lock.LockScope.getEdgeKind;
 import static io.stratagraph.storage.partition.lock.LockScope.ANY_NAME;
-import static io.stratagraph.storage.partition.lock.LockScope.PROPERTIES;
 import static io.stratagraph.storage.partition.lock.LockScope.EXISTENCE;
-import io.stratagraph.model.graph.Direction;
-import io.stratagraph.model.graph.EdgeRecord;
+import static io.stratagraph.storage.partition.lock.LockScope.PROPERTIES;
+import static io.stratagraph.storage.partition.lock.LockScope.getEdgeKind;
+
 import io.stratagraph.model.graph.Mutation;
 import io.stratagraph.model.graph.ReadCondition;
 import io.stratagraph.model.query.AdjacencyQuery;
 import io.stratagraph.model.query.PropertyFilter;
 import io.stratagraph.model.query.VertexQuery;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.function.Predicate;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**

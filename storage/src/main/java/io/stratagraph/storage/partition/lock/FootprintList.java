@@ -1,13 +1,13 @@
 package io.stratagraph.storage.partition.lock;
 
-import java.util.function.Predicate;
-import java.util.TreeSet;
-import java.util.NavigableSet;
-import java.util.Comparator;
-import java.util.Collections;
-import java.util.Arrays;
 import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
+import java.util.NavigableSet;
+import java.util.TreeSet;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** Footprints on one key, oldest first. Invariant: {@code sequence} increases and {@code minCommitTimestamp} never decreases. */
@@ -44,7 +44,9 @@ final class FootprintList {
     void add(Footprint footprint) {
         if (!isEmpty() && footprints.getLast().getMinCommitTimestamp() > footprint.getMinCommitTimestamp()) {
             throw new IllegalStateException("A lock with minCommitTimestamp=%d follows one with minCommitTimestamp=%d"
-                    .formatted(footprint.getMinCommitTimestamp(), footprints.getLast().getMinCommitTimestamp()));
+                    .formatted(
+                            footprint.getMinCommitTimestamp(),
+                            footprints.getLast().getMinCommitTimestamp()));
         }
         footprints.add(footprint);
     }

@@ -1,10 +1,10 @@
 package io.stratagraph.storage.partition.lock;
 
-import java.util.function.Predicate;
-import java.util.HashMap;
-import java.util.Map;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -1,10 +1,10 @@
 package io.stratagraph.storage.partition.lock;
 
-import java.util.ArrayList;
-import java.util.List;
+import io.stratagraph.model.graph.Direction;
 import io.stratagraph.model.query.AdjacencyQuery;
 import io.stratagraph.model.query.VertexQuery;
-import io.stratagraph.model.graph.Direction;
+import java.util.ArrayList;
+import java.util.List;
 
 /**
  * The reads or the writes of one part of a vertex or claim. Accesses can conflict only if their scopes are opposite.

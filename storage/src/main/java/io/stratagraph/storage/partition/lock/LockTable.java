@@ -1,11 +1,8 @@
 package io.stratagraph.storage.partition.lock;
 
-import java.util.function.ToLongFunction;
-import io.stratagraph.storage.partition.state.PartitionState;
 import io.stratagraph.model.ElementId;
-import io.stratagraph.model.graph.EdgeRecord;
 import io.stratagraph.protocol.storage.ReadOperation;
-import io.stratagraph.storage.graph.GraphStore;
+import io.stratagraph.storage.partition.state.PartitionState;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import java.util.Collection;
@@ -14,7 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.BiFunction;
-import java.util.function.Predicate;
+import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,7 +19,7 @@ import org.jspecify.annotations.Nullable;
  * new leader builds it from the prepare records.
  */
 public final class LockTable {
-    private static final int WRITER_COUNTER_COUNT = 1024;
+    private static final int WRITER_COUNTER_COUNT = 16_384;
 
     private final Long2ObjectMap<PendingTransaction> transactions = new Long2ObjectLinkedOpenHashMap<>();
 
@@ -99,7 +96,9 @@ public final class LockTable {
             long pendingBytes = locks == null ? 0 : locks.getPropertyWriteBytes();
             if (locks != null && pendingBytes > 0 && pendingBytes > freeBytes.applyAsLong((ElementId) footprint.key)) {
                 return locks.findNewest(
-                        List.of(LockScope.PROPERTY_WRITES), Long.MAX_VALUE, held -> held.writesKind(LockScope.PROPERTIES));
+                        List.of(LockScope.PROPERTY_WRITES),
+                        Long.MAX_VALUE,
+                        held -> held.writesKind(LockScope.PROPERTIES));
             }
         }
         return null;
@@ -118,13 +117,21 @@ public final class LockTable {
         }
         return switch (operation) {
             case ReadOperation.Vertices read ->
-                findWriter(read.ids(), (_, locks) -> locks.findNewest(
-                        LockScope.listWriteScopes(read.query()), readTimestamp, held -> held.changes(read.query())));
+                findWriter(
+                        read.ids(),
+                        (_, locks) -> locks.findNewest(
+                                LockScope.listWriteScopes(read.query()),
+                                readTimestamp,
+                                held -> held.changes(read.query())));
             case ReadOperation.Adjacency read ->
                 findWriter(read.ids(), (vertex, locks) -> findEdgeWriter(locks, read, vertex, readTimestamp));
             case ReadOperation.Claims read ->
-                findWriter(read.keys(), (_, locks) -> locks.findNewest(
-                        List.of(LockScope.EXISTENCE_WRITES), readTimestamp, held -> held.writesKind(LockScope.EXISTENCE)));
+                findWriter(
+                        read.keys(),
+                        (_, locks) -> locks.findNewest(
+                                List.of(LockScope.EXISTENCE_WRITES),
+                                readTimestamp,
+                                held -> held.writesKind(LockScope.EXISTENCE)));
             case ReadOperation.VertexScan _, ReadOperation.EdgeScan _ -> findAnyWriter(readTimestamp);
         };
     }
@@ -170,7 +177,8 @@ public final class LockTable {
         }
         for (LockScope scope : scopes) {
             FootprintList writers = locks.findList(scope);
-            Footprint writer = writers == null ? null : writers.findEdgeWriter(scope, limitKey, readTimestamp, edgeKeys);
+            Footprint writer =
+                    writers == null ? null : writers.findEdgeWriter(scope, limitKey, readTimestamp, edgeKeys);
             if (writer != null) {
                 return writer;
             }

@@ -73,7 +73,7 @@ public final class FollowerReadGate implements ReadGate {
         this.term = group.getTerm();
         this.epoch = state.getEpochState().getEpoch();
         this.schemaVersion = state.getSchema().version();
-        this.locks = new LockTable(state.getGraph()::createPastLimitPredicate);
+        this.locks = new LockTable(state);
     }
 
     @Override

@@ -17,9 +17,14 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Loads what committed log entries read before they are applied, so that applying never waits for the disk. The loads of all
- * entries of a run overlap. Only the next entry loads large rows, which bounds their memory.
+ * entries of a run overlap. Only the next entry loads many rows or large ones, and only within the {@link ApplyBudget}.
  */
 public final class EntryPreloader {
+    /** Bounds the rows that the entries after the next one hold, and so those that one run of entries rewrites. */
+    private static final int MAX_PRELOADED_ROW_COUNT = 256;
+
+    private static final int LARGE_ENTRY_BYTES = 2 << 20;
+
     private static final class Entry {
         final List<Command> commands;
 
@@ -27,6 +32,10 @@ public final class EntryPreloader {
         final List<Mutation> mutations = new ArrayList<>();
 
         long watermark;
+        long encodedBytes;
+
+        /** At least the number of stored rows that {@code mutations} replace. */
+        int rowCount;
 
         @Nullable
         LoadedKeys keys;
@@ -37,6 +46,20 @@ public final class EntryPreloader {
         Entry(List<Command> commands) {
             this.commands = commands;
         }
+
+        void addCommit(PreparedTransaction transaction) {
+            encodedBytes += transaction.getRecord().encodedMutations().length;
+            for (Mutation mutation : transaction.getMutations()) {
+                mutations.add(mutation);
+                rowCount += mutation.findRewrittenVertex() == null ? 0 : 1;
+            }
+        }
+
+        boolean isLarge() {
+            return rowCount > MAX_PRELOADED_ROW_COUNT
+                    || encodedBytes > LARGE_ENTRY_BYTES
+                    || (keys != null && keys.getFuture().isDone() && keys.hasLargeRows());
+        }
     }
 
     private final PartitionState state;
@@ -46,6 +69,9 @@ public final class EntryPreloader {
     /** The prepare records of those entries, which the state does not have yet. */
     private final Long2ObjectMap<PreparedTransaction> unappliedPrepares = new Long2ObjectOpenHashMap<>();
 
+    /** The sum of {@code rowCount} over {@link #entriesByIndex}. */
+    private int preloadedRowCount;
+
     public EntryPreloader(PartitionState state) {
         this.state = state;
         this.graph = state.getGraph();
@@ -54,16 +80,27 @@ public final class EntryPreloader {
     /** See {@link StateMachine#prepareToApply}. {@code decoder} is called once per entry. */
     public boolean prepareEntry(long index, Supplier<List<Command>> decoder, Runnable onReady) {
         Entry entry = entriesByIndex.get(index);
+        boolean isNext = index <= state.getAppliedIndex() + 1;
         if (entry == null) {
+            if (!isNext && preloadedRowCount >= MAX_PRELOADED_ROW_COUNT) {
+                return false;
+            }
             entry = createEntry(decoder.get());
             entriesByIndex.put(index, entry);
+            preloadedRowCount += entry.rowCount;
         }
         if (entry.keys == null) {
+            if (!hasMemory(entry, isNext, onReady)) {
+                return false;
+            }
             entry.keys = graph.loadForApply(entry.mutations);
         }
+        if (!hasMemory(entry, isNext, onReady)) {
+            return false;
+        }
         LoadedKeys keys = entry.keys;
-        if (index > state.getAppliedIndex() + 1) {
-            return entry.watermark == 0 && (keys == null || (keys.getFuture().isDone() && !keys.hasLargeRows()));
+        if (!isNext) {
+            return entry.watermark == 0 && (keys == null || keys.getFuture().isDone());
         }
         if (keys != null && keys.getFuture().isDone() && entry.largeRows == null) {
             entry.largeRows = graph.loadLargeRows(keys);
@@ -86,6 +123,12 @@ public final class EntryPreloader {
         }
         release(entry.keys);
         release(entry.largeRows);
+        preloadedRowCount -= entry.rowCount;
+        state.getApplyShare().endEntry(graph.getDirtyBytes());
+    }
+
+    private boolean hasMemory(Entry entry, boolean isNext, Runnable onReady) {
+        return isNext ? state.getApplyShare().tryBeginEntry(entry.isLarge(), onReady) : !entry.isLarge();
     }
 
     private Entry createEntry(List<Command> commands) {
@@ -100,7 +143,7 @@ public final class EntryPreloader {
                     transaction = unappliedPrepares.get(resolve.transactionId());
                 }
                 if (transaction != null) {
-                    entry.mutations.addAll(transaction.getMutations());
+                    entry.addCommit(transaction);
                 }
             } else if (command instanceof Command.RaiseWatermark watermark) {
                 entry.watermark = Math.max(entry.watermark, watermark.timestamp());
@@ -111,11 +154,13 @@ public final class EntryPreloader {
 
     private void addPrepare(Entry entry, PreparedTransaction transaction) {
         if (transaction.getRecord().hasSingleParticipant()) {
-            entry.mutations.addAll(transaction.getMutations());
+            entry.addCommit(transaction);
         } else {
             unappliedPrepares.put(transaction.getId(), transaction);
-            // The loads continue, so the decision usually finds its rows in the cache.
-            release(graph.loadForApply(transaction.getMutations()));
+            if (transaction.getRecord().getMutationCount() <= MAX_PRELOADED_ROW_COUNT) {
+                // The loads continue, so the decision usually finds its rows in the cache.
+                release(graph.loadForApply(transaction.getMutations()));
+            }
         }
     }
 

@@ -14,7 +14,18 @@ public record PartitionContext(
         KeyValueStore store,
         Supplier<GraphEngine> engineSupplier,
         PartitionOptions options,
-        PartitionMetrics metrics) {
+        PartitionMetrics metrics,
+        ApplyBudget applyBudget) {
+    public PartitionContext(
+            NodeRuntime runtime,
+            ClusterView view,
+            KeyValueStore store,
+            Supplier<GraphEngine> engineSupplier,
+            PartitionOptions options,
+            PartitionMetrics metrics) {
+        this(runtime, view, store, engineSupplier, options, metrics, new ApplyBudget(runtime.getMemoryPool()));
+    }
+
     public GraphEngine engine() {
         return engineSupplier.get();
     }

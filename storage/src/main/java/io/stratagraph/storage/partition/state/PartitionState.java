@@ -34,6 +34,7 @@ public final class PartitionState implements AutoCloseable {
     private final IntentLog intentLog;
     private final EpochState epochState;
     private final Consumer<IntentRecord> intentSink;
+    private final ApplyBudget.Share applyShare;
 
     private long appliedIndex;
 
@@ -73,6 +74,7 @@ public final class PartitionState implements AutoCloseable {
                 header.trimmedIntentPosition(),
                 header.intentLogEnd());
         intentSink = intentLog::append;
+        applyShare = context.applyBudget().openShare();
         graph = context.engine().open(keys.getPrefix(Section.GRAPH));
         graph.setSchema(schema);
     }
@@ -229,6 +231,7 @@ public final class PartitionState implements AutoCloseable {
 
     void markWritten(Changes changes) {
         graph.markWritten(changes.graph());
+        applyShare.setDirtyBytes(graph.getDirtyBytes());
     }
 
     public int getPartition() {
@@ -237,6 +240,10 @@ public final class PartitionState implements AutoCloseable {
 
     public GraphStore getGraph() {
         return graph;
+    }
+
+    public ApplyBudget.Share getApplyShare() {
+        return applyShare;
     }
 
     public EpochState getEpochState() {
@@ -300,6 +307,7 @@ public final class PartitionState implements AutoCloseable {
 
     @Override
     public void close() {
+        applyShare.close();
         graph.close();
     }
 }

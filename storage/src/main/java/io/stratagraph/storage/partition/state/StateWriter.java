@@ -15,7 +15,7 @@ public final class StateWriter {
     /** Changes wait this long, so that repeated writes of a key and short-lived prepare records cost nothing. */
     private static final long WRITE_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
 
-    private static final long WRITE_THRESHOLD_BYTES = 2 << 20;
+    static final long WRITE_THRESHOLD_BYTES = 2 << 20;
 
     private final PartitionContext context;
     private final PartitionState state;

@@ -1,27 +1,27 @@
 package io.stratagraph.storage.partition.lock;
 
-import io.stratagraph.model.query.AdjacencyQuery;
-import io.stratagraph.model.graph.EdgeKey;
-import io.stratagraph.model.graph.EdgeRecord;
-import io.stratagraph.model.graph.Direction;
-import java.nio.ByteBuffer;
-import java.util.Map;
-import java.util.Collections;
-import java.util.stream.Stream;
-import net.jqwik.api.Example;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.stratagraph.model.ElementId;
+import io.stratagraph.model.graph.Direction;
+import io.stratagraph.model.graph.EdgeKey;
+import io.stratagraph.model.graph.EdgeRecord;
 import io.stratagraph.model.graph.Mutation;
 import io.stratagraph.model.graph.ReadCondition;
+import io.stratagraph.model.query.AdjacencyQuery;
 import io.stratagraph.model.query.VertexQuery;
 import io.stratagraph.protocol.storage.ReadOperation;
 import io.stratagraph.protocol.transaction.PrepareRecord;
 import io.stratagraph.protocol.transaction.TransactionKey;
 import io.stratagraph.storage.partition.state.PreparedTransaction;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
+import java.util.stream.Stream;
+import net.jqwik.api.Example;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 
@@ -75,7 +75,8 @@ class LockTableTest {
         LockTable table = new LockTable(keys);
         List<PendingTransaction> held = new ArrayList<>();
         for (int id = 1; id <= 30; id++) {
-            List<Mutation> mutations = Stream.<Mutation>generate(() -> addEdge("label" + random.nextInt(3), random.nextInt(100)))
+            List<Mutation> mutations = Stream.<Mutation>generate(
+                            () -> addEdge("label" + random.nextInt(3), random.nextInt(100)))
                     .limit(1 + random.nextInt(3))
                     .toList();
             held.add(createTransaction(id, id, List.of(), mutations));
@@ -84,14 +85,16 @@ class LockTableTest {
                 table.remove(held.remove(random.nextInt(held.size())));
             }
             keys.schemaVersion += random.nextInt(10) == 0 ? 5 : 0;
-            ReadOperation.Adjacency read = readEdges(List.of("label0", "label1").subList(0, random.nextInt(3)), random.nextInt(40));
+            ReadOperation.Adjacency read =
+                    readEdges(List.of("label0", "label1").subList(0, random.nextInt(3)), random.nextInt(40));
             long readTimestamp = random.nextInt(id + 1);
             List<PendingTransaction> expected = held.stream()
                     .filter(transaction -> transaction.mayBeVisibleAt(readTimestamp))
                     .filter(transaction -> transaction.prepared.getMutations().stream()
                             .map(Mutation.AddEdge.class::cast)
                             .anyMatch(addition -> read.query().matches(addition.edge())
-                                    && keys.getPosition(addition) <= read.query().limit()))
+                                    && keys.getPosition(addition)
+                                            <= read.query().limit()))
                     .toList();
 
             assertThat(table.findBlockingWriter(read, readTimestamp))
@@ -104,7 +107,10 @@ class LockTableTest {
         KeyLocks locks = new KeyLocks();
         for (int id = 1; id <= 5_000; id++) {
             PendingTransaction payment = createTransaction(
-                    id, id, List.of(), List.of(addEdge("paid", id), new Mutation.SetProperty(VERTEX, "seen", List.of())));
+                    id,
+                    id,
+                    List.of(),
+                    List.of(addEdge("paid", id), new Mutation.SetProperty(VERTEX, "seen", List.of())));
             payment.footprints.getFirst().setOwner(payment, id);
             locks.add(payment.footprints.getFirst());
         }
@@ -115,7 +121,8 @@ class LockTableTest {
             locks.findNewest(LockScope.listWriteScopes(query), 2_000, visited::add);
         }
         for (String label : List.of("owns", "paid")) {
-            locks.findNewest(LockScope.listWriteScopes(readEdges(List.of(label), 10).query()), 3_000, visited::add);
+            locks.findNewest(
+                    LockScope.listWriteScopes(readEdges(List.of(label), 10).query()), 3_000, visited::add);
         }
 
         assertThat(visited).extracting(Footprint::getSequence).containsExactly(2_000L, 3_000L);
@@ -128,7 +135,8 @@ class LockTableTest {
 
         for (int id = 1; id <= 5_000; id++) {
             table.add(createTransaction(id, id, List.of(), List.of(addEdge("paid", 100 + id))));
-            assertThat(table.findBlockingWriter(readEdges(List.of("paid"), 100), id)).isNull();
+            assertThat(table.findBlockingWriter(readEdges(List.of("paid"), 100), id))
+                    .isNull();
         }
 
         assertThat(keys.computedKeyCount).isEqualTo(5_000);
@@ -180,7 +188,9 @@ class LockTableTest {
         @Override
         public byte[] findEdgeKey(Mutation.AddEdge addition) {
             computedKeyCount++;
-            return ByteBuffer.allocate(Long.BYTES).putLong(getPosition(addition)).array();
+            return ByteBuffer.allocate(Long.BYTES)
+                    .putLong(getPosition(addition))
+                    .array();
         }
 
         @Override

@@ -1,0 +1,197 @@
+package io.stratagraph.storage.partition.leader;
+
+import io.stratagraph.model.ElementId;
+import io.stratagraph.model.graph.Mutation;
+import io.stratagraph.model.graph.ReadCondition;
+import io.stratagraph.model.graph.VertexRecord;
+import io.stratagraph.protocol.transaction.AbortReason;
+import io.stratagraph.protocol.transaction.PrepareRecord;
+import io.stratagraph.runtime.Futures;
+import io.stratagraph.runtime.work.WorkClass;
+import io.stratagraph.storage.graph.GraphStore;
+import io.stratagraph.storage.graph.LoadedKeys;
+import io.stratagraph.storage.partition.lock.Footprint;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Decodes one prepare, loads the vertices that it writes, and reserves what holding and applying it costs. A small prepare whose
+ * vertices are cached passes within the first call. A large one is decoded on another thread and loaded in slices.
+ */
+final class PrepareLoader implements AutoCloseable {
+    private static final int MAX_INLINE_DECODE_BYTES = 32 << 10;
+    private static final int MAX_SLICE_MUTATION_COUNT = 256;
+    private static final long RETRY_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(5);
+
+    /** Of a larger row, only the length is loaded. */
+    private static final int MAX_LOADED_ROW_BYTES = 32 << 10;
+
+    /** A stored field adds a length and a version to the name and values of its mutation, which has at least 5 bytes. */
+    private static final int MAX_ROW_GROWTH_PER_ENCODED_BYTE = 5;
+
+    /** Gets at most one of the two results, and none after the term has ended. */
+    interface Listener {
+        /** Returns whether the prepare may still wait for the quota. */
+        boolean canWait();
+
+        void onLoaded(Contents contents);
+
+        void onRejected(AbortReason reason, String cause);
+    }
+
+    /** A decoded {@link PrepareRecord}. */
+    record Contents(List<ReadCondition> conditions, List<Mutation> mutations, List<Footprint> footprints) {
+        static Contents decodeRecord(PrepareRecord record) {
+            List<ReadCondition> conditions = record.decodeConditions();
+            List<Mutation> mutations = record.decodeMutations();
+            return new Contents(conditions, mutations, Footprint.createAll(conditions, mutations));
+        }
+    }
+
+    private final LeaderTerm term;
+    private final GraphStore graph;
+    private final PrepareRecord record;
+    private final Listener listener;
+    private final WriteQuota.Reservation reservation;
+    private final List<LoadedKeys> loadedKeys = new ArrayList<>(0);
+
+    /** A vertex whose mutations are not consecutive counts repeatedly, as it is rewritten repeatedly. */
+    private @Nullable ElementId lastVertex;
+
+    private long rewriteBytes;
+    private int largestRowBytes;
+
+    PrepareLoader(LeaderTerm term, PrepareRecord record, Listener listener) {
+        this.term = term;
+        this.graph = term.state.getGraph();
+        this.record = record;
+        this.listener = listener;
+        this.reservation = term.quota.openReservation(record.key().id());
+    }
+
+    void start() {
+        if (!reserveMemory(WriteQuota.estimateHeldBytes(record))) {
+            return;
+        }
+        CompletableFuture<Contents> decoded = record.getByteCount() <= MAX_INLINE_DECODE_BYTES
+                ? Futures.callSafely(() -> CompletableFuture.completedFuture(Contents.decodeRecord(record)))
+                : term.context.loop().runInBackground(() -> Contents.decodeRecord(record));
+        runAfter(decoded, () -> loadSlice(decoded.join(), 0));
+    }
+
+    /** Returns false if the transaction cannot make a vertex of {@code vertexBytes} exceed the size limit. */
+    static boolean mayExceedVertexLimit(PrepareRecord record, long vertexBytes) {
+        return vertexBytes + (long) MAX_ROW_GROWTH_PER_ENCODED_BYTE * record.encodedMutations().length
+                > WriteQuota.MAX_VERTEX_BYTES;
+    }
+
+    /** Releases the loaded vertices. */
+    @Override
+    public void close() {
+        loadedKeys.forEach(LoadedKeys::close);
+        loadedKeys.clear();
+    }
+
+    private void loadSlice(Contents contents, int startIndex) {
+        int mutationCount = contents.mutations.size();
+        int endIndex = Math.min(mutationCount, startIndex + MAX_SLICE_MUTATION_COUNT);
+        List<Mutation> slice = contents.mutations.subList(startIndex, endIndex);
+        runAfterLoad(graph.loadRows(slice, Integer.MAX_VALUE), () -> {
+            if (!measureRows(slice)) {
+                return;
+            }
+            if (endIndex == mutationCount) {
+                reserveApply(contents);
+            } else {
+                term.context.loop().execute(WorkClass.COMMIT, () -> runInTerm(() -> loadSlice(contents, endIndex)));
+            }
+        });
+    }
+
+    /** Returns false after rejecting the prepare. */
+    private boolean measureRows(List<Mutation> slice) {
+        long loadedBytes = 0;
+        for (Mutation mutation : slice) {
+            ElementId vertex = mutation.findRewrittenVertex();
+            if (vertex != null && !vertex.equals(lastVertex)) {
+                int rowBytes = graph.getVertexBytes(vertex);
+                rewriteBytes += rowBytes;
+                largestRowBytes = Math.max(largestRowBytes, rowBytes);
+                loadedBytes += Math.min(rowBytes, MAX_LOADED_ROW_BYTES);
+            } else if (mutation instanceof Mutation.CreateVertex(VertexRecord created)) {
+                loadedBytes += Math.min(graph.getVertexBytes(created.id()), MAX_LOADED_ROW_BYTES);
+            }
+            lastVertex = vertex;
+        }
+        // Release 0.1.0 had no limit. One of its larger vertices is exempt, so that it can be shrunk or dropped.
+        long exemptBytes = largestRowBytes > WriteQuota.MAX_VERTEX_BYTES ? largestRowBytes : 0;
+        if (rewriteBytes - exemptBytes > term.quota.getMaxRewriteBytes()) {
+            listener.onRejected(
+                    AbortReason.TOO_LARGE,
+                    "cannot change vertices with more than maxRewriteBytes=%d of stored properties in one transaction; split it"
+                            .formatted(term.quota.getMaxRewriteBytes()));
+            return false;
+        }
+        return loadedKeys.isEmpty() || reserveMemory(loadedBytes);
+    }
+
+    /** Returns false after rejecting the prepare. */
+    private boolean reserveMemory(long byteCount) {
+        long heldBytes = reservation.getHeldBytes() + byteCount;
+        if (heldBytes > term.quota.getMaxHeldBytes()) {
+            listener.onRejected(
+                    AbortReason.TOO_LARGE,
+                    "needs memoryBytes=%d for the transaction, above maxMemoryBytes=%d; split it"
+                            .formatted(heldBytes, term.quota.getMaxHeldBytes()));
+            return false;
+        }
+        if (!reservation.tryReserveMemory(byteCount)) {
+            listener.onRejected(AbortReason.OVERLOADED, "has no free memory for memoryBytes=" + heldBytes);
+            return false;
+        }
+        return true;
+    }
+
+    private void reserveApply(Contents contents) {
+        if (reservation.tryReserveApply(record.encodedMutations().length, rewriteBytes)) {
+            runAfterLoad(
+                    mayExceedVertexLimit(record, largestRowBytes) && largestRowBytes > MAX_LOADED_ROW_BYTES
+                            ? graph.loadRows(contents.mutations, WriteQuota.MAX_VERTEX_BYTES)
+                            : null,
+                    () -> listener.onLoaded(contents));
+        } else if (listener.canWait()) {
+            term.context.loop().schedule(RETRY_DELAY_NANOS, () -> runInTerm(() -> reserveApply(contents)));
+        } else {
+            listener.onRejected(AbortReason.OVERLOADED, "has too many bytes of writes to apply");
+        }
+    }
+
+    private void runAfterLoad(@Nullable LoadedKeys keys, Runnable step) {
+        if (keys == null) {
+            step.run();
+        } else {
+            loadedKeys.add(keys);
+            runAfter(keys.getFuture(), step);
+        }
+    }
+
+    /** Runs {@code step} outside the callbacks of {@code future}, which would swallow its exceptions. */
+    private void runAfter(CompletableFuture<?> future, Runnable step) {
+        if (!future.isDone()) {
+            future.whenComplete((_, _) -> term.context.loop().execute(() -> runInTerm(() -> runAfter(future, step))));
+        } else if (future.isCompletedExceptionally()) {
+            listener.onRejected(AbortReason.UNAVAILABLE, "cannot load the prepare: " + future.exceptionNow());
+        } else {
+            step.run();
+        }
+    }
+
+    private void runInTerm(Runnable step) {
+        if (!term.isEnded()) {
+            step.run();
+        }
+    }
+}

@@ -1,0 +1,122 @@
+package io.stratagraph.storage.partition.leader;
+
+import io.stratagraph.protocol.transaction.PrepareRecord;
+import io.stratagraph.runtime.work.MemoryAccount;
+import io.stratagraph.runtime.work.MemoryPool;
+import io.stratagraph.storage.partition.state.ApplyBudget;
+import io.stratagraph.storage.partition.state.PartitionContext;
+import io.stratagraph.storage.partition.state.PartitionState;
+import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+
+/**
+ * The resources of a leader's transactions, each from the arrival of its prepare until it is rejected or its outcome is applied.
+ * Large transactions are the first to be refused, and cannot take what small ones need.
+ */
+final class WriteQuota {
+    /** The most bytes that a write may give the label and properties of a vertex. */
+    static final int MAX_VERTEX_BYTES = 16 << 20;
+
+    /** A transaction is large once it holds or rewrites this much. */
+    private static final int LARGE_BYTES = 64 << 10;
+
+    /** A rewritten row is held as loaded, as changed, and twice in a write batch. */
+    private static final int COPIES_PER_ROW = 4;
+
+    /** A decoded mutation or condition with its lock, apart from its values. */
+    private static final int BYTES_PER_ACCESS = 160;
+
+    private final MemoryPool pool;
+    private final ApplyBudget applyBudget;
+    private final ApplyBudget.Share applyShare;
+    private final Long2ObjectMap<Reservation> reservations = new Long2ObjectOpenHashMap<>();
+
+    /** What large transactions will rewrite. It bounds how long a small one waits behind them in the log. */
+    private long queuedRewriteBytes;
+
+    WriteQuota(PartitionContext context, PartitionState state) {
+        this.pool = context.runtime().getMemoryPool();
+        this.applyBudget = context.applyBudget();
+        this.applyShare = state.getApplyShare();
+    }
+
+    /** Returns about the heap that {@code record} takes while it is held both encoded and decoded. */
+    static long estimateHeldBytes(PrepareRecord record) {
+        return 2L * record.getByteCount()
+                + (long) BYTES_PER_ACCESS * (record.getMutationCount() + record.getConditionCount());
+    }
+
+    /** Returns the most that the stored vertices of one transaction may have together. A loop applies one such at a time. */
+    long getMaxRewriteBytes() {
+        return Math.max(MAX_VERTEX_BYTES, pool.getLimitBytes() / COPIES_PER_ROW);
+    }
+
+    /** Returns the most that one transaction can hold on an idle node. */
+    long getMaxHeldBytes() {
+        return pool.getMaxBytes() - getHeadroomBytes();
+    }
+
+    Reservation openReservation(long transactionId) {
+        Reservation reservation = new Reservation();
+        reservations.put(transactionId, reservation);
+        return reservation;
+    }
+
+    /** Returns the bytes that committing the transaction writes. One of an earlier term is assumed to be large. */
+    long getApplyBytes(long transactionId) {
+        Reservation reservation = reservations.get(transactionId);
+        return reservation == null ? MAX_VERTEX_BYTES : reservation.applyBytes;
+    }
+
+    void releaseReservation(long transactionId) {
+        Reservation reservation = reservations.remove(transactionId);
+        if (reservation != null) {
+            reservation.account.close();
+            queuedRewriteBytes -= reservation.rewriteBytes;
+        }
+    }
+
+    void close() {
+        reservations.values().forEach(reservation -> reservation.account.close());
+        reservations.clear();
+    }
+
+    private long getHeadroomBytes() {
+        return pool.getLimitBytes() / 8;
+    }
+
+    /** The share of one transaction. */
+    final class Reservation {
+        private final MemoryAccount account = pool.openAccount(null);
+        private long rewriteBytes;
+        private long applyBytes;
+
+        long getHeldBytes() {
+            return account.getReservedBytes();
+        }
+
+        boolean tryReserveMemory(long byteCount) {
+            long headroomBytes = getHeldBytes() + byteCount < LARGE_BYTES ? 0 : getHeadroomBytes();
+            if (!account.tryReserve(byteCount + headroomBytes)) {
+                return false;
+            }
+            account.release(headroomBytes);
+            return true;
+        }
+
+        /** Returns whether the replicas can take {@code encodedBytes} of mutations that rewrite {@code rowBytes}, and counts them if so. */
+        boolean tryReserveApply(long encodedBytes, long rowBytes) {
+            long largeRowBytes = rowBytes < LARGE_BYTES ? 0 : rowBytes;
+            if ((encodedBytes + rowBytes < LARGE_BYTES ? applyShare.isPaused() : applyBudget.isExhausted())
+                    || (largeRowBytes > 0
+                            && queuedRewriteBytes > 0
+                            && queuedRewriteBytes + largeRowBytes > 2L * MAX_VERTEX_BYTES)) {
+                return false;
+            }
+            applyBytes = encodedBytes + rowBytes;
+            rewriteBytes = largeRowBytes;
+            queuedRewriteBytes += largeRowBytes;
+            return true;
+        }
+    }
+}

@@ -1,0 +1,102 @@
+package io.stratagraph.storage.partition;
+
+import static io.stratagraph.storage.partition.StorageClient.setValue;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.stratagraph.model.ElementId;
+import io.stratagraph.model.graph.Mutation;
+import io.stratagraph.model.graph.PropertyValue;
+import io.stratagraph.protocol.transaction.AbortReason;
+import io.stratagraph.protocol.transaction.CommitResult;
+import io.stratagraph.protocol.transaction.TransactionKey;
+import io.stratagraph.protocol.transaction.TransactionMethods;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+/** A write is admitted by what applying it costs, not by the size of its request. */
+class WriteAdmissionTest {
+    private static final List<PropertyValue> MEGABYTE = List.of(PropertyValue.of("x".repeat(1_000_000)));
+
+    private final StorageCluster cluster = new StorageCluster(1);
+    private final StorageClient client = cluster.addClient();
+
+    @Test
+    void refusesToGrowAVertexPastTheLimitAndAllowsOtherChanges() {
+        ElementId vertex = addVertex(16);
+
+        assertThat(getAbortReason(startCommit(setBody(vertex, 16)))).isEqualTo(AbortReason.TOO_LARGE);
+
+        client.commit(setBody(vertex, 0));
+        client.commit(new Mutation.SetProperty(vertex, "body1", List.of()), setBody(vertex, 16));
+        client.commit(new Mutation.DropVertex(vertex));
+        assertThat(client.read(vertex)).isNull();
+    }
+
+    @Test
+    void concurrentWritesCannotExceedTheVertexLimitTogether() {
+        ElementId vertex = addVertex(15);
+
+        List<CompletableFuture<CommitResult>> results = IntStream.range(15, 19)
+                .mapToObj(index -> startCommit(setBody(vertex, index)))
+                .toList();
+
+        assertThat(results.stream().map(cluster::await))
+                .filteredOn(CommitResult.Committed.class::isInstance)
+                .hasSize(1);
+    }
+
+    @Test
+    void refusesASmallRequestThatRewritesMoreThanALoopCanHold() {
+        List<ElementId> vertices = Stream.generate(() -> addVertex(14)).limit(5).toList();
+
+        CompletableFuture<CommitResult> result =
+                startCommit(vertices.stream().map(vertex -> setValue(vertex, 1)).toArray(Mutation[]::new));
+
+        assertThat(getAbortReason(result)).isEqualTo(AbortReason.TOO_LARGE);
+        client.commit(setValue(vertices.getFirst(), 1));
+        cluster.runForMillis(1_000);
+        assertThat(cluster.sumReservedBytes()).isZero();
+    }
+
+    @Test
+    void refusesLargeRewritesBehindOthersAndStillAdmitsSmallOnes() {
+        ElementId large = addVertex(8);
+        ElementId small = client.addVertex(0, 0);
+        List<TransactionKey> keys = Stream.generate(client::createKey).limit(4).toList();
+        keys.forEach(key -> client.prepare(key, new int[] {0, 1}, setValue(large, 1)));
+
+        assertThat(getAbortReason(startCommit(setValue(large, 2)))).isEqualTo(AbortReason.OVERLOADED);
+        client.commit(setValue(small, 2));
+
+        client.resolve(0, keys.getFirst(), TransactionMethods.ResolveRequest.ABORTED);
+        client.commit(setValue(large, 2));
+        assertThat(cluster.sumReservedBytes()).isPositive();
+        cluster.changeLeader(0);
+        cluster.runForMillis(1_000);
+        assertThat(cluster.sumReservedBytes()).isZero();
+    }
+
+    private ElementId addVertex(int megabytes) {
+        ElementId vertex = client.addVertex(0, 0);
+        client.commit(IntStream.range(0, megabytes)
+                .mapToObj(index -> setBody(vertex, index))
+                .toArray(Mutation[]::new));
+        cluster.runForMillis(1_000);
+        return vertex;
+    }
+
+    private static Mutation setBody(ElementId vertex, int index) {
+        return new Mutation.SetProperty(vertex, "body" + index, MEGABYTE);
+    }
+
+    private CompletableFuture<CommitResult> startCommit(Mutation... mutations) {
+        return client.startCommit(client.getTimestamp(), List.of(), mutations);
+    }
+
+    private AbortReason getAbortReason(CompletableFuture<CommitResult> result) {
+        return ((CommitResult.Aborted) cluster.await(result)).reason();
+    }
+}
