@@ -67,6 +67,7 @@ final class ElementSteps {
         }
         return context.emitAfter(
                 GraphView.readDistinct(ids, distinctIds -> reader.readVertices(distinctIds, query)), records -> {
+                    context.graph.getRecordCache().startRead();
                     Iterator<@Nullable VertexRecord> results = records.iterator();
                     return candidates.retainRows(index -> {
                         if (!(candidates.getValue(index) instanceof VertexValue vertex)) {
@@ -74,7 +75,7 @@ final class ElementSteps {
                         }
                         VertexRecord record = results.next();
                         if (record != null) {
-                            context.graph.cacheRecord(vertex, record, keys.keys());
+                            context.graph.getRecordCache().addRecord(vertex, record, keys.keys());
                         }
                         return record != null && filter.testKeys(record);
                     });

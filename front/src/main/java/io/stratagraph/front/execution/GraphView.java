@@ -39,6 +39,7 @@ final class GraphView {
 
     private final GraphTransaction transaction;
     private final AdjacencyReader adjacency;
+    private final RecordCache recordCache;
     /** The current version of each edge that the query has changed. A removed edge has no properties. */
     private final Map<EdgeKey, EdgeRecord> changedEdges = new HashMap<>();
 
@@ -52,7 +53,12 @@ final class GraphView {
     /** {@code memory} takes each change in the bytes that the view holds. */
     GraphView(GraphTransaction transaction, LongConsumer memory) {
         this.transaction = transaction;
+        this.recordCache = new RecordCache(transaction.isReadOnly(), memory);
         this.adjacency = new AdjacencyReader(transaction.getReader(), memory);
+    }
+
+    RecordCache getRecordCache() {
+        return recordCache;
     }
 
     AdjacencyReader getAdjacency() {
@@ -82,13 +88,6 @@ final class GraphView {
                 : changedEdges.getOrDefault(record.key(), record);
     }
 
-    /** Keeps {@code record} with {@code vertex}. A write transaction reads again, to see its writes and to register the keys. */
-    void cacheRecord(VertexValue vertex, VertexRecord record, @Nullable List<String> keys) {
-        if (transaction.isReadOnly()) {
-            vertex.setRecord(record, keys);
-        }
-    }
-
     /**
      * Returns the label and at least {@code keys}, or all keys if that is null, of each of {@code vertices}.
      *
@@ -97,31 +96,46 @@ final class GraphView {
     CompletableFuture<List<VertexRecord>> loadVertices(
             List<VertexValue> vertices, @Nullable List<String> keys, boolean isValidated) {
         VertexRecord[] records = new VertexRecord[vertices.size()];
+        Arrays.setAll(records, index -> vertices.get(index).findRecord(keys));
+        GraphReader reader = isValidated ? transaction.getReader() : transaction.getPrefetchReader();
+        return loadMissing(reader, vertices, keys, records, 0);
+    }
+
+    /** Fills the gaps in {@code records} from {@code start} on. Each read is charged before the next one starts. */
+    private CompletableFuture<List<VertexRecord>> loadMissing(
+            GraphReader reader,
+            List<VertexValue> vertices,
+            @Nullable List<String> keys,
+            VertexRecord[] records,
+            int start) {
+        // Reads grow with the work done, so that one large value takes few round trips.
+        int maxCount = Math.max(recordCache.getMaxReadSize(), start / 4);
         List<ElementId> missingIds = new ArrayList<>();
-        for (int index = 0; index < records.length; index++) {
-            VertexRecord record = vertices.get(index).findRecord(keys);
-            if (record == null) {
-                missingIds.add(vertices.get(index).getId());
-            } else {
-                records[index] = record;
+        int position = start;
+        for (; position < records.length && missingIds.size() < maxCount; position++) {
+            if (records[position] == null) {
+                missingIds.add(vertices.get(position).getId());
             }
         }
         if (missingIds.isEmpty()) {
             return CompletableFuture.completedFuture(Arrays.asList(records));
         }
-        GraphReader reader = isValidated ? transaction.getReader() : transaction.getPrefetchReader();
+        int end = position;
         VertexQuery query = new VertexQuery(List.of(), List.of(), true, keys);
-        return readDistinct(missingIds, ids -> reader.readVertices(ids, query)).thenApply(loaded -> {
-            for (int index = 0, loadedIndex = 0; index < records.length; index++) {
+        return readDistinct(missingIds, ids -> reader.readVertices(ids, query)).thenCompose(loaded -> {
+            if (start == 0) {
+                recordCache.startRead();
+            }
+            for (int index = start, loadedIndex = 0; index < end; index++) {
                 if (records[index] == null) {
                     VertexRecord record = loaded.get(loadedIndex++);
                     records[index] = record == null
                             ? getRemovedVertex(vertices.get(index).getId())
                             : record;
-                    cacheRecord(vertices.get(index), records[index], keys);
+                    recordCache.addRecord(vertices.get(index), records[index], keys);
                 }
             }
-            return Arrays.asList(records);
+            return loadMissing(reader, vertices, keys, records, end);
         });
     }
 

@@ -2,6 +2,7 @@ package io.stratagraph.front.execution;
 
 import io.stratagraph.front.execution.batch.Row;
 import io.stratagraph.front.execution.batch.TraverserBatch;
+import io.stratagraph.front.plan.PlanNode.MergeRows;
 import io.stratagraph.front.plan.value.Bulks;
 import java.util.LinkedHashMap;
 import java.util.Map;
@@ -23,7 +24,7 @@ final class MergeOperator implements Operator {
     private static final int MAX_DISTINCT_ROW_COUNT = 65_536;
 
     private final Scope scope;
-    private final boolean isComplete;
+    private final MergeRows node;
     private final Operator input;
     /** The total bulk of each row of the chunk, whose own bulk is 1. */
     private Map<Row, Long> bulks = new LinkedHashMap<>();
@@ -37,11 +38,11 @@ final class MergeOperator implements Operator {
     private boolean hasInputEnded;
     private @Nullable Operator output;
 
-    MergeOperator(Scope scope, boolean isComplete, Operator input) {
+    MergeOperator(Scope scope, MergeRows node, Operator input) {
         this.scope = scope;
-        this.isComplete = isComplete;
+        this.node = node;
         this.input = input;
-        this.unmergedCount = isComplete ? UNMERGED_ROW_COUNT : 0;
+        this.unmergedCount = node.isComplete() ? UNMERGED_ROW_COUNT : 0;
     }
 
     @Override
@@ -91,9 +92,9 @@ final class MergeOperator implements Operator {
             int distinctCount = bulks.size();
             scope.context.measureValue(row.value());
             scope.context.recordWork(1);
-            bulks.merge(row, batch.getBulk(position), Bulks::addBulks);
+            bulks.merge(row, batch.getBulk(position), node.keepsBulks() ? Bulks::addBulks : Math::min);
             chunkBytes += bulks.size() > distinctCount ? scope.retainValue(row.value(), 2 * Row.OVERHEAD_BYTES) : 0;
-            if (!isComplete && (++chunkRowCount == chunkSize || bulks.size() == MAX_DISTINCT_ROW_COUNT)) {
+            if (!node.isComplete() && (++chunkRowCount == chunkSize || bulks.size() == MAX_DISTINCT_ROW_COUNT)) {
                 finishChunk();
             }
         }

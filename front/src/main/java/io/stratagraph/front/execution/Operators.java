@@ -53,9 +53,9 @@ final class Operators {
     static Operator createOperator(Scope scope, PlanNode node, Operator input) {
         return switch (node) {
             case Expand expand -> new WindowOperator(scope, input, new ExpandStep(scope, expand));
-            case Has has -> new WindowOperator(scope, input, window -> ElementSteps.filterElements(scope, has, window));
+            case Has has -> createRecordReader(scope, input, window -> ElementSteps.filterElements(scope, has, window));
             case ReadProperties read ->
-                new WindowOperator(scope, input, window -> ElementSteps.readProperties(scope, read, window));
+                createRecordReader(scope, input, window -> ElementSteps.readProperties(scope, read, window));
             case Reduce reduce -> new ReduceOperator(scope, reduce.reduction(), input);
             case Range range -> new RangeOperator(scope, range, input);
             case Dedup dedup -> new WindowOperator(scope, input, new DedupStep(scope, dedup));
@@ -79,7 +79,7 @@ final class Operators {
             case Sort sort -> new SortOperator(scope, sort, input);
             case GroupBy group -> new GroupOperator(scope, group, input);
             case Load load ->
-                new WindowOperator(scope, input, window -> ElementSteps.loadVertices(scope.context, load, window));
+                createRecordReader(scope, input, window -> ElementSteps.loadVertices(scope.context, load, window));
             case Search search -> new WindowOperator(scope, input, new SearchStep(scope, search));
             case EdgeLookup lookup ->
                 new WindowOperator(scope, input, window -> ElementSteps.lookUpEdges(scope, lookup, window));
@@ -87,11 +87,17 @@ final class Operators {
             case ShortestPath search -> new WindowOperator(scope, input, new ShortestPathStep(scope, search));
             case MapPath _, SortItems _ ->
                 new WindowOperator(scope, input, window -> ItemSteps.openWindow(scope, node, window));
-            case MergeRows merge -> new MergeOperator(scope, merge.isComplete(), input);
+            case MergeRows merge -> new MergeOperator(scope, merge, input);
             case Tail tail -> new TailOperator(scope, tail.count(), input);
             case Discard _ -> new TailOperator(scope, 0, input);
             case Unbatch unbatch -> new UnbatchOperator(scope, unbatch.prefetch(), input);
             case Interleave interleave -> createOperator(scope.openInterleaved(), interleave.node(), input);
         };
+    }
+
+    /** Returns the operator of a step that may read a record per row. Its windows shrink if the records are large. */
+    private static Operator createRecordReader(Scope scope, Operator input, WindowOperator.Step step) {
+        return new WindowOperator(
+                scope, input, step.limitWindows(scope.context.graph.getRecordCache()::getMaxReadSize));
     }
 }

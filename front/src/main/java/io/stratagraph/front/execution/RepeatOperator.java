@@ -37,17 +37,8 @@ final class RepeatOperator implements Operator {
         if (Plans.consumesAllInput(node)) {
             return new RepeatOperator(scope, node, input);
         }
-        return new WindowOperator(scope, input, new WindowOperator.Step() {
-            @Override
-            public Operator openWindow(TraverserBatch window) {
-                return new RepeatOperator(scope, node, Operator.emitBatch(window));
-            }
-
-            @Override
-            public int getMaxWindowSize(boolean isDemandBounded) {
-                return node.inputLimit();
-            }
-        });
+        WindowOperator.Step step = window -> new RepeatOperator(scope, node, Operator.emitBatch(window));
+        return new WindowOperator(scope, input, step.limitWindows(node::inputLimit));
     }
 
     @Override

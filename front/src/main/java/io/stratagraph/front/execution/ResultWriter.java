@@ -9,7 +9,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Passes the output of a plan to a {@link ResultSink} in chunks, and takes no further rows while the sink is busy. */
 final class ResultWriter {
-    private static final int MAX_CHUNK_SIZE = 1024;
+
     private static final int MAX_CHUNK_BYTES = 1 << 20;
 
     private final Scope scope;
@@ -52,7 +52,9 @@ final class ResultWriter {
                 hasInputEnded = rows.isEmpty();
             }
             // A full chunk waits for the next row, so that only the results of an empty output end with an empty chunk.
-            if (hasInputEnded || chunk.size() == MAX_CHUNK_SIZE || chunkBytes >= MAX_CHUNK_BYTES) {
+            if (hasInputEnded
+                    || chunk.size() >= scope.context.graph.getRecordCache().getMaxReadSize()
+                    || chunkBytes >= MAX_CHUNK_BYTES) {
                 writeChunk(hasInputEnded);
             } else {
                 addResult();

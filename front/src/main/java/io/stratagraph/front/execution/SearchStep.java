@@ -104,10 +104,11 @@ final class SearchStep implements WindowOperator.Step {
         List<Object> vertices = new ArrayList<>(page.items().size());
         PropertyOrder order = node.order();
         int matchCount = 0;
+        scope.context.graph.getRecordCache().startRead();
         for (VertexRecord record : page.items()) {
             VertexValue vertex = new VertexValue(record.id());
             if (node.filter().testKeys(record) && node.filter().testId(vertex)) {
-                scope.context.graph.cacheRecord(vertex, record, query.propertyKeys());
+                scope.context.graph.getRecordCache().addRecord(vertex, record, query.propertyKeys());
                 vertices.add(vertex);
                 // An index may list a vertex with several values before its position in the sort.
                 matchCount += order == null || record.getValues(order.key()).size() <= 1 ? 1 : 0;

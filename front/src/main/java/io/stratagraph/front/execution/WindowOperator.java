@@ -3,6 +3,7 @@ package io.stratagraph.front.execution;
 import io.stratagraph.front.execution.batch.TraverserBatch;
 import io.stratagraph.front.plan.PlanNode;
 import io.stratagraph.front.plan.value.EvaluationException;
+import java.util.function.IntSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -28,6 +29,21 @@ final class WindowOperator implements Operator {
 
         default int getMaxWindowSize(boolean isDemandBounded) {
             return TraverserBatch.MAX_SIZE;
+        }
+
+        /** Returns this step with windows of at most {@code maxSize} rows. */
+        default Step limitWindows(IntSupplier maxSize) {
+            return new Step() {
+                @Override
+                public Operator openWindow(TraverserBatch window) {
+                    return Step.this.openWindow(window);
+                }
+
+                @Override
+                public int getMaxWindowSize(boolean isDemandBounded) {
+                    return maxSize.getAsInt();
+                }
+            };
         }
     }
 

@@ -247,8 +247,12 @@ public sealed interface PlanNode {
      */
     record Dedup(List<List<PlanNode>> children, boolean spansIterations) implements PlanNode {}
 
-    /** Replaces equal rows by the first of them with their total bulk. If complete, it is {@code barrier()}. */
-    record MergeRows(boolean isComplete) implements PlanNode {}
+    /**
+     * Replaces equal rows by the first of them with their total bulk. If complete, it is {@code barrier()}.
+     *
+     * @param keepsBulks false if a later {@code dedup} discards the bulks, which then cannot overflow
+     */
+    record MergeRows(boolean isComplete, boolean keepsBulks) implements PlanNode {}
 
     /**
      * A stable sort with one order per operand. It drops the rows for which an operand has no result.

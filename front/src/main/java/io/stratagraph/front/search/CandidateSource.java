@@ -5,6 +5,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -50,10 +51,10 @@ final class CandidateSource {
         return scan;
     }
 
-    /** Reads one page of every shard, to learn the size of the scan. */
+    /** Reads one more page of every shard, to learn the size of the scan. */
     CompletableFuture<Void> probe(int maxPostingCount) {
         started = true;
-        return fetchNeededPages(streams, maxPostingCount / streams.size() + MERGE_PAGE_SLACK);
+        return fetchPagesIf(ShardStream::hasMorePages, streams, maxPostingCount / streams.size() + MERGE_PAGE_SLACK);
     }
 
     /** Returns the number of postings that remain, or {@link Integer#MAX_VALUE} while a shard has more pages. */
@@ -128,9 +129,14 @@ final class CandidateSource {
     }
 
     private static CompletableFuture<Void> fetchNeededPages(List<ShardStream> streams, int pageSize) {
+        return fetchPagesIf(ShardStream::needsPage, streams, pageSize);
+    }
+
+    private static CompletableFuture<Void> fetchPagesIf(
+            Predicate<ShardStream> condition, List<ShardStream> streams, int pageSize) {
         List<CompletableFuture<Void>> pages = new ArrayList<>(streams.size());
         for (ShardStream stream : streams) {
-            if (stream.needsPage()) {
+            if (condition.test(stream)) {
                 pages.add(stream.fetchPage(Math.min(pageSize, SearchRequest.MAX_POSTING_COUNT)));
             }
         }

@@ -5,6 +5,7 @@ import io.stratagraph.model.graph.VertexRecord;
 import io.stratagraph.model.query.PropertyOrder;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
@@ -15,11 +16,15 @@ import org.jspecify.annotations.Nullable;
  * no closing.
  *
  * <p>With several usable indexes, it first reads a page of each and continues with the one that has the fewest
- * postings, or with the planner's default if none ends within that page.
+ * postings, or with the planner's default if none ends within that page. While a scan in the plan's order has its candidates
+ * rejected, the cursor reads the other indexes at the same pace, and changes to one that ends. So the cost is within a
+ * constant factor of the cheaper way.
  */
 public final class SearchCursor {
     private static final int PROBE_POSTING_COUNT = 512;
     private static final int MAX_CANDIDATE_COUNT = 4096;
+    /** Bounds the postings of another index that are buffered, verified and sorted at once. */
+    private static final int MAX_PROBED_COUNT = 65_536;
 
     private final SearchPlan plan;
     private final @Nullable List<String> propertyKeys;
@@ -29,6 +34,9 @@ public final class SearchCursor {
     private @Nullable Selection selection;
     private long candidateCount;
     private long acceptedCount;
+    private int probedCount;
+    /** The last accepted vertex of a search with an order. */
+    private @Nullable VertexRecord lastResult;
 
     /** The scan in use. With {@code needsSort} its order is not the plan's, and its postings are all buffered. */
     private record Selection(CandidateSource source, CandidateVerifier verifier, boolean needsSort) {}
@@ -65,6 +73,12 @@ public final class SearchCursor {
             }
             return CompletableFuture.completedFuture(page);
         }
+        if (plan.isOrdered()
+                && !current.needsSort()
+                && probedCount > 0
+                && probedCount < Math.min(MAX_PROBED_COUNT, 2 * (candidateCount - acceptedCount))) {
+            return probeAndSelect().thenCompose(ignored -> next(maxCount));
+        }
         return current.source()
                 .take(current.needsSort() ? Integer.MAX_VALUE : estimateCandidateCount(maxCount))
                 .thenCompose(postings -> {
@@ -89,8 +103,11 @@ public final class SearchCursor {
     }
 
     private CompletableFuture<Void> probeAndSelect() {
+        int postingCount = Math.clamp(probedCount, PROBE_POSTING_COUNT, MAX_CANDIDATE_COUNT);
+        probedCount += postingCount;
         return CompletableFuture.allOf(sources.stream()
-                        .map(source -> source.probe(PROBE_POSTING_COUNT))
+                        .skip(selection == null ? 0 : 1)
+                        .map(source -> source.probe(postingCount))
                         .toArray(CompletableFuture<?>[]::new))
                 .thenRun(() -> {
                     int smallest = 0;
@@ -121,8 +138,11 @@ public final class SearchCursor {
         if (order != null) {
             vertices.removeIf(vertex -> vertex.getValues(order.key()).isEmpty());
             if (needsSort) {
-                vertices.sort(order.createVertexComparator());
+                Comparator<VertexRecord> comparator = order.createVertexComparator();
+                vertices.removeIf(vertex -> lastResult != null && comparator.compare(vertex, lastResult) <= 0);
+                vertices.sort(comparator);
             }
+            lastResult = vertices.isEmpty() ? lastResult : vertices.getLast();
         }
         results.addAll(vertices);
     }

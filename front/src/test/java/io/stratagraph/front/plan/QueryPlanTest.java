@@ -60,6 +60,8 @@ class QueryPlanTest {
             outE('t').as('e').order().by(values('at'), desc).limit(5)             | order at desc, limit 5]
             outE('t').order().by('at', desc).has('n', 1).inV().limit(5)           | n eq, order at desc, limit 5]
             outE('t').order().by('at', desc).by(id).limit(5)                      | order at desc, limit 6] with ties
+            outE('t').order().by('at', desc).by('n').limit(5)                     | n exists, order at desc, limit 6] with ties
+            outE('t').order().by('at').by(inV().values('n')).limit(5)             | edges,pushdown[label t])
             outE('t').order().by('at', desc).next()                               | order at desc, limit 1]
             outE().as('e').inV().outE().where(gt('e')).by('at').order().by('at').limit(5) | limit 5] per vertex at gt
             outE().filter(has('at', gt(1))).and(has('n'), hasLabel('t')).count()  | count,pushdown[label t, at gt, n exists]

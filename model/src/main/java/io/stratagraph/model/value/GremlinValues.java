@@ -76,6 +76,13 @@ public final class GremlinValues {
 
     /** Compares in the total order of {@code order()}, which spans all types. */
     public static int compareForOrder(@Nullable Object left, @Nullable Object right) {
+        if (left instanceof String first && right instanceof String second) {
+            return first.compareTo(second);
+        }
+        if (left instanceof Double first && right instanceof Double second) {
+            // Adding positive zero changes only negative zero. NaN is the greatest number in both orders.
+            return Double.compare(first + 0.0, second + 0.0);
+        }
         return left instanceof Number first && right instanceof Number second && isIntegral(first) && isIntegral(second)
                 ? Long.compare(first.longValue(), second.longValue())
                 : GremlinValueComparator.ORDERABILITY.compare(

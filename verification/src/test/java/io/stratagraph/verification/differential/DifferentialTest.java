@@ -6,6 +6,7 @@ import io.stratagraph.client.AdminClient;
 import io.stratagraph.verification.cluster.TestCluster;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Set;
 import java.util.function.BiFunction;
@@ -30,16 +31,19 @@ import org.junit.jupiter.params.provider.ValueSource;
 /**
  * Runs seeded random writes and reads on a running cluster and on the {@link Oracle}, and requires equal results.
  *
- * <p>Every read runs three times on the cluster: as it is, which takes the fast path where that applies; with an unused
- * side effect, which only the general path supports; and in {@code g.tx()}. Writes rotate among the three, and the reads
+ * <p>Every read runs three times on the cluster: as it is, which takes the executor where that applies; with an unused
+ * side effect, which only the fallback supports; and in {@code g.tx()}. Writes rotate among the three, and the reads
  * of a transaction precede its commit. To replay or extend a run, set
- * {@code -Ddifferential.firstSeed} and {@code -Ddifferential.seedCount}.
+ * {@code -Ddifferential.firstSeed}, {@code -Ddifferential.seedCount} and {@code -Ddifferential.readsPerRound}. An even
+ * seed starts with a denser graph.
  */
 @Tag("cluster")
 class DifferentialTest {
     private static final int INITIAL_WRITE_COUNT = 100;
     private static final int ROUND_COUNT = 100;
-    private static final int READS_PER_ROUND = 9;
+    private static final int READS_PER_TRANSACTION = 9;
+    private static final int READS_PER_ROUND = Integer.getInteger("differential.readsPerRound", READS_PER_TRANSACTION);
+    private static final int DENSE_WRITE_COUNT = 150;
     private static final int ROUNDS_PER_GRAPH_COMPARISON = 10;
     private static final int MAX_DIFFERENCE_COUNT = 5;
     private static final String FAILED = "the query failed";
@@ -52,22 +56,22 @@ class DifferentialTest {
     private record Outcome(List<String> results, String errorMessage) {}
 
     private static TestCluster cluster;
-    private static GraphTraversalSource fastPath;
-    private static GraphTraversalSource generalPath;
+    private static GraphTraversalSource executor;
+    private static GraphTraversalSource fallback;
     private static int queryCount;
     private static int emptyResultCount;
     private static int failureCount;
 
     private final GraphTraversalSource reference = Oracle.createSource();
-    private final List<String> differences = new ArrayList<>();
+    private final List<String> differences = Collections.synchronizedList(new ArrayList<>());
     private long nextQuerySeed;
 
     @BeforeAll
     static void startCluster(@TempDir Path directory) throws Exception {
         cluster = TestCluster.start(directory);
         cluster.applySchema(RandomData.SCHEMA);
-        fastPath = cluster.connect(0);
-        generalPath = cluster.connect(1).withSideEffect("unused", 0);
+        executor = cluster.connect(0);
+        fallback = cluster.connect(1).withSideEffect("unused", 0);
     }
 
     @AfterAll
@@ -90,16 +94,19 @@ class DifferentialTest {
     @ParameterizedTest
     @MethodSource("getSeeds")
     void matchesTinkerGraph(long seed) {
-        fastPath.V().drop().iterate();
+        executor.V().drop().iterate();
         nextQuerySeed = seed * 1_000_000;
         for (int index = 0; index < INITIAL_WRITE_COUNT; index++) {
-            compareQuery(createTestCase(DifferentialTest::generateWrite), index % 2 == 0 ? fastPath : generalPath);
+            compareQuery(createTestCase(DifferentialTest::generateWrite), index % 2 == 0 ? executor : fallback);
+        }
+        for (int index = 0; seed % 2 == 0 && index < DENSE_WRITE_COUNT; index++) {
+            compareQuery(createTestCase((data, g) -> new WriteGenerator(data).generateInsertion(g)), executor);
         }
         for (int round = 1; round <= ROUND_COUNT && differences.size() < MAX_DIFFERENCE_COUNT; round++) {
             runRound(round);
             if (round % ROUNDS_PER_GRAPH_COMPARISON == 0) {
                 for (QueryGenerator scan : List.<QueryGenerator>of((_, g) -> g.V(), (_, g) -> g.V().bothE())) {
-                    compareQuery(runOnOracle(scan), fastPath);
+                    compareQuery(runOnOracle(scan), executor);
                 }
             }
         }
@@ -111,9 +118,9 @@ class DifferentialTest {
         // A transaction reports a duplicate id only when it commits.
         boolean writesInTransaction = round % 3 == 0 && !write.expected.results.contains(FAILED);
         if (!writesInTransaction) {
-            compareQuery(write, round % 3 == 1 ? fastPath : generalPath);
+            compareQuery(write, round % 3 == 1 ? executor : fallback);
         }
-        Transaction transaction = fastPath.tx();
+        Transaction transaction = executor.tx();
         GraphTraversalSource inTransaction = transaction.begin();
         if (writesInTransaction) {
             compareQuery(write, inTransaction);
@@ -121,19 +128,19 @@ class DifferentialTest {
         List<TestCase> reads = Stream.generate(() -> createTestCase(DifferentialTest::generateRead))
                 .limit(READS_PER_ROUND)
                 .toList();
-        reads.forEach(read -> compareQuery(read, inTransaction));
+        reads.stream().limit(READS_PER_TRANSACTION).forEach(read -> compareQuery(read, inTransaction));
         transaction.commit();
-        for (TestCase read : reads) {
-            compareQuery(read, fastPath);
-            compareQuery(read, generalPath);
-        }
+        reads.parallelStream().forEach(read -> {
+            compareQuery(read, executor);
+            compareQuery(read, fallback);
+        });
     }
 
     /** The drivers send the set in {@code eq(set)} as its items, so only a script can express these. */
     @ParameterizedTest
     @ValueSource(strings = {"eq({1})", "neq({1})", "eq({1,2})", "eq([1,2])", "eq(1)", "gt({1})", "within([{1},2])"})
     void comparesSetOperandsLikeTinkerGraph(String predicate) throws Exception {
-        for (GraphTraversalSource g : List.of(reference, fastPath)) {
+        for (GraphTraversalSource g : List.of(reference, executor)) {
             g.V().drop().iterate();
             long id = 0;
             for (Object value : List.of(1, 2, Set.of(1), Set.of(1, 2), List.of(1), List.of(1, 2))) {
@@ -154,7 +161,7 @@ class DifferentialTest {
     @ParameterizedTest
     @ValueSource(strings = {"", "L", "d", "f", "n", "m"})
     void upsertsOverRowsSeeEarlierWritesOfAnyNumberType(String typeSuffix) throws Exception {
-        for (GraphTraversalSource g : List.of(reference, fastPath)) {
+        for (GraphTraversalSource g : List.of(reference, executor)) {
             g.V().drop().iterate();
             g.addV("account").property(T.id, 1L).property("score", 1).iterate();
             g.addV("account")
@@ -210,7 +217,7 @@ class DifferentialTest {
             differences.add("querySeed=%d inTransaction=%b query=%s%n  actual=%s%n  expected=%s%n"
                     .formatted(
                             test.querySeed,
-                            !List.of(fastPath, generalPath).contains(source),
+                            !List.of(executor, fallback).contains(source),
                             query,
                             actual,
                             test.expected));

@@ -125,7 +125,7 @@ final class FlowGenerator {
                         .by(__.repeat(hop.dedup()).until(target).path().count(Scope.local));
             case 2 ->
                 g.V(data.nextVertexId())
-                        .repeat(__.out("paid", "uses").simplePath())
+                        .repeat(__.out(data.pickOne("knows", "uses")).simplePath())
                         .until(target)
                         .limit(1)
                         .path()

@@ -259,7 +259,7 @@ final class ReadGenerator {
             case 5 ->
                 traversal
                         .repeat(__.out("knows", "uses").simplePath())
-                        .until(addHas(__.start()))
+                        .until(addHas(__.start()).or().loops().is(5))
                         .path()
                         .by(T.id);
             case 6 ->

@@ -50,6 +50,13 @@ final class WriteGenerator {
         return dropElement(g);
     }
 
+    /** Generates a write that adds a vertex or an edge. */
+    GraphTraversal<?, ?> generateInsertion(GraphTraversalSource g) {
+        return data.nextChance(25)
+                ? addProperties(g.addV(data.nextVertexLabel()).property(T.id, data.nextVertexId()))
+                : addEdge(g);
+    }
+
     /** Brings up to eight traversers to one vertex, so that the order among them cannot matter. */
     private GraphTraversal<?, ?> repeatVertex(GraphTraversalSource g, Object id) {
         GraphTraversal<?, ?> traversal = switch (data.nextInt(6)) {

@@ -4,9 +4,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.stratagraph.model.StratagraphException;
+import io.stratagraph.model.schema.IndexType;
+import io.stratagraph.verification.index.Front;
 import io.stratagraph.verification.transaction.ScriptRunner.Outcome;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.BeforeAll;
@@ -39,7 +42,11 @@ class ExecutorWorkTest {
                     g.V(0, 1).where(out()).id()                                             | 2  | 2 | 4
             g.V(0, 2).where(outE().count().is(lt(100))).id()                        | 1  | 2 | 4
                     g.V(0).outE('paid').where(inV().hasId(777)).values('time')              | 1  | 1 | 1
-                    g.V(0).out().limit(50).project('a', 'b').by('value').by(inE().count())  | 50 | 3 | 101
+                    g.V(0).out().has(T.id, 777).id()                                        | 1  | 1 | 1
+            g.V(0).outE().inV().hasId(777).id()                                     | 1  | 1 | 1
+            g.V(0).outE().order().by('time', desc).by(id).limit(3).id()             | 3  | 6 | 6
+            g.V(7).repeat(both('paid').dedup()).until(hasId(8)).path().count(local) | 1  | 5 | 5
+            g.V(0).out().limit(50).project('a', 'b').by('value').by(inE().count())  | 50 | 3 | 101
                     g.V().has('card', 'value', 7).valueMap()                                | 1  | 2 | 2
                     g.V(5).property('at', 1).addE('uses').to(__.V(6)).count()               | 1  | 1 | 2
                     """)
@@ -83,6 +90,40 @@ class ExecutorWorkTest {
         Outcome outcome = runner.runScript("g.V(0).repeat(out('paid').in('paid')).times(2).count()");
         assertThat(outcome.results()).containsExactly(4L * DEGREE * DEGREE);
         assertThat(outcome.keyReadCount()).isLessThan(6L * DEGREE);
+    }
+
+    @Test
+    void streamsRecordsThatTogetherExceedItsMemory() {
+        ScriptRunner large = new ScriptRunner(2_400);
+        for (int start = 0; start < 2_400; start += 300) {
+            large.setProperty(start, start + 300, "text", _ -> "x".repeat(20_000));
+        }
+        assertThat(large.runScript("g.V(0..2399).dedup().values('text').count()")
+                        .results())
+                .containsExactly(2_400L);
+        assertThatThrownBy(() -> large.runScript("g.V(0..2399).fold()")).hasMessageContaining("memoryBytes");
+    }
+
+    @Test
+    void sortsTheMatchesOfAFilterInsteadOfSkippingAllOthers() {
+        ScriptRunner queue = new ScriptRunner(0);
+        queue.front.applySchema(
+                Front.createIndex(Front.KEY, IndexType.LONG, true),
+                Front.createIndex("status", IndexType.STRING, false));
+        queue.front.addVertices(DEGREE, id -> id);
+        queue.setProperty(0, DEGREE, "status", id -> id == 7 || id >= DEGREE - 900 ? "pending" : "done");
+
+        Outcome outcome = queue.runScript("g.V().has('card', 'status', 'pending').order().by('value').limit(3).id()");
+
+        assertThat(outcome.results()).containsExactly(7L, DEGREE - 900L, DEGREE - 899L);
+        assertThat(outcome.keyReadCount()).isLessThan(DEGREE / 2);
+    }
+
+    @Test
+    void groupsWithALargeChildInLinearWork() {
+        Outcome outcome = runner.runScript("g.V(0).group().by(id).by(both().dedup().groupCount().by(label))");
+        assertThat(outcome.results()).containsExactly(Map.of(0L, Map.of("card", (long) DEGREE)));
+        assertThat(runner.request.getWorkUnits()).isLessThan(10L * DEGREE);
     }
 
     @Test

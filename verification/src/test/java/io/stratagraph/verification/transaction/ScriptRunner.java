@@ -21,6 +21,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.LongFunction;
+import java.util.stream.LongStream;
 
 /** Runs Gremlin scripts on the executor, in a simulated cluster, in which {@code card.value} is a unique long. */
 final class ScriptRunner {
@@ -82,6 +84,13 @@ final class ScriptRunner {
                         results,
                         transaction.getCounters().getRoundTripCount(),
                         transaction.getCounters().getKeyReadCount()));
+    }
+
+    /** Sets {@code key} on the vertices with an id in [startId, endId). */
+    void setProperty(long startId, long endId, String key, LongFunction<Object> valueOfId) {
+        commitWrites(transaction -> LongStream.range(startId, endId)
+                .forEach(
+                        id -> transaction.setProperty(ElementId.of(id), key, Front.toProperties(valueOfId.apply(id)))));
     }
 
     void commitWrites(Consumer<GraphTransaction> body) {

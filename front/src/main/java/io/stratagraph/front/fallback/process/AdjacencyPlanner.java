@@ -3,18 +3,33 @@ package io.stratagraph.front.fallback.process;
 import static io.stratagraph.front.fallback.process.StepPatterns.NO_LIMIT;
 
 import io.stratagraph.front.fallback.structure.AdjacencyRequest;
+import io.stratagraph.front.plan.ElementFilter;
+import io.stratagraph.front.plan.PathMode;
+import io.stratagraph.front.plan.PlanNode;
+import io.stratagraph.front.plan.PlanNode.Endpoint;
+import io.stratagraph.front.plan.PlanNode.Exists;
+import io.stratagraph.front.plan.PlanNode.Expand;
+import io.stratagraph.front.plan.PlanNode.Has;
+import io.stratagraph.front.plan.PlanNode.Range;
+import io.stratagraph.front.plan.PlanNode.ReadProperties;
+import io.stratagraph.front.plan.PlanNode.Reduce;
+import io.stratagraph.front.plan.PlanNode.Sort;
+import io.stratagraph.front.plan.rewrite.PlanRewriter;
+import io.stratagraph.front.plan.rewrite.PlanUsage;
+import io.stratagraph.front.plan.rewrite.PushdownRules;
+import io.stratagraph.front.plan.value.PropertyView;
+import io.stratagraph.front.plan.value.Reduction;
+import io.stratagraph.front.query.TieBreaker;
 import io.stratagraph.model.ElementId;
 import io.stratagraph.model.query.AdjacencyQuery;
 import io.stratagraph.model.query.AdjacencyQuery.Output;
-import io.stratagraph.model.query.PropertyFilter;
 import io.stratagraph.model.query.PropertyOrder;
 import io.stratagraph.model.query.VertexQuery;
 import java.util.ArrayList;
-import java.util.Arrays;
-import java.util.Iterator;
 import java.util.List;
+import java.util.Set;
+import org.apache.tinkerpop.gremlin.process.traversal.Order;
 import org.apache.tinkerpop.gremlin.process.traversal.Step;
-import org.apache.tinkerpop.gremlin.process.traversal.Traversal;
 import org.apache.tinkerpop.gremlin.process.traversal.step.branch.RepeatStep;
 import org.apache.tinkerpop.gremlin.process.traversal.step.filter.HasStep;
 import org.apache.tinkerpop.gremlin.process.traversal.step.filter.PathFilterStep;
@@ -32,141 +47,114 @@ import org.apache.tinkerpop.gremlin.structure.Direction;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Derives the storage queries of one vertex step from the steps after it.
+ * Derives the storage queries of one vertex step: it describes the steps after it as plan nodes, and applies the executor's
+ * {@link PushdownRules} to those.
  *
- * <p>Those steps stay in the traversal and decide the result, so a query may select more edges than they pass, and
- * never fewer. A limit and an order apply per vertex and direction, which selects a superset of the global first n. A
- * limit or a count is pushed down only if every condition before it is. Only a count removes steps.
+ * <p>The steps stay in the traversal and decide the result. Only a count removes steps.
  */
 final class AdjacencyPlanner {
+    /** Stands for a filter that no rule can take over. */
+    private static final PlanNode OPAQUE_FILTER = new Exists(List.of(), true);
+    /** With whole paths, no rule replaces an edge by its endpoint. */
+    private static final PlanRewriter QUERY = new PlanRewriter(PathMode.FULL, false, false);
+
     private final VertexStep<?> step;
     private final boolean mayCount;
-    private final List<PropertyFilter> filters = new ArrayList<>();
-    private String[] labels;
-    private @Nullable ElementId neighbor;
-    private @Nullable PropertyOrder order;
-    private int limit = NO_LIMIT;
-    private Output output;
-    /** Whether storage selects exactly the edges that pass the steps before {@code next}. */
-    private boolean exact = true;
-
-    private Step<?, ?> next;
 
     /** Creates a planner; {@code mayCount} says whether traversers can carry a count in their bulk. */
     AdjacencyPlanner(VertexStep<?> step, boolean mayCount) {
         this.step = step;
         this.mayCount = mayCount;
-        this.labels = step.getEdgeLabels();
-        this.output = step.returnsEdge() ? Output.EDGES : Output.NEIGHBORS;
-        this.next = step.getNextStep();
     }
 
     AdjacencyRequest planRequest() {
-        if (step.returnsEdge()) {
-            planEdgeSelection();
+        AdjacencyRequest unrestricted = AdjacencyRequest.of(
+                step.getDirection(), step.getEdgeLabels(), step.returnsEdge() ? Output.EDGES : Output.NEIGHBORS);
+        if (unrestricted.queries().isEmpty()) {
+            return unrestricted;
         }
-        if (order == null) {
-            planNeighborConditions();
-            planLimitAndCount();
-        }
-        if (neighbor != null && limit == NO_LIMIT && output != Output.COUNT) {
-            // One pair has few edges, and unfiltered look-ups of a pair share their cache entry.
-            filters.clear();
-        }
-        List<AdjacencyQuery> queries = AdjacencyRequest.of(step.getDirection(), labels, output).queries().stream()
-                .map(base -> new AdjacencyQuery(
-                        base.direction(), base.labels(), neighbor, filters, order, limit, output, null))
-                .toList();
-        return new AdjacencyRequest(queries, findGuard());
-    }
-
-    private void planEdgeSelection() {
-        Selection selection = new Selection(next);
-        next = selection.getNextStep();
-        for (Iterator<Step<?, ?>> residual = selection.residualSteps.iterator();
-                neighbor == null && residual.hasNext(); ) {
-            neighbor = residual.next() instanceof TraversalFilterStep<?> filter
-                    ? findNeighborTest(filter.getFilterTraversal())
-                    : null;
-            if (neighbor != null) {
-                residual.remove();
-            }
-        }
-        Conditions conditions = Conditions.translate(selection.containers);
-        filters.addAll(conditions.filters());
-        boolean isExpressed = restrictLabels(conditions.labels()) && conditions.exact() && conditions.ids() == null;
-        exact = isExpressed && selection.isExact();
-        PropertyOrder sortOrder = isExpressed ? StepPatterns.getOrder(selection.getOnlySort()) : null;
-        if (sortOrder != null && StepPatterns.getLimit(next) != NO_LIMIT) {
-            order = sortOrder;
-            limit = StepPatterns.getLimit(next);
-        }
-    }
-
-    /** Narrows the labels to {@code accepted}, unless that is empty. Returns false if none would remain. */
-    private boolean restrictLabels(List<String> accepted) {
-        if (accepted.isEmpty()) {
-            return true;
-        }
-        List<String> common = new ArrayList<>(accepted);
-        if (labels.length > 0) {
-            common.retainAll(Arrays.asList(labels));
-        }
-        if (common.isEmpty()) {
-            return false;
-        }
-        labels = common.toArray(String[]::new);
-        return true;
-    }
-
-    /** Returns the id in {@code where(inV().hasId(id))} after {@code outE()}, which is also what mergeE runs. */
-    private @Nullable ElementId findNeighborTest(Traversal.Admin<?, ?> test) {
-        if (!movesToNeighbor(test.getStartStep())) {
-            return null;
-        }
-        Selection selection = new Selection(test.getStartStep().getNextStep());
-        return selection.isWholeCondition()
-                ? Conditions.translate(selection.containers).getSoleId()
-                : null;
-    }
-
-    private boolean movesToNeighbor(Step<?, ?> candidate) {
-        return candidate instanceof EdgeOtherVertexStep
-                || (candidate instanceof EdgeVertexStep endpoint
-                        && step.getDirection() != Direction.BOTH
-                        && endpoint.getDirection() == step.getDirection().opposite());
-    }
-
-    private void planNeighborConditions() {
-        if (step.returnsEdge() && !movesToNeighbor(next)) {
-            return;
-        }
-        Selection selection = new Selection(step.returnsEdge() ? next.getNextStep() : next);
-        next = selection.getNextStep();
-        exact &= selection.isExact();
-        if (!selection.containers.isEmpty()) {
-            Conditions conditions = Conditions.translate(selection.containers);
-            exact &= neighbor == null && conditions.getSoleId() != null;
-            neighbor = neighbor == null ? conditions.getRequiredId() : neighbor;
-        }
-    }
-
-    private void planLimitAndCount() {
-        if (!exact) {
-            return;
-        }
-        limit = next instanceof EmptyStep && StepPatterns.isExistenceTest(step.getTraversal())
+        List<PlanNode> plan = new ArrayList<>(List.of(new Expand(unrestricted.queries(), false, null)));
+        Step<?, ?> next = addRun(step.getNextStep(), plan);
+        next = step.returnsEdge() ? addEndpointRun(next, plan) : next;
+        int limit = next instanceof EmptyStep && StepPatterns.isExistenceTest(step.getTraversal())
                 ? 1
                 : StepPatterns.getLimit(next);
+        plan.add(new Range(0, limit));
         Step<?, ?> consumer =
                 next instanceof RangeGlobalStepContract ? StepPatterns.skipBarriers(next.getNextStep()) : next;
         if (mayCount && consumer instanceof CountGlobalStep) {
-            output = Output.COUNT;
-            while (!step.getNextStep().getId().equals(next.getId())) {
-                TraversalHelper.copyLabels(step.getNextStep(), step, false);
-                step.getTraversal().removeStep(step.getNextStep());
-            }
+            plan.add(new Reduce(Reduction.COUNT));
         }
+        PushdownRules.pushDown(plan, new PlanUsage(false, false, PlanNode.UNBOUNDED, null), QUERY);
+        Expand expand = (Expand) plan.getFirst();
+        while (expand.getQuery().output() == Output.COUNT
+                && !step.getNextStep().getId().equals(next.getId())) {
+            TraversalHelper.copyLabels(step.getNextStep(), step, false);
+            step.getTraversal().removeStep(step.getNextStep());
+        }
+        return new AdjacencyRequest(
+                expand.queries().stream().map(AdjacencyPlanner::widenPairLookup).toList(), findGuard());
+    }
+
+    /** One pair has few edges, and unfiltered look-ups of a pair share their cache entry. */
+    private static AdjacencyQuery widenPairLookup(AdjacencyQuery query) {
+        return query.neighbor() == null || query.limit() != NO_LIMIT || query.output() == Output.COUNT
+                ? query
+                : new AdjacencyQuery(
+                        query.direction(),
+                        query.labels(),
+                        query.neighbor(),
+                        List.of(),
+                        null,
+                        NO_LIMIT,
+                        query.output(),
+                        null);
+    }
+
+    /** Appends the nodes of the {@link Selection} at {@code first} to {@code plan}, and returns the step after it. */
+    private static Step<?, ?> addRun(Step<?, ?> first, List<PlanNode> plan) {
+        Selection selection = new Selection(first);
+        Conditions conditions = Conditions.translate(selection.containers);
+        ElementId id = conditions.getRequiredId();
+        ElementFilter filter = ElementFilter.ofPushdown(conditions.labels(), conditions.filters())
+                .withIds(id == null ? null : Set.of(id.toValue()));
+        if (!filter.isEmpty()) {
+            plan.add(new Has(filter));
+        }
+        if (!conditions.exact() || (id == null && conditions.ids() != null)) {
+            plan.add(OPAQUE_FILTER);
+        }
+        for (Step<?, ?> residual : selection.residualSteps) {
+            List<PlanNode> test = new ArrayList<>();
+            boolean testsEndpoint = residual instanceof TraversalFilterStep<?> parent
+                    && addEndpointRun(parent.getFilterTraversal().getStartStep(), test) instanceof EmptyStep;
+            plan.add(testsEndpoint ? new Exists(List.of(test), false) : OPAQUE_FILTER);
+        }
+        for (Step<?, ?> sort : selection.sorts) {
+            PropertyOrder order = StepPatterns.getOrder(sort);
+            plan.add(
+                    order == null
+                            ? OPAQUE_FILTER
+                            : new Sort(
+                                    List.of(List.of(new ReadProperties(PropertyView.VALUE, List.of(order.key())))),
+                                    List.of(order.descending() ? Order.desc : Order.asc),
+                                    new TieBreaker(order),
+                                    PlanNode.UNBOUNDED));
+        }
+        return selection.getNextStep();
+    }
+
+    /** Like {@link #addRun} for the selection after {@code first}, if that moves from an edge to one of its vertices. */
+    private static Step<?, ?> addEndpointRun(Step<?, ?> first, List<PlanNode> plan) {
+        if (first instanceof EdgeOtherVertexStep) {
+            plan.add(new Endpoint(null));
+        } else if (first instanceof EdgeVertexStep endpoint && endpoint.getDirection() != Direction.BOTH) {
+            plan.add(new Endpoint(io.stratagraph.model.graph.Direction.valueOf(
+                    endpoint.getDirection().name())));
+        } else {
+            return first;
+        }
+        return addRun(first.getNextStep(), plan);
     }
 
     /** Returns the conditions just before the step; at the start of a loop, those at the end of its body. */

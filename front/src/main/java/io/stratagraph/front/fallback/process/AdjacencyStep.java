@@ -1,11 +1,11 @@
 package io.stratagraph.front.fallback.process;
 
-import io.stratagraph.front.fallback.semantics.OverflowGuards;
 import io.stratagraph.front.fallback.structure.AdjacencyRequest;
 import io.stratagraph.front.fallback.structure.TransactionGraph;
+import io.stratagraph.front.plan.PlanPrinter;
+import io.stratagraph.front.plan.value.Bulks;
 import io.stratagraph.model.query.AdjacencyQuery;
 import java.util.Iterator;
-import java.util.Locale;
 import java.util.Objects;
 import org.apache.tinkerpop.gremlin.process.traversal.Traverser;
 import org.apache.tinkerpop.gremlin.process.traversal.step.map.VertexStep;
@@ -45,7 +45,7 @@ final class AdjacencyStep<E extends Element> extends VertexStep<E> {
             return super.processNextStart();
         }
         Traverser.Admin<Vertex> counted = starts.next().split();
-        counted.setBulk(OverflowGuards.multiplyBulk(counted.bulk(), graph.countAdjacent(counted.get(), request)));
+        counted.setBulk(Bulks.multiplyBulks(counted.bulk(), graph.countAdjacent(counted.get(), request)));
         return (Traverser.Admin<E>) counted;
     }
 
@@ -55,11 +55,7 @@ final class AdjacencyStep<E extends Element> extends VertexStep<E> {
             return super.toString();
         }
         AdjacencyQuery query = request.queries().getFirst();
-        return StringFactory.stepString(
-                this,
-                getDirection(),
-                query.output().name().toLowerCase(Locale.ROOT) + (query.neighbor() == null ? "" : " of one pair"),
-                PushdownText.describe(query.labels(), query.filters(), query.order(), query.limit()));
+        return StringFactory.stepString(this, getDirection(), PlanPrinter.describeQuery(query));
     }
 
     @Override

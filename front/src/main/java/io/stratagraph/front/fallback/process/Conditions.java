@@ -56,13 +56,6 @@ record Conditions(@Nullable List<Object> ids, List<String> labels, List<Property
         return !values.isEmpty() && values.stream().allMatch(String.class::isInstance);
     }
 
-    /** Returns the id if the conditions are exactly {@code hasId(id)}, or else null. */
-    @Nullable
-    ElementId getSoleId() {
-        boolean onlyId = exact && labels.isEmpty() && filters.isEmpty();
-        return onlyId ? getRequiredId() : null;
-    }
-
     /** Returns the one id that can pass, or null if there are none or several. */
     @Nullable
     ElementId getRequiredId() {

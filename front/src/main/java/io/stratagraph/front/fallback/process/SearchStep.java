@@ -2,6 +2,7 @@ package io.stratagraph.front.fallback.process;
 
 import io.stratagraph.front.fallback.structure.ElementSearch;
 import io.stratagraph.front.fallback.structure.TransactionGraph;
+import io.stratagraph.front.plan.PlanPrinter;
 import io.stratagraph.model.query.PropertyOrder;
 import io.stratagraph.model.query.VertexQuery;
 import java.util.Arrays;
@@ -136,7 +137,7 @@ final class SearchStep<S, E extends Element> extends GraphStep<S, E> {
                 this,
                 returnsVertex() ? "vertex" : "edge",
                 access,
-                hasIds() ? "" : PushdownText.describe(conditions.labels(), conditions.filters(), order, limit));
+                hasIds() ? "" : PlanPrinter.describePushdown(conditions.labels(), conditions.filters(), order, limit));
     }
 
     @Override

@@ -43,7 +43,7 @@ final class Selection {
     /** The filters of the run that {@code containers} do not express completely. */
     final List<Step<?, ?>> residualSteps = new ArrayList<>();
 
-    private final List<Step<?, ?>> sorts = new ArrayList<>();
+    final List<Step<?, ?>> sorts = new ArrayList<>();
     private Step<?, ?> nextStep;
 
     /** Analyzes the longest run that begins with {@code first}. */

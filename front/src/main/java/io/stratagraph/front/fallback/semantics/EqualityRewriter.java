@@ -1,5 +1,7 @@
 package io.stratagraph.front.fallback.semantics;
 
+import io.stratagraph.front.plan.value.ListOperation;
+import io.stratagraph.front.plan.value.Values;
 import io.stratagraph.front.query.CanonicalPredicate;
 import io.stratagraph.model.value.CanonicalValues;
 import io.stratagraph.model.value.EquivalenceMap;
@@ -106,17 +108,15 @@ final class EqualityRewriter {
             case GroupSideEffectStep<?, ?, ?> _, GroupCountSideEffectStep<?, ?> _, AggregateStep<?> _ ->
                 mergeEquivalentMembers(Steps.getSideEffects(step), ((SideEffectCapable<?, ?>) step).getSideEffectKey());
             case DedupLocalStep<?, ?> _ ->
-                Steps.replaceStep(step, input -> List.of(EquivalenceMap.createSet(Steps.getItems(input))));
+                Steps.replaceStep(step, input -> List.of(EquivalenceMap.createSet(Values.getItems(input.get()))));
             case IntersectStep<?, ?> intersect ->
-                SetOperationStep.replaceStep(step, SetOperationStep.Operation.INTERSECT, intersect.getParameterItems());
+                SetOperationStep.replaceStep(step, ListOperation.INTERSECT, intersect.getParameterItems());
             case DifferenceStep<?, ?> difference ->
-                SetOperationStep.replaceStep(
-                        step, SetOperationStep.Operation.DIFFERENCE, difference.getParameterItems());
+                SetOperationStep.replaceStep(step, ListOperation.DIFFERENCE, difference.getParameterItems());
             case DisjunctStep<?, ?> disjunct ->
-                SetOperationStep.replaceStep(step, SetOperationStep.Operation.DISJUNCT, disjunct.getParameterItems());
+                SetOperationStep.replaceStep(step, ListOperation.DISJUNCT, disjunct.getParameterItems());
             case MergeStep<?, ?> _ ->
-                SetOperationStep.replaceStep(
-                        step, SetOperationStep.Operation.MERGE, Steps.readArgument(step, "parameterItems"));
+                SetOperationStep.replaceStep(step, ListOperation.MERGE, Steps.readArgument(step, "parameterItems"));
             case WhereTraversalStep.WhereEndStep end ->
                 end.getScopeKeys()
                         .forEach(variable ->

@@ -1,7 +1,7 @@
 package io.stratagraph.front.fallback.semantics;
 
+import io.stratagraph.front.plan.value.Bulks;
 import io.stratagraph.front.query.QueryLimits;
-import io.stratagraph.model.StratagraphException;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -35,7 +35,7 @@ import org.apache.tinkerpop.gremlin.process.traversal.util.TraversalHelper;
  * the step forms is a part of that total. Where {@code dedup()} will discard the bulks, they are reset to 1
  * instead, so a query for the reachable vertices succeeds at any depth.
  */
-public final class OverflowGuards {
+final class OverflowGuards {
     /** TinkerPop's loop counter is a {@code short}. */
     private static final int MAX_LOOP_COUNT = Short.MAX_VALUE;
     /**
@@ -62,19 +62,6 @@ public final class OverflowGuards {
         if (guards.readsLoopCounter) {
             guards.loopEnds.forEach(step -> Steps.adaptInput(step, "loop limit", OverflowGuards::checkLoopCount));
         }
-    }
-
-    /** Returns {@code bulk * factor} for a positive {@code bulk}, or throws {@code INVALID_REQUEST} if that overflows. */
-    public static long multiplyBulk(long bulk, long factor) {
-        if (factor > Long.MAX_VALUE / bulk) {
-            throw createBulkError();
-        }
-        return bulk * factor;
-    }
-
-    private static StratagraphException createBulkError() {
-        return QueryLimits.newLimitError(
-                "paths through one step; a dedup() between the hops keeps one path per vertex", Long.MAX_VALUE);
     }
 
     private void collectAddingSteps(Traversal.Admin<?, ?> traversal, boolean isOutputBulkDiscarded) {
@@ -163,10 +150,7 @@ public final class OverflowGuards {
         private long total;
 
         Traverser.Admin<Object> addTraverser(Traverser.Admin<Object> traverser) {
-            if (traverser.bulk() > Long.MAX_VALUE - total) {
-                throw createBulkError();
-            }
-            total += traverser.bulk();
+            total = Bulks.addBulks(total, traverser.bulk());
             return traverser;
         }
     }

@@ -1,13 +1,12 @@
 package io.stratagraph.front.fallback.semantics;
 
+import io.stratagraph.front.plan.value.Reduction;
+import io.stratagraph.front.plan.value.Values;
 import io.stratagraph.front.query.Reducer;
-import io.stratagraph.model.value.CanonicalValues;
 import io.stratagraph.model.value.NumberSum;
-import java.util.Collection;
 import java.util.Collections;
 import java.util.List;
 import java.util.function.BinaryOperator;
-import java.util.function.Function;
 import org.apache.tinkerpop.gremlin.process.traversal.Step;
 import org.apache.tinkerpop.gremlin.process.traversal.step.Barrier;
 import org.apache.tinkerpop.gremlin.process.traversal.step.Grouping;
@@ -23,7 +22,6 @@ import org.apache.tinkerpop.gremlin.process.traversal.step.map.MinLocalStep;
 import org.apache.tinkerpop.gremlin.process.traversal.step.map.SumGlobalStep;
 import org.apache.tinkerpop.gremlin.process.traversal.step.map.SumLocalStep;
 import org.apache.tinkerpop.gremlin.process.traversal.step.sideEffect.GroupSideEffectStep;
-import org.apache.tinkerpop.gremlin.process.traversal.step.util.BulkSet;
 import org.apache.tinkerpop.gremlin.process.traversal.step.util.ReducingBarrierStep;
 import org.jspecify.annotations.Nullable;
 
@@ -36,15 +34,13 @@ final class ReductionRewriter {
         switch (step) {
             case SumGlobalStep<?> _ -> Steps.replaceStep(step, new SumStep(step, NumberSum::getSum));
             case MeanGlobalStep<?, ?> _ -> Steps.replaceStep(step, new SumStep(step, NumberSum::getMean));
-            case SumLocalStep<?, ?> _ ->
-                replaceLocalReduction(step, items -> addItems(items).getSum());
-            case MeanLocalStep<?, ?> _ ->
-                replaceLocalReduction(step, items -> addItems(items).getMean());
+            case SumLocalStep<?, ?> _ -> replaceLocalReduction(step, Reduction.SUM);
+            case MeanLocalStep<?, ?> _ -> replaceLocalReduction(step, Reduction.MEAN);
             case MinGlobalStep<?> _ -> setReducer(step, Reducer.MIN);
             case MaxGlobalStep<?> _ -> setReducer(step, Reducer.MAX);
-            case MinLocalStep<?, ?> _ -> replaceLocalReduction(step, items -> findExtremum(items, Reducer.MIN));
-            case MaxLocalStep<?, ?> _ -> replaceLocalReduction(step, items -> findExtremum(items, Reducer.MAX));
-            case CountLocalStep<?> _ -> Steps.replaceStep(step, input -> List.of(countItems(Steps.getItems(input))));
+            case MinLocalStep<?, ?> _ -> replaceLocalReduction(step, Reduction.MIN);
+            case MaxLocalStep<?, ?> _ -> replaceLocalReduction(step, Reduction.MAX);
+            case CountLocalStep<?> _ -> replaceLocalReduction(step, Reduction.COUNT);
             case FoldStep<?, ?> fold when !fold.isListFold() -> rewriteFold(fold);
             case Grouping<?, ?, ?> group -> refreshReducer(group);
             default -> {}
@@ -80,34 +76,10 @@ final class ReductionRewriter {
         ((ReducingBarrierStep<?, @Nullable Object>) step).setReducingBiOperator(reducer);
     }
 
-    /** An input without items has no result. */
-    private static void replaceLocalReduction(Step<?, ?> step, Function<Collection<?>, @Nullable Object> reduction) {
+    private static void replaceLocalReduction(Step<?, ?> step, Reduction reduction) {
         Steps.replaceStep(step, input -> {
-            Collection<?> items = Steps.getItems(input);
-            return items.isEmpty() ? items : Collections.singleton(reduction.apply(items));
+            Object result = reduction.reduceItems(input.get());
+            return Values.isAbsent(result) ? List.of() : Collections.singleton(result);
         });
-    }
-
-    /** {@link BulkSet#size} truncates to 32 bits. */
-    private static long countItems(Collection<?> items) {
-        return items instanceof BulkSet<?> bulkSet ? bulkSet.longSize() : items.size();
-    }
-
-    private static NumberSum addItems(Collection<?> items) {
-        NumberSum sum = new NumberSum();
-        if (items instanceof BulkSet<?> bulkSet) {
-            bulkSet.forEach((item, bulk) -> sum.add(SumStep.requireNumber(item), bulk));
-        } else {
-            items.forEach(item -> sum.add(SumStep.requireNumber(item), 1));
-        }
-        return sum;
-    }
-
-    private static @Nullable Object findExtremum(Collection<?> items, Reducer reducer) {
-        Object result = null;
-        for (Object item : CanonicalValues.ignoreBulk(items)) {
-            result = reducer.apply(result, item);
-        }
-        return result;
     }
 }

@@ -1,14 +1,11 @@
 package io.stratagraph.front.fallback.semantics;
 
+import io.stratagraph.front.plan.value.ListOperation;
 import io.stratagraph.model.StratagraphException;
-import io.stratagraph.model.value.EquivalenceMap;
-import java.util.HashSet;
+import java.util.Collection;
 import java.util.List;
-import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
-import java.util.stream.Collectors;
-import java.util.stream.Stream;
 import org.apache.tinkerpop.gremlin.process.traversal.Step;
 import org.apache.tinkerpop.gremlin.process.traversal.Traversal;
 import org.apache.tinkerpop.gremlin.process.traversal.Traverser;
@@ -22,29 +19,13 @@ import org.jspecify.annotations.Nullable;
 
 /** The list steps whose result is a set, with equivalent values as one member. {@code merge()} also takes two maps. */
 final class SetOperationStep<S> extends ScalarMapStep<S, Object> implements TraversalParent, ListFunction {
-    enum Operation {
-        INTERSECT,
-        DIFFERENCE,
-        DISJUNCT,
-        MERGE;
-
-        boolean retainsMember(boolean isInInput, boolean isInOperand) {
-            return switch (this) {
-                case INTERSECT -> isInInput && isInOperand;
-                case DIFFERENCE -> !isInOperand;
-                case DISJUNCT -> isInInput != isInOperand;
-                case MERGE -> true;
-            };
-        }
-    }
-
-    private final Operation operation;
+    private final ListOperation operation;
     /** The operand, unless {@code operandTraversal} computes it. */
     private final @Nullable Object literal;
 
     private Traversal.@Nullable Admin<S, Object> operandTraversal;
 
-    private SetOperationStep(Step<?, ?> original, Operation operation, @Nullable Object literal) {
+    private SetOperationStep(Step<?, ?> original, ListOperation operation, @Nullable Object literal) {
         super(original.getTraversal());
         this.operation = operation;
         this.literal = literal;
@@ -52,47 +33,31 @@ final class SetOperationStep<S> extends ScalarMapStep<S, Object> implements Trav
         this.operandTraversal = children.isEmpty() ? null : children.getFirst();
     }
 
-    static void replaceStep(Step<?, ?> original, Operation operation, @Nullable Object literal) {
+    static void replaceStep(Step<?, ?> original, ListOperation operation, @Nullable Object literal) {
         Steps.replaceStep(original, new SetOperationStep<>(original, operation, literal));
     }
 
     @Override
     protected Object map(Traverser.Admin<S> traverser) {
-        if (operation == Operation.MERGE && traverser.get() instanceof Map<?, ?> entries) {
-            return mergeMaps(
+        if (operation == ListOperation.MERGE && traverser.get() instanceof Map<?, ?> entries) {
+            return operation.apply(
                     entries, operandTraversal == null ? literal : TraversalUtil.apply(traverser, operandTraversal));
         }
-        Set<?> input = EquivalenceMap.createSet(convertTraverserToCollection(traverser));
-        if (operation == Operation.MERGE && literal instanceof Map) {
+        Collection<?> input = convertTraverserToCollection(traverser);
+        if (operation == ListOperation.MERGE && literal instanceof Map) {
             throw StratagraphException.invalidRequest(
                     "merge step type mismatch: expected argument to be Iterable but got Map");
         }
-        Set<?> operand = EquivalenceMap.createSet(
+        return operation.apply(
+                input,
                 operandTraversal == null
                         ? convertArgumentToCollection(literal)
                         : convertTraversalToCollection(traverser, operandTraversal));
-        return Stream.concat(
-                        input.stream().filter(member -> operation.retainsMember(true, operand.contains(member))),
-                        operand.stream()
-                                .filter(member -> operation.retainsMember(false, true) && !input.contains(member)))
-                .collect(Collectors.toCollection(HashSet::new));
-    }
-
-    private static Object mergeMaps(Map<?, ?> input, @Nullable Object operand) {
-        if (!(operand instanceof Map<?, ?> overrides)) {
-            throw StratagraphException.invalidRequest(
-                    "merge step expected provided argument to evaluate to a Map, encountered "
-                            + (operand == null ? null : operand.getClass()));
-        }
-        EquivalenceMap<Object> merged = new EquivalenceMap<>();
-        merged.putAll(input);
-        merged.putAll(overrides);
-        return merged;
     }
 
     @Override
     public String getStepName() {
-        return operation.name().toLowerCase(Locale.ROOT);
+        return operation.getStepName();
     }
 
     @Override

@@ -3,7 +3,6 @@ package io.stratagraph.front.fallback.semantics;
 import java.util.Collection;
 import java.util.Iterator;
 import java.util.List;
-import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.UnaryOperator;
@@ -18,7 +17,6 @@ import org.apache.tinkerpop.gremlin.process.traversal.step.util.AbstractStep;
 import org.apache.tinkerpop.gremlin.process.traversal.step.util.EmptyStep;
 import org.apache.tinkerpop.gremlin.process.traversal.util.TraversalHelper;
 import org.apache.tinkerpop.gremlin.structure.util.StringFactory;
-import org.apache.tinkerpop.gremlin.util.iterator.IteratorUtils;
 import org.jspecify.annotations.Nullable;
 
 /** Edits of a traversal that is not locked yet. */
@@ -57,15 +55,6 @@ final class Steps {
         Traverser.Admin<Object> copy = traverser.split();
         copy.set(value);
         return copy;
-    }
-
-    /** Returns the items that a step with {@code Scope.local} takes from {@code input}. */
-    static Collection<?> getItems(Traverser<Object> input) {
-        return switch (input.get()) {
-            case Collection<?> items -> items;
-            case Map<?, ?> map -> map.entrySet();
-            case null, default -> IteratorUtils.asList(input.get());
-        };
     }
 
     static TraversalSideEffects getSideEffects(Step<?, ?> step) {

@@ -1,6 +1,6 @@
 package io.stratagraph.front.fallback.semantics;
 
-import io.stratagraph.model.StratagraphException;
+import io.stratagraph.front.plan.value.Reduction;
 import io.stratagraph.model.value.EquivalenceMap;
 import io.stratagraph.model.value.NumberSum;
 import java.util.Map;
@@ -34,17 +34,8 @@ final class SumStep extends ReducingBarrierStep<Object, Object> {
         setReducingBiOperator((left, right) -> toSum(left).addAll(toSum(right)));
     }
 
-    /** Throws {@code INVALID_REQUEST} unless {@code value} is a number or null. */
-    static @Nullable Number requireNumber(@Nullable Object value) {
-        if (value == null || value instanceof Number) {
-            return (Number) value;
-        }
-        throw StratagraphException.invalidRequest(
-                "sum() and mean() take numbers, not type=" + value.getClass().getSimpleName());
-    }
-
     private static NumberSum toSum(@Nullable Object state) {
-        return state instanceof NumberSum sum ? sum : new NumberSum().add(requireNumber(state), 1);
+        return state instanceof NumberSum sum ? sum : new NumberSum().add(Reduction.requireNumber(state), 1);
     }
 
     /**
@@ -64,7 +55,7 @@ final class SumStep extends ReducingBarrierStep<Object, Object> {
 
     @Override
     public Object projectTraverser(Traverser.Admin<Object> traverser) {
-        return new NumberSum().add(requireNumber(traverser.get()), traverser.bulk());
+        return new NumberSum().add(Reduction.requireNumber(traverser.get()), traverser.bulk());
     }
 
     @Override

@@ -74,7 +74,7 @@ final class BarrierBuilder {
             case "group" -> new GroupBy(new Modulators(builder, 1).modulateTraverser(0), buildGroupValue());
             case "barrier" -> {
                 requireSupport(!builder.compiler.features.isRandom, "the query draws random traversers");
-                yield new MergeRows(true);
+                yield new MergeRows(true, true);
             }
             default -> new Reduce(toReduction(step.getOperator()));
         };

@@ -26,6 +26,8 @@ final class FrontierRules {
     private enum Observation {
         /** Only the first row of each value. */
         FIRST_OCCURRENCES,
+        /** Only the first of the rows that are equal in all columns. */
+        DISTINCT_ROWS,
         /** How often each row occurs, but not the order. */
         MULTISET,
         SEQUENCE
@@ -80,7 +82,9 @@ final class FrontierRules {
             return new Dedup(List.of(), false);
         }
         // Merging moves a row forward to its first duplicate.
-        return mayMerge && (observation == Observation.MULTISET || !isSequence) ? new MergeRows(false) : null;
+        return mayMerge && (observation != Observation.SEQUENCE || !isSequence)
+                ? new MergeRows(false, observation != Observation.DISTINCT_ROWS)
+                : null;
     }
 
     private static Observation findObservation(List<PlanNode> plan, int start, PlanUsage usage) {
@@ -90,7 +94,7 @@ final class FrontierRules {
             if (node instanceof Dedup dedup) {
                 return dependsOnlyOnValue && dedup.children().isEmpty()
                         ? Observation.FIRST_OCCURRENCES
-                        : Observation.MULTISET;
+                        : Observation.DISTINCT_ROWS;
             }
             if (Plans.isStateful(node)) {
                 return ignoresOrder(node) ? Observation.MULTISET : Observation.SEQUENCE;

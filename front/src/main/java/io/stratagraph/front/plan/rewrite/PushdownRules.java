@@ -6,6 +6,7 @@ import io.stratagraph.front.plan.PathMode;
 import io.stratagraph.front.plan.PlanNode;
 import io.stratagraph.front.plan.PlanNode.Bound;
 import io.stratagraph.front.plan.PlanNode.Dedup;
+import io.stratagraph.front.plan.PlanNode.Endpoint;
 import io.stratagraph.front.plan.PlanNode.Exists;
 import io.stratagraph.front.plan.PlanNode.Expand;
 import io.stratagraph.front.plan.PlanNode.Filter;
@@ -26,6 +27,8 @@ import io.stratagraph.model.ElementId;
 import io.stratagraph.model.graph.Direction;
 import io.stratagraph.model.query.AdjacencyQuery;
 import io.stratagraph.model.query.AdjacencyQuery.Output;
+import io.stratagraph.model.query.Operator;
+import io.stratagraph.model.query.PropertyFilter;
 import io.stratagraph.model.query.PropertyOrder;
 import java.util.ArrayList;
 import java.util.List;
@@ -165,8 +168,11 @@ public final class PushdownRules {
             return;
         }
         long limit = usage.findLimit(plan, next + 1);
-        draft.order = limit < AdjacencyQuery.NO_LIMIT - 1 ? findOrder(sort) : null;
-        if (draft.order != null) {
+        PropertyOrder order = limit < AdjacencyQuery.NO_LIMIT - 1 ? findOrder(sort) : null;
+        List<PropertyFilter> requirements = findRequiredKeys(sort);
+        if (order != null && requirements != null) {
+            draft.order = order;
+            draft.filter = draft.filter.intersect(ElementFilter.ofPushdown(List.of(), requirements));
             draft.includesTies = !hasStorageTieOrder(sort);
             draft.restrictLimit(draft.includesTies ? Math.max(limit, 1) + 1 : limit);
             if (readsOneList && draft.bound == null && !draft.includesTies && limit <= MAX_EXACT_SORT_LIMIT) {
@@ -198,9 +204,13 @@ public final class PushdownRules {
 
     private void planCount(ExpansionDraft draft, int start) {
         int next = skipLabels(start);
+        if (draft.output == Output.EDGES && findNode(next) instanceof Endpoint) {
+            next = skipLabels(next + 1);
+        }
         PlanNode consumer = findNode(findNode(next) instanceof Range ? next + 1 : next);
         if (draft.order == null && consumer instanceof Reduce reduce && reduce.reduction() == Reduction.COUNT) {
             draft.output = Output.COUNT;
+            plan.subList(start, next).clear();
         }
     }
 
@@ -293,6 +303,23 @@ public final class PushdownRules {
     private static @Nullable PropertyOrder findOrder(Sort sort) {
         String key = sort.tieBreaker() == null ? null : findKey(sort.children().getFirst());
         return key == null ? null : new PropertyOrder(key, sort.orders().getFirst() == Order.desc);
+    }
+
+    /**
+     * Returns the filters that pass exactly the edges for which all operands of {@code sort} after the first have a result,
+     * or null if there are none. The sort drops the other edges, so they must not count toward a limit.
+     */
+    private static @Nullable List<PropertyFilter> findRequiredKeys(Sort sort) {
+        List<PropertyFilter> filters = new ArrayList<>(0);
+        for (List<PlanNode> operand : sort.children().subList(1, sort.children().size())) {
+            String key = findKey(operand);
+            if (key != null) {
+                filters.add(PropertyFilter.of(key, Operator.EXISTS, true));
+            } else if (!operand.stream().allMatch(Plans::isOneToOne)) {
+                return null;
+            }
+        }
+        return filters;
     }
 
     private static boolean hasStorageTieOrder(Sort sort) {

@@ -18,6 +18,9 @@ public final class EdgeValue extends ElementValue implements Edge, TieBreaker.So
     /** Shared by all traversers of this edge, so that they share its record. */
     private @Nullable VertexValue otherVertex;
 
+    /** 0 until it is first needed. */
+    private int byteCount;
+
     public EdgeValue(EdgeRecord record, Direction otherEnd) {
         this.record = record;
         this.otherEnd = otherEnd;
@@ -38,6 +41,13 @@ public final class EdgeValue extends ElementValue implements Edge, TieBreaker.So
             otherVertex = new VertexValue(record.key().getVertex(otherEnd));
         }
         return otherVertex;
+    }
+
+    long estimateBytes() {
+        if (byteCount == 0) {
+            byteCount = Math.toIntExact(Values.estimateEdgeBytes(record));
+        }
+        return byteCount;
     }
 
     @Override

@@ -1,11 +1,18 @@
 package io.stratagraph.front.plan.value;
 
 import io.stratagraph.front.query.QueryLimits;
+import io.stratagraph.model.graph.EdgeRecord;
+import io.stratagraph.model.graph.PropertyValue;
+import io.stratagraph.model.graph.VertexRecord;
 import io.stratagraph.model.value.CanonicalValues;
 import java.nio.ByteBuffer;
 import java.util.Collection;
+import java.util.List;
 import java.util.Map;
 import org.apache.tinkerpop.gremlin.process.traversal.Path;
+import org.apache.tinkerpop.gremlin.process.traversal.Traverser;
+import org.apache.tinkerpop.gremlin.structure.Element;
+import org.apache.tinkerpop.gremlin.structure.Property;
 import org.apache.tinkerpop.gremlin.util.iterator.IteratorUtils;
 import org.jspecify.annotations.Nullable;
 
@@ -74,13 +81,29 @@ public final class Values {
         return estimateBytes(value, 0);
     }
 
+    /** Returns the approximate heap size of {@code vertex}, which that of a {@link VertexValue} does not include. */
+    public static long estimateVertexBytes(VertexRecord vertex) {
+        long byteCount = VERTEX_BYTES;
+        for (List<PropertyValue> values : vertex.properties().values()) {
+            for (PropertyValue value : values) {
+                byteCount += ENTRY_BYTES
+                        + estimateBytes(value.value())
+                        + (value.metaProperties().isEmpty() ? 0 : estimateBytes(value.metaProperties()));
+            }
+        }
+        return byteCount;
+    }
+
+    static long estimateEdgeBytes(EdgeRecord edge) {
+        return EDGE_BYTES + sumBytes(edge.properties().values(), 0);
+    }
+
     private static long estimateBytes(@Nullable Object value, int depth) {
         if (value instanceof VertexValue) {
             return VERTEX_BYTES;
         }
         if (value instanceof EdgeValue edge) {
-            return EDGE_BYTES
-                    + (long) ENTRY_BYTES * edge.getRecord().properties().size();
+            return edge.estimateBytes();
         }
         if (value instanceof Number) {
             return SCALAR_BYTES;
@@ -90,6 +113,10 @@ public final class Values {
         }
         return switch (value) {
             case String text -> ENTRY_BYTES + (long) text.length();
+            case Traverser<?> traverser -> estimateBytes(traverser.get(), depth);
+            case Property<?> property -> ENTRY_BYTES + estimateBytes(property.value(), depth);
+            case Element element -> EDGE_BYTES + sumBytes(IteratorUtils.list(element.properties()), depth);
+            case byte[] bytes -> ENTRY_BYTES + (long) bytes.length;
             case ByteBuffer bytes -> ENTRY_BYTES + (long) bytes.remaining();
             case Collection<?> items -> sumBytes(items, depth + 1);
             case Map<?, ?> map -> sumBytes(map.entrySet(), depth);

@@ -34,6 +34,10 @@ public final class VertexValue extends ElementValue implements Vertex, TieBreake
         loadedKeys = keys;
     }
 
+    public void clearRecord() {
+        record = null;
+    }
+
     /** Returns the record if it has the label and {@code keys}, or all keys if that is null. */
     public @Nullable VertexRecord findRecord(@Nullable List<String> keys) {
         return loadedKeys == null || (keys != null && loadedKeys.containsAll(keys)) ? record : null;
