@@ -40,11 +40,11 @@ final class CacheWarmer {
 
     /** What the warmers of one node share. */
     static final class Budget {
-        private final ReadCache cache;
+        private final CacheRing cache;
         private final Set<KeySpace> leaderWarmedSpaces = EnumSet.noneOf(KeySpace.class);
         private int leaderPassCount;
 
-        Budget(ReadCache cache) {
+        Budget(CacheRing cache) {
             this.cache = cache;
         }
 

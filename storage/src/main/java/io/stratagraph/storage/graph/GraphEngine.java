@@ -41,7 +41,7 @@ public final class GraphEngine {
                 new DiskReadQueue(loop, stateStore, runtime.getLoopRuntimes().size());
         historyBytes = Math.clamp(cacheBytes / 4, MIN_HISTORY_BYTES, MAX_HISTORY_BYTES);
         cache = new ReadCache(loop, cacheBytes - Math.min(historyBytes, cacheBytes / 4));
-        warmingBudget = new CacheWarmer.Budget(cache);
+        warmingBudget = new CacheWarmer.Budget(cache.getMainRing());
         registerMetrics(runtime.getMeterRegistry(), Tags.of("loop", String.valueOf(runtime.getLoopIndex())));
     }
 
@@ -125,7 +125,7 @@ public final class GraphEngine {
                 .description("Loads and scans that wait for a thread to read the state store")
                 .tags(tags)
                 .register(registry);
-        Gauge.builder("stratagraph.graph.cache.bytes", cache, ReadCache::getUsedBytes)
+        Gauge.builder("stratagraph.graph.cache.bytes", cache.getMainRing(), CacheRing::getUsedBytes)
                 .description("Used bytes of the read cache")
                 .tags(tags)
                 .register(registry);

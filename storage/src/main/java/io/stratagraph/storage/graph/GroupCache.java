@@ -6,6 +6,7 @@ import org.jspecify.annotations.Nullable;
 /** One partition's part of a loop's {@link ReadCache}. It maps the key of a group to its newest value; see {@link GroupKind}. */
 final class GroupCache {
     private final ReadCache cache;
+private final CacheRing mainRing;
     private final KeyLayout layout;
     private final int firstNamespace;
     private final ByteWriter headWriter = new ByteWriter();
@@ -13,6 +14,7 @@ final class GroupCache {
     /** {@code instanceId} is never reused on a loop, so the entries of a closed replica are unreachable. */
     GroupCache(ReadCache cache, KeyLayout layout, int instanceId) {
         this.cache = cache;
+this.mainRing = cache.getMainRing();
         this.layout = layout;
         this.firstNamespace = instanceId * KeySpace.COUNT;
     }
@@ -22,39 +24,39 @@ final class GroupCache {
         return cache.get(getNamespace(key), getHash(kind, key), getOwner(key));
     }
 
-    boolean contains(GroupKind kind, Slice key) {
-        return cache.contains(getNamespace(key), getHash(kind, key), getOwner(key));
+    /** See {@link ReadCache#getAndRecordUse}. */
+    @Nullable
+    Slice getAndRecordUse(GroupKind kind, Slice key) {
+        return cache.getAndRecordUse(getNamespace(key), getHash(kind, key), getOwner(key));
     }
 
-    /** See {@link ReadCache#probe}; each of {@code headers} is a {@link KeyLayout#getHeader}. */
+
+
+    /** See {@link CacheRing#probe}; each of {@code headers} is a {@link KeyLayout#getHeader}. */
     void probe(long[] headers, int count, long[] addresses) {
         for (int index = 0; index < count; index++) {
-            addresses[index] = ReadCache.mixHash(getNamespace(headers[index]), headers[index]);
+            addresses[index] = CacheRing.mixHash(getNamespace(headers[index]), headers[index]);
         }
-        cache.probe(addresses, count);
+        mainRing.probe(addresses, count);
     }
 
-    /** See {@link ReadCache#isEntryAt}. */
+    /** See {@link CacheRing#isEntryAt}. */
     boolean isEntryAt(long address, long header, byte[] owner, int ownerOffset, int ownerLength) {
-        return cache.isEntryAt(address, getNamespace(header), owner, ownerOffset, ownerLength);
+        return mainRing.isEntryAt(address, getNamespace(header), owner, ownerOffset, ownerLength);
     }
 
     Slice getValueAt(long address) {
-        return cache.getValueAt(address);
+        return mainRing.getValueAt(address);
     }
 
     /** Adds a group that was read from the state store, unless it is cached. */
     void offer(GroupKind kind, Slice key, Slice value) {
-        if (!contains(kind, key)) {
-            put(kind, key, value);
-        }
+cache.offer(getNamespace(key), getHash(kind, key), getOwner(key), value);
     }
 
     /** Keeps a row or claim current if it is cached. Writes never add a group, so a bulk load evicts nothing. */
     void updateValue(byte[] key, byte[] cachedForm) {
-        if (contains(GroupKind.VALUE, Slice.of(key))) {
-            put(GroupKind.VALUE, Slice.of(key), Slice.of(cachedForm));
-        }
+replace(GroupKind.VALUE, Slice.of(key), Slice.of(cachedForm));
     }
 
     /** Applies the change of {@code edgeKey} to the head or list {@code key}, and returns whether that changed a cached value. */
@@ -64,17 +66,16 @@ final class GroupCache {
         if (head == null || !AdjacencyHead.applyChange(headWriter, kind, head, edgeKey, groupLength, value)) {
             return false;
         }
-        if (value == null && AdjacencyHead.isDepleted(kind, Slice.of(headWriter))) {
-            cache.remove(getNamespace(key), getHash(kind, key), getOwner(key));
-        } else {
-            put(kind, key, Slice.of(headWriter));
-        }
+        Slice updated = Slice.of(headWriter);
+replace(kind, key, value == null && AdjacencyHead.isDepleted(kind, updated) ? null : updated);
         return true;
     }
 
-    private void put(GroupKind kind, Slice key, Slice value) {
-        cache.put(getNamespace(key), getHash(kind, key), getOwner(key), value);
+    private void replace(GroupKind kind, Slice key, @Nullable Slice value) {
+        cache.replace(getNamespace(key), getHash(kind, key), getOwner(key), value);
     }
+
+
 
     private long getHash(GroupKind kind, Slice key) {
         long hash = layout.getHeader(key.array());

@@ -134,19 +134,25 @@ final class VersionedStore {
         write(key, UNVERSIONED, null, value, null);
     }
 
-    /** Returns the newest value of a group, or null if it must be loaded first. */
+    /** Returns the newest value of a group for a client's read, or null if it must be loaded first. */
     @Nullable
     Slice findGroup(GroupKind kind, Slice key) {
         countLookup();
-        Slice cached = cache.get(kind, key);
-        if (cached != null) {
-            return cached;
-        }
+        // The cache has counted the load of a held group as this use.
         byte[] held = loads.findValue(kind, key);
         if (held != null && kind == GroupKind.HEAD) {
             historyFilter.recordHeadLoad(layout.getHeader(key.array()), Slice.of(held));
         }
-        return held == null ? null : Slice.of(held);
+        return held == null ? cache.getAndRecordUse(kind, key) : Slice.of(held);
+    }
+
+    /** Like {@link #findGroup}, for a row or claim of a commit, which looks it up several times. */
+    @Nullable
+    Slice findValue(Slice key) {
+        countLookup();
+        Slice cached = cache.get(GroupKind.VALUE, key);
+        byte[] held = cached == null ? loads.findValue(GroupKind.VALUE, key) : null;
+        return held == null ? cached : Slice.of(held);
     }
 
     /** Returns whether a row or claim is cached in full. */
@@ -239,7 +245,7 @@ final class VersionedStore {
      * Otherwise this blocks on the state store, because applying a commit can neither wait nor fail.
      */
     Slice getNewestValue(Slice key) {
-        Slice value = findGroup(GroupKind.VALUE, key);
+        Slice value = findValue(key);
         if (value != null && !isStub(key, value)) {
             return value;
         }

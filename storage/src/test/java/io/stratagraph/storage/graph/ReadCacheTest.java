@@ -1,65 +1,56 @@
 package io.stratagraph.storage.graph;
 
-import static org.assertj.core.api.Assertions.assertThat;
-
-import io.stratagraph.runtime.EventLoop;
-import io.stratagraph.simulation.Simulation;
 import java.nio.ByteBuffer;
-import java.util.HashMap;
-import java.util.Map;
 import java.util.Random;
-import net.jqwik.api.Example;
-import net.jqwik.api.ForAll;
-import net.jqwik.api.Property;
-
+import io.stratagraph.simulation.Simulation;
+import org.junit.jupiter.api.Test;
+import static org.assertj.core.api.Assertions.assertThat;
 class ReadCacheTest {
-    private final EventLoop loop = new Simulation(1).addNode("storage").start().getLoop();
+    private static final int CAPACITY_BYTES = 1 << 20;
+    private static final int HOT_KEY_COUNT = 2000;
 
-    @Property(tries = 10, seed = "1")
-    void returnsLatestValueOrNothingDespiteEvictionAndHashCollisions(@ForAll long seed) {
-        Random random = new Random(seed);
-        ReadCache cache = new ReadCache(loop, 1 << 16);
-        Map<Integer, byte[]> expected = new HashMap<>();
-        for (int step = 0; step < 20_000; step++) {
-            int number = random.nextInt(random.nextInt(2000) + 1);
-            int namespace = number % 2;
-            long hash = number / 8;
-            Slice key = createKey(number / 2);
-            switch (random.nextInt(8)) {
-                case 0 -> {
-                    cache.remove(namespace, hash, key);
-                    expected.remove(number);
-                }
-                case 1, 2, 3 -> {
-                    byte[] value = new byte[random.nextInt(random.nextInt(50) == 0 ? 6000 : 100)];
-                    random.nextBytes(value);
-                    cache.put(namespace, hash, key, Slice.of(value));
-                    expected.put(number, value);
-                }
-                default -> {
-                    Slice value = cache.get(namespace, hash, key);
-                    if (value != null) {
-                        assertThat(value.toByteArray()).isEqualTo(expected.get(number));
-                    }
-                }
-            }
+    private final ReadCache cache = new ReadCache(new Simulation(1).addNode("storage").start().getLoop(), CAPACITY_BYTES);
+
+    @Test
+    void keepsHotKeysDuringScanOfTenTimesItsCapacity() {
+        countMisses(1_000_000, 20_000);
+        for (int round = 0; round < 5; round++) {
+            countMisses(0, HOT_KEY_COUNT);
         }
-        assertThat(cache.getUsedBytes()).isLessThanOrEqualTo(1 << 16);
+        countMisses(2_000_000, 10 * CAPACITY_BYTES / 100);
+        assertThat(countMisses(0, HOT_KEY_COUNT)).isLessThan(HOT_KEY_COUNT / 20);
     }
 
-    @Example
-    void keepsFrequentlyReadEntryWhileOthersAreEvicted() {
-        ReadCache cache = new ReadCache(loop, 1 << 20);
-        for (int number = 0; number < 50_000; number++) {
-            cache.put(0, number, createKey(number), Slice.of(new byte[200]));
-            if (number % 100 == 0) {
-                assertThat(cache.get(0, 0, createKey(0))).isNotNull();
+    @Test
+    void returnsLatestValueFromEitherRing() {
+        Random random = new Random(1);
+        int[] versions = new int[40_000];
+        for (int step = 0; step < 400_000; step++) {
+            int number = random.nextInt(random.nextInt(versions.length) + 1);
+            Slice cached = cache.getAndRecordUse(0, number, encode(number, Integer.BYTES));
+            if (cached == null) {
+                cache.offer(0, number, encode(number, Integer.BYTES), encode(versions[number], 100));
+            } else {
+                assertThat(cached.newReader().readInt()).isEqualTo(versions[number]);
+            }
+            if (random.nextInt(4) == 0) {
+                cache.replace(0, number, encode(number, Integer.BYTES), encode(++versions[number], random.nextInt(4, 200)));
             }
         }
-        assertThat(cache.get(0, 1, createKey(1))).isNull();
     }
 
-    private static Slice createKey(int number) {
-        return Slice.of(ByteBuffer.allocate(Integer.BYTES).putInt(number).array());
+    private int countMisses(int firstNumber, int count) {
+        int missCount = 0;
+        for (int number = firstNumber; number < firstNumber + count; number++) {
+            if (cache.getAndRecordUse(0, number, encode(number, Integer.BYTES)) == null) {
+                cache.offer(0, number, encode(number, Integer.BYTES), encode(0, 100));
+                missCount++;
+            }
+        }
+        return missCount;
+    }
+
+    private static Slice encode(int number, int length) {
+        return Slice.of(ByteBuffer.allocate(length).putInt(number).array());
     }
 }
