@@ -1,5 +1,9 @@
 package io.stratagraph.bench.storage;
 
+import io.stratagraph.storage.graph.BatchReader;
+import io.stratagraph.model.codec.ByteWriter;
+import io.stratagraph.protocol.storage.ReadBatch;
+import io.stratagraph.protocol.storage.ReadResult;
 import com.sun.management.OperatingSystemMXBean;
 import io.stratagraph.bench.data.Dataset;
 import io.stratagraph.bench.data.DatasetSpec;
@@ -250,10 +254,15 @@ public final class GraphStoreBenchmark {
 
     private CompletableFuture<Void> readAll(List<ReadOperation> operations) {
         RequestContext context = new RequestContext(runtime.getMemoryPool(), WorkClass.COMMIT, Long.MAX_VALUE);
-        return Futures.collectAll(operations.stream()
-                        .map(operation -> graph.readAsync(operation, Long.MAX_VALUE, context))
-                        .toList())
-                .thenRun(context::close);
+        BatchReader reader = graph.getBatchReader();
+        List<CompletableFuture<ReadResult.Answers>> lateResults = new ArrayList<>();
+        for (ReadOperation operation : operations) {
+            reader.openBatch(ReadBatch.encodeRead(operation, Long.MAX_VALUE));
+            if (!reader.tryWriteAnswers(0, new ByteWriter())) {
+                lateResults.add(reader.readLater(0, context));
+            }
+        }
+        return Futures.collectAll(lateResults).thenRun(context::close);
     }
 
     private static long sumThreadNanos() {

@@ -1,5 +1,7 @@
 package io.stratagraph.storage.graph;
 
+import java.util.List;
+import java.util.function.Predicate;
 import io.stratagraph.model.codec.ByteWriter;
 import io.stratagraph.model.codec.KeyPrefixes;
 import io.stratagraph.runtime.KeyValueIterator;
@@ -19,6 +21,11 @@ final class AdjacencyHeadLoader {
     private EntryCursor cursor;
     private byte @Nullable [] key;
 
+/** Of the list in {@link #entries}. */
+private int entryCount;
+
+private boolean isComplete;
+
     AdjacencyHeadLoader(KeyValueIterator iterator) {
         this.iterator = iterator;
         this.cursor = EntryCursor.of(iterator);
@@ -35,25 +42,44 @@ final class AdjacencyHeadLoader {
         return key;
     }
 
-    /** Consumes the next keys that start with {@code keyPrefix}, a group key of {@code groupLength} bytes or a list prefix. */
-    byte[] loadLists(GroupKind kind, byte[] keyPrefix, int groupLength) {
+    /**
+     * Consumes the next keys of {@code groupKey} and returns their head. A list that the head does not hold in full is added to
+     * {@code separateLists}, with its prefix, if {@code isRequested} accepts its list key.
+     */
+    byte[] loadHead(byte[] groupKey, Predicate<Slice> isRequested, List<StoredEntry> separateLists) {
         head.truncate(0);
-        while (key != null && KeyLayout.startsWith(key, keyPrefix)) {
-            loadList(kind, Arrays.copyOf(key, EdgeFormat.getListEnd(key, groupLength)), groupLength);
+        while (key != null && KeyLayout.startsWith(key, groupKey)) {
+            byte[] listPrefix = Arrays.copyOf(key, EdgeFormat.getListEnd(key, groupKey.length));
+            Slice listKey = Slice.of(listPrefix).skip(groupKey.length);
+            GroupKind kind = isRequested.test(listKey) ? GroupKind.LIST : GroupKind.HEAD;
+            readEntries(listPrefix, AdjacencyHead.Limits.of(kind, listKey));
+            if (!AdjacencyHead.writeList(head, GroupKind.HEAD, listKey, entryCount, isComplete, Slice.of(entries)) && kind == GroupKind.LIST) {
+                separateLists.add(new StoredEntry(listPrefix, encodeList(listKey)));
+            }
         }
         return head.toByteArray();
     }
 
-    private void loadList(GroupKind kind, byte[] listPrefix, int groupLength) {
-        Slice listKey = Slice.of(listPrefix).skip(groupLength);
-        AdjacencyHead.Limits limits = AdjacencyHead.Limits.of(kind, listKey);
+    /** Consumes the next keys of a list whose group key has {@code groupLength} bytes, and returns its cache entry. */
+    byte[] loadList(byte[] listPrefix, int groupLength) {
+        readEntries(listPrefix, AdjacencyHead.Limits.LIST);
+        return encodeList(Slice.of(listPrefix).skip(groupLength));
+    }
+
+    private byte[] encodeList(Slice listKey) {
+        ByteWriter list = new ByteWriter();
+        AdjacencyHead.writeList(list, GroupKind.LIST, listKey, entryCount, isComplete, Slice.of(entries));
+        return list.toByteArray();
+    }
+
+    private void readEntries(byte[] listPrefix, AdjacencyHead.Limits limits) {
         entries.truncate(0);
-        int count = 0;
+        entryCount = 0;
         int skippedCount = 0;
         while (key != null && KeyLayout.startsWith(key, listPrefix)) {
-            if (count < limits.entryCount() && entries.getSize() < limits.byteCount()) {
+            if (entryCount < limits.entryCount() && entries.getSize() < limits.byteCount()) {
                 AdjacencyHead.writeEntry(entries, Slice.of(key).skip(listPrefix.length), cursor.getValue());
-                count++;
+                entryCount++;
                 advance();
             } else if (++skippedCount < MAX_SKIPPED_COUNT) {
                 advance();
@@ -61,7 +87,7 @@ final class AdjacencyHeadLoader {
                 seek(KeyPrefixes.getPrefixEnd(listPrefix));
             }
         }
-        AdjacencyHead.writeList(head, kind, listKey, count, skippedCount == 0, Slice.of(entries));
+        isComplete = skippedCount == 0;
     }
 
     private void seek(byte[] fromKey) {

@@ -162,6 +162,11 @@ final class AdjacencyReader {
             return cursor != null;
         }
 
+    @Override
+    byte[][] getEdgeLabels() {
+        return labels;
+    }
+
         private boolean hasChangedResult(byte[] groupKey, Slice head, long timestamp) {
             return store.mayHaveChangeAfter(layout.getHeader(groupKey), timestamp)
                     && hasChangeThrough(

@@ -183,30 +183,16 @@ final class CacheWarmer {
             if (byteCount >= PAGE_BYTES) {
                 return new Page(groups, groupKey);
             }
-            byte[] lists = loader.loadLists(GroupKind.LIST, groupKey, groupKey.length);
-            addHeadAndLists(groupKey, Slice.of(lists), groups);
-            byteCount += lists.length + BYTES_PER_GROUP;
+            List<StoredEntry> lists = new ArrayList<>();
+            groups.add(new Group(GroupKind.HEAD, groupKey, loader.loadHead(groupKey, _ -> true, lists)));
+            byteCount += groups.getLast().value.length + BYTES_PER_GROUP;
+            for (StoredEntry list : lists) {
+                groups.add(new Group(GroupKind.LIST, list.key(), list.value()));
+                byteCount += list.value().length + BYTES_PER_GROUP;
+            }
         }
         return new Page(groups, null);
     }
 
-    /** Adds the head of {@code loadedLists}, and each list that the head does not hold in full. */
-    private static void addHeadAndLists(byte[] groupKey, Slice loadedLists, List<Group> groups) {
-        ByteWriter head = new ByteWriter();
-        for (AdjacencyHead lists = new AdjacencyHead(loadedLists); lists.nextList(); ) {
-            if (!AdjacencyHead.writeList(
-                    head,
-                    GroupKind.HEAD,
-                    lists.getListKey(),
-                    lists.getEntryCount(),
-                    lists.isComplete(),
-                    lists.getEntries())) {
-                groups.add(new Group(
-                        GroupKind.LIST,
-                        lists.createListPrefix(groupKey),
-                        lists.getList().toByteArray()));
-            }
-        }
-        groups.add(new Group(GroupKind.HEAD, groupKey, head.toByteArray()));
-    }
+
 }

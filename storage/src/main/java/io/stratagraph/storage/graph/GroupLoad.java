@@ -26,6 +26,13 @@ final class GroupLoad {
     final KeyLayout layout;
     final GroupKind kind;
     final byte[] key;
+
+    /** The encoded labels that the first reader of a head needs. Their sorted lists are read with the same seek. */
+    private final byte[][] labels;
+
+    /** Those lists, once the load has finished, unless a write may have changed them. */
+    final List<StoredEntry> sortedLists = new ArrayList<>();
+
     final List<LoadedKeys> waiters = new ArrayList<>(1);
 
     /** The unwritten changes of a head or list when the load was requested, if it may have any. */
@@ -43,11 +50,12 @@ final class GroupLoad {
     /** The writes since the load was requested, which the state store may or may not have. */
     private final List<Write> concurrentWrites = new ArrayList<>();
 
-    GroupLoad(GroupLoads owner, KeyLayout layout, GroupKind kind, byte[] key) {
+    GroupLoad(GroupLoads owner, KeyLayout layout, GroupKind kind, byte[] key, byte[][] labels) {
         this.owner = owner;
         this.layout = layout;
         this.kind = kind;
         this.key = key;
+this.labels = labels;
     }
 
     /** Reads {@code loads} on any thread, with one look-up call and one iterator. */
@@ -86,6 +94,9 @@ final class GroupLoad {
     /** Takes a result of {@link #readAll}, and returns the newest state. Repeating a write that it already has is harmless. */
     byte[] finish(byte[] loaded) {
         value = loaded;
+if (!concurrentWrites.isEmpty()) {
+sortedLists.clear();
+}
         concurrentWrites.forEach(write -> applyWrite(write.key, write.value));
         concurrentWrites.clear();
         return Objects.requireNonNull(value);
@@ -110,6 +121,9 @@ final class GroupLoad {
 
     private byte[] readLists(AdjacencyHeadLoader heads) {
         heads.start(key, unwritten == null ? Overlay.create() : unwritten.createOverlay(KeyRange.ofPrefix(key)));
-        return heads.loadLists(kind, key, layout.getGroupLength(key));
+                return kind == GroupKind.LIST
+                ? heads.loadList(key, layout.getGroupLength(key))
+                : heads.loadHead(key, listKey -> NameDictionary.isAcceptedAt(listKey.array(), listKey.offset(), labels)
+                        && EdgeFormat.readOrderType(listKey.newReader()) != OrderType.NONE, sortedLists);
     }
 }

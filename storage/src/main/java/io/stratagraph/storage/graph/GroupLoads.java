@@ -26,9 +26,9 @@ final class GroupLoads {
     }
 
     /** Returns the load of a group, which has its value at once if that is in memory. The caller must {@link #release} it. */
-    GroupLoad acquire(GroupKind kind, byte[] key, WorkClass workClass) {
+    GroupLoad acquire(GroupKind kind, byte[] key, byte[][] labels, WorkClass workClass) {
         GroupLoad load = loads.computeIfAbsent(Name.of(kind, Slice.of(key)), _ -> {
-            GroupLoad created = new GroupLoad(this, layout, kind, key);
+            GroupLoad created = new GroupLoad(this, layout, kind, key, labels);
             store.beginLoad(created);
             return created;
         });

@@ -33,4 +33,8 @@ public abstract class KeyReader {
     boolean isContinuation() {
         return false;
     }
+
+    byte[][] getEdgeLabels() {
+        return VersionedStore.ALL_LABELS;
+    }
 }

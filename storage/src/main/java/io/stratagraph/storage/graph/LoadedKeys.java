@@ -38,7 +38,12 @@ public final class LoadedKeys implements AutoCloseable {
     }
 
     void addKey(GroupKind kind, byte[] key, WorkClass workClass) {
-        GroupLoad load = loads.acquire(kind, key, workClass);
+        addKey(kind, key, VersionedStore.ALL_LABELS, workClass);
+    }
+
+    /** {@code labels} are the encoded labels that will be read from a head. */
+    void addKey(GroupKind kind, byte[] key, byte[][] labels, WorkClass workClass) {
+        GroupLoad load = loads.acquire(kind, key, labels, workClass);
         heldLoads.add(load);
         if (load.value == null) {
             load.waiters.add(this);

@@ -154,7 +154,7 @@ final class PendingRead {
         }
         store.checkDiskCapacity(context.getWorkClass());
         for (ReadProgress.MissingGroup group : progress.missingGroups) {
-            loadedKeys.addKey(group.kind(), group.key(), context.getWorkClass());
+            loadedKeys.addKey(group.kind(), group.key(), reader.getEdgeLabels(), context.getWorkClass());
         }
         progress.missingGroups.clear();
         if (!loadedKeys.getFuture().isDone()) {
