@@ -1,8 +1,15 @@
 package io.stratagraph.runtime.disk;
 
+import java.util.List;
+import java.util.Properties;
 import org.rocksdb.BlockBasedTableConfig;
 import org.rocksdb.BloomFilter;
 import org.rocksdb.Cache;
+import org.rocksdb.IndexType;
+import org.rocksdb.DBOptions;
+import org.rocksdb.ColumnFamilyOptions;
+import org.rocksdb.TablePropertiesCollectorFactory;
+
 import org.rocksdb.CompressionOptions;
 import org.rocksdb.CompressionType;
 import org.rocksdb.InfoLogLevel;
@@ -13,7 +20,7 @@ import org.rocksdb.WriteBufferManager;
 
 /**
  * The RocksDB options of a process, derived from one memory budget. All stores share one block cache, and their write
- * buffers, at most half of the budget, are charged to it. Memory is allocated only as data arrives.
+ * buffers, at most half of the budget, are charged to it, as are the indexes and filters of table files. Memory is allocated only as data arrives.
  */
 public final class RocksEnvironment implements AutoCloseable {
     static final int MAX_WRITE_BUFFER_COUNT = 6;
@@ -26,42 +33,57 @@ public final class RocksEnvironment implements AutoCloseable {
     private static final int LEVEL0_FILTERED_FILE_COUNT = 12;
 
     private static final int BLOOM_BITS_PER_KEY = 10;
-    private static final long BLOCK_BYTES = 8 << 10;
+    private static final long BLOCK_BYTES = 4 << 10;
+private static final long METADATA_BLOCK_BYTES = 16 << 10;
     private static final double MEMTABLE_BLOOM_RATIO = 0.02;
+
+    /** The share of the block cache from which data blocks cannot evict the partitions of indexes and filters. */
+    private static final double METADATA_CACHE_RATIO = 0.5;
+
+    /**
+     * A seek steps over each tombstone. A write buffer in which one seek passes this many is flushed, and a table file with a
+     * run of this many is compacted.
+     */
+    private static final int MAX_TOMBSTONE_RUN = 16_384;
 
     private final long memoryBytes;
     private final Cache blockCache;
     private final WriteBufferManager writeBufferManager;
     private final BloomFilter bloomFilter;
-    private final CompressionOptions compression;
+    private final TablePropertiesCollectorFactory tombstoneCollector;
 
     public RocksEnvironment(long memoryBytes) {
         RocksDB.loadLibrary();
         this.memoryBytes = memoryBytes;
-        this.blockCache = new LRUCache(memoryBytes);
+        this.blockCache = new LRUCache(memoryBytes, -1, false, METADATA_CACHE_RATIO);
         this.writeBufferManager = new WriteBufferManager(memoryBytes / 2, blockCache);
         this.bloomFilter = new BloomFilter(BLOOM_BITS_PER_KEY);
-        this.compression = new CompressionOptions().setEnabled(true).setLevel(1);
+        this.tombstoneCollector = TablePropertiesCollectorFactory.NewCompactOnDeletionCollectorFactory(MAX_TOMBSTONE_RUN, MAX_TOMBSTONE_RUN * 7L / 8, 0);
     }
 
     /** With a {@code prefixLength}, Bloom filters hold only prefixes: whole keys would cost 3.6 bytes per edge. */
     Options createOptions(int prefixLength) {
         long writeBufferBytes = Math.clamp(memoryBytes / 8, 2 * MEBIBYTE, 128 * MEBIBYTE);
-        Options options = new Options()
+        Options options = createBaseOptions()
                 .setCreateIfMissing(true)
                 .setAvoidFlushDuringShutdown(true)
                 .setTableFormatConfig(new BlockBasedTableConfig()
                         .setBlockCache(blockCache)
                         .setBlockSize(BLOCK_BYTES)
-                        .setFilterPolicy(bloomFilter)
+                        .setIndexType(IndexType.kTwoLevelIndexSearch)
+.setPartitionFilters(true).setMetadataBlockSize(METADATA_BLOCK_BYTES)
+.setCacheIndexAndFilterBlocks(true)
+.setCacheIndexAndFilterBlocksWithHighPriority(true)
+.setPinTopLevelIndexAndFilter(true)
+.setPinL0FilterAndIndexBlocksInCache(true)
+.setFilterPolicy(bloomFilter)
                         .setWholeKeyFiltering(prefixLength == 0))
                 .setWriteBufferManager(writeBufferManager)
                 .setWriteBufferSize(writeBufferBytes)
                 .setMaxWriteBufferNumber(MAX_WRITE_BUFFER_COUNT)
                 .setMemtablePrefixBloomSizeRatio(MEMTABLE_BLOOM_RATIO)
                 .setMemtableWholeKeyFiltering(prefixLength == 0)
-                .setCompressionType(CompressionType.ZSTD_COMPRESSION)
-                .setCompressionOptions(compression)
+                .setCompressionType(CompressionType.LZ4_COMPRESSION)
                 .setMaxBytesForLevelBase(Math.max(4 * writeBufferBytes, 64 * MEBIBYTE))
                 .setMaxBytesForLevelMultiplier(LEVEL_SIZE_MULTIPLIER)
                 .setLevel0FileNumCompactionTrigger(prefixLength > 0 ? LEVEL0_FILTERED_FILE_COUNT : LEVEL0_FILE_COUNT)
@@ -77,9 +99,21 @@ public final class RocksEnvironment implements AutoCloseable {
         return prefixLength > 0 ? options.useFixedLengthPrefixExtractor(prefixLength) : options;
     }
 
+    /** Returns options that limit runs of tombstones, one of which has no setter in the Java API. */
+    private Options createBaseOptions() {
+        Properties properties = new Properties();
+        properties.setProperty("memtable_op_scan_flush_trigger", String.valueOf(MAX_TOMBSTONE_RUN));
+        try (DBOptions databaseOptions = new DBOptions();
+                ColumnFamilyOptions familyOptions = ColumnFamilyOptions.getColumnFamilyOptionsFromProps(properties)) {
+            Options options = new Options(databaseOptions, familyOptions);
+            options.setTablePropertiesCollectorFactory(List.of(tombstoneCollector));
+            return options;
+        }
+    }
+
     @Override
     public void close() {
-        compression.close();
+        tombstoneCollector.close();
         bloomFilter.close();
         writeBufferManager.close();
         blockCache.close();
