@@ -1,7 +1,15 @@
 package io.stratagraph.model.query;
 
+import java.util.Collection;
+import io.stratagraph.model.value.HashedValues;
 /** One comparison of a property value with an operand. */
 public record ValuePredicate(Operator operator, Object operand) {
+    public ValuePredicate {
+        if ((operator == Operator.WITHIN || operator == Operator.WITHOUT) && operand instanceof Collection<?> members) {
+            operand = HashedValues.of(members);
+        }
+    }
+
     public boolean test(Object value) {
         return operator.test(value, operand);
     }
