@@ -8,6 +8,7 @@ import io.stratagraph.model.graph.EdgeRecord;
 import io.stratagraph.model.graph.VertexRecord;
 import io.stratagraph.model.query.AdjacencyPage;
 import io.stratagraph.model.query.AdjacencyQuery;
+import io.stratagraph.model.query.NumberSummary;
 import io.stratagraph.model.query.PropertyFilter;
 import io.stratagraph.model.query.PropertyOrder;
 import io.stratagraph.model.query.VertexQuery;
@@ -18,6 +19,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -109,6 +111,35 @@ public final class GraphReader {
                             .toList());
         }
         return firstPages.thenCompose(pages -> new EdgeCounter(pages).countEdges());
+    }
+
+    /** Returns the summary at each vertex of the {@linkplain AdjacencyQuery#getSummarizedKey summarized key} of {@code query}. */
+    public CompletableFuture<List<NumberSummary>> summarizeEdges(List<ElementId> ids, AdjacencyQuery query) {
+        if (state == null || state.writes().isEmpty()) {
+            registerAdjacency(ids, query);
+            return snapshot.readAdjacency(ids, query, page -> List.of(Objects.requireNonNull(page.summary())))
+                    .thenCompose(pages -> summarizePages(pages, NumberSummary::addAll));
+        }
+        String key = Objects.requireNonNull(query.getSummarizedKey());
+        return readEdges(ids, query)
+                .thenCompose(pages -> summarizePages(
+                        pages,
+                        (summary, edge) -> summary.addValue(edge.properties().get(key))));
+    }
+
+    private static <T> CompletableFuture<List<NumberSummary>> summarizePages(
+            List<Page<T>> firstPages, BiConsumer<NumberSummary, T> accumulator) {
+        List<CompletableFuture<NumberSummary>> summaries = new ArrayList<>(firstPages.size());
+        for (Page<T> firstPage : firstPages) {
+            NumberSummary summary = new NumberSummary();
+            summaries.add(firstPage
+                    .visitPages(items -> {
+                        items.forEach(item -> accumulator.accept(summary, item));
+                        return true;
+                    })
+                    .thenApply(_ -> summary));
+        }
+        return Futures.collectAll(summaries);
     }
 
     /** Returns the whole edge, or null, for each of the ids that clients see. */

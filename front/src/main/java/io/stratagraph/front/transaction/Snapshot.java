@@ -152,6 +152,7 @@ final class Snapshot {
                                 page.count(),
                                 Collections.nCopies(page.neighbors().size(), source),
                                 page.edges(),
+                                page.summary(),
                                 page.cursor())))
                 .thenApply(List::getFirst);
     }

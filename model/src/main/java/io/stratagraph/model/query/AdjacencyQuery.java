@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
  * @param filters on edge properties; all must hold
  * @param order when null, any order that is stable across the pages of one snapshot
  * @param limit the most edges per vertex over all pages, after filters and order
- * @param propertyKeys the keys to return with {@link Output#EDGES}; null returns all
+ * @param propertyKeys the keys to return with {@link Output#EDGES}; null returns all. See also {@link #getSummarizedKey}
  */
 public record AdjacencyQuery(
         Direction direction,
@@ -38,6 +38,13 @@ public record AdjacencyQuery(
 
     public static AdjacencyQuery of(Direction direction, List<String> labels, int limit, Output output) {
         return new AdjacencyQuery(direction, labels, null, List.of(), null, limit, output, null);
+    }
+
+    /** Returns the property of which each page has a {@link NumberSummary}: the single property key of a count. */
+    public @Nullable String getSummarizedKey() {
+        return output == Output.COUNT && propertyKeys != null && propertyKeys.size() == 1
+                ? propertyKeys.getFirst()
+                : null;
     }
 
     /** Passes on the conditions under which this query's answer at {@code vertex} stays valid. */

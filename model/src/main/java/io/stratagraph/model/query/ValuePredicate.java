@@ -1,7 +1,8 @@
 package io.stratagraph.model.query;
 
-import java.util.Collection;
 import io.stratagraph.model.value.HashedValues;
+import java.util.Collection;
+
 /** One comparison of a property value with an operand. */
 public record ValuePredicate(Operator operator, Object operand) {
     public ValuePredicate {

@@ -47,10 +47,10 @@ public final class GremlinValues {
 
     /** Returns whether {@code value} {@link #areEqual equals} one of {@code members}. */
     public static boolean isWithin(@Nullable Object value, Collection<?> members) {
-if (members instanceof HashedValues hashed) {
-return hashed.containsEqualValue(value);
-}
-if (value instanceof Element
+        if (members instanceof HashedValues hashed) {
+            return hashed.containsEqualValue(value);
+        }
+        if (value instanceof Element
                 && members instanceof BulkSet<?> bulkSet
                 && value.getClass() == bulkSet.getAllContainedElementsClass()) {
             return bulkSet.contains(value);

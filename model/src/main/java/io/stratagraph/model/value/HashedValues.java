@@ -1,15 +1,15 @@
 package io.stratagraph.model.value;
 
+import java.time.Duration;
+import java.time.OffsetDateTime;
 import java.util.AbstractList;
 import java.util.Collection;
 import java.util.Date;
-import java.time.Duration;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
-import java.time.OffsetDateTime;
 import java.util.RandomAccess;
 import java.util.UUID;
 import java.util.concurrent.atomic.AtomicReferenceArray;
+import org.jspecify.annotations.Nullable;
 
 /**
  * An immutable list of values whose {@link GremlinValues#isWithin} takes constant time. Thread-safe.
@@ -48,7 +48,9 @@ public final class HashedValues extends AbstractList<@Nullable Object> implement
 
     /** Returns an equivalent operand of {@code within()} for many tests. */
     public static Collection<?> of(Collection<?> members) {
-        return members instanceof HashedValues || members.size() <= MAX_SCANNED_SIZE ? members : new HashedValues(CanonicalValues.ignoreBulk(members));
+        return members instanceof HashedValues || members.size() <= MAX_SCANNED_SIZE
+                ? members
+                : new HashedValues(CanonicalValues.ignoreBulk(members));
     }
 
     @Override
@@ -105,7 +107,8 @@ public final class HashedValues extends AbstractList<@Nullable Object> implement
                     case DOUBLE -> Double.doubleToLongBits(number.doubleValue() + 0.0);
                     case FLOAT -> Float.floatToIntBits(number.floatValue() + 0.0f);
                 };
-            case String _, Boolean _, Character _, UUID _, Duration _, OffsetDateTime _, Date _ -> CanonicalValues.canonicalize(value).hashCode();
+            case String _, Boolean _, Character _, UUID _, Duration _, OffsetDateTime _, Date _ ->
+                CanonicalValues.canonicalize(value).hashCode();
             case null, default -> 0;
         };
     }

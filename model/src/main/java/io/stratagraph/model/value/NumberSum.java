@@ -11,6 +11,15 @@ import org.jspecify.annotations.Nullable;
  * accumulate in 64 bits and are rounded once, an intermediate sum of integers cannot overflow, and NaN propagates.
  */
 public final class NumberSum {
+    /** The fields of an instance, for sending it to another node. */
+    public record State(
+            @Nullable Object exactSum,
+            double floatingSum,
+            boolean hasFloat,
+            boolean hasDouble,
+            boolean hasBigNumber,
+            long count) {}
+
     /** The sum of all numbers other than floats and doubles; null if there are none. */
     private @Nullable Number exactSum;
     /** The sum of the floats and doubles. Only -0.0 is the identity of addition for both zeros. */
@@ -54,6 +63,21 @@ public final class NumberSum {
             addExact(other.exactSum);
         }
         return this;
+    }
+
+    public State getState() {
+        return new State(exactSum, floatingSum, hasFloat, hasDouble, hasBigNumber, count);
+    }
+
+    public static NumberSum fromState(State state) {
+        NumberSum sum = new NumberSum();
+        sum.exactSum = (Number) state.exactSum;
+        sum.floatingSum = state.floatingSum;
+        sum.hasFloat = state.hasFloat;
+        sum.hasDouble = state.hasDouble;
+        sum.hasBigNumber = state.hasBigNumber;
+        sum.count = state.count;
+        return sum;
     }
 
     /** Returns null without numbers. Throws {@code INVALID_REQUEST} if a sum of 64-bit integers exceeds their range. */

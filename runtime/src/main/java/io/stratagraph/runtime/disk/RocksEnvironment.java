@@ -5,17 +5,15 @@ import java.util.Properties;
 import org.rocksdb.BlockBasedTableConfig;
 import org.rocksdb.BloomFilter;
 import org.rocksdb.Cache;
-import org.rocksdb.IndexType;
-import org.rocksdb.DBOptions;
 import org.rocksdb.ColumnFamilyOptions;
-import org.rocksdb.TablePropertiesCollectorFactory;
-
-import org.rocksdb.CompressionOptions;
 import org.rocksdb.CompressionType;
+import org.rocksdb.DBOptions;
+import org.rocksdb.IndexType;
 import org.rocksdb.InfoLogLevel;
 import org.rocksdb.LRUCache;
 import org.rocksdb.Options;
 import org.rocksdb.RocksDB;
+import org.rocksdb.TablePropertiesCollectorFactory;
 import org.rocksdb.WriteBufferManager;
 
 /**
@@ -34,7 +32,7 @@ public final class RocksEnvironment implements AutoCloseable {
 
     private static final int BLOOM_BITS_PER_KEY = 10;
     private static final long BLOCK_BYTES = 4 << 10;
-private static final long METADATA_BLOCK_BYTES = 16 << 10;
+    private static final long METADATA_BLOCK_BYTES = 16 << 10;
     private static final double MEMTABLE_BLOOM_RATIO = 0.02;
 
     /** The share of the block cache from which data blocks cannot evict the partitions of indexes and filters. */
@@ -58,7 +56,8 @@ private static final long METADATA_BLOCK_BYTES = 16 << 10;
         this.blockCache = new LRUCache(memoryBytes, -1, false, METADATA_CACHE_RATIO);
         this.writeBufferManager = new WriteBufferManager(memoryBytes / 2, blockCache);
         this.bloomFilter = new BloomFilter(BLOOM_BITS_PER_KEY);
-        this.tombstoneCollector = TablePropertiesCollectorFactory.NewCompactOnDeletionCollectorFactory(MAX_TOMBSTONE_RUN, MAX_TOMBSTONE_RUN * 7L / 8, 0);
+        this.tombstoneCollector = TablePropertiesCollectorFactory.NewCompactOnDeletionCollectorFactory(
+                MAX_TOMBSTONE_RUN, MAX_TOMBSTONE_RUN * 7L / 8, 0);
     }
 
     /** With a {@code prefixLength}, Bloom filters hold only prefixes: whole keys would cost 3.6 bytes per edge. */
@@ -71,12 +70,13 @@ private static final long METADATA_BLOCK_BYTES = 16 << 10;
                         .setBlockCache(blockCache)
                         .setBlockSize(BLOCK_BYTES)
                         .setIndexType(IndexType.kTwoLevelIndexSearch)
-.setPartitionFilters(true).setMetadataBlockSize(METADATA_BLOCK_BYTES)
-.setCacheIndexAndFilterBlocks(true)
-.setCacheIndexAndFilterBlocksWithHighPriority(true)
-.setPinTopLevelIndexAndFilter(true)
-.setPinL0FilterAndIndexBlocksInCache(true)
-.setFilterPolicy(bloomFilter)
+                        .setPartitionFilters(true)
+                        .setMetadataBlockSize(METADATA_BLOCK_BYTES)
+                        .setCacheIndexAndFilterBlocks(true)
+                        .setCacheIndexAndFilterBlocksWithHighPriority(true)
+                        .setPinTopLevelIndexAndFilter(true)
+                        .setPinL0FilterAndIndexBlocksInCache(true)
+                        .setFilterPolicy(bloomFilter)
                         .setWholeKeyFiltering(prefixLength == 0))
                 .setWriteBufferManager(writeBufferManager)
                 .setWriteBufferSize(writeBufferBytes)

@@ -1,12 +1,12 @@
 package io.stratagraph.storage.graph;
 
-import java.util.List;
-import java.util.function.Predicate;
 import io.stratagraph.model.codec.ByteWriter;
 import io.stratagraph.model.codec.KeyPrefixes;
 import io.stratagraph.runtime.KeyValueIterator;
 import java.util.Arrays;
+import java.util.List;
 import java.util.NavigableMap;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** Builds {@link AdjacencyHead}s from ascending edge keys, and seeks past the rest of each long list. */
@@ -21,10 +21,10 @@ final class AdjacencyHeadLoader {
     private EntryCursor cursor;
     private byte @Nullable [] key;
 
-/** Of the list in {@link #entries}. */
-private int entryCount;
+    /** Of the list in {@link #entries}. */
+    private int entryCount;
 
-private boolean isComplete;
+    private boolean isComplete;
 
     AdjacencyHeadLoader(KeyValueIterator iterator) {
         this.iterator = iterator;
@@ -53,7 +53,8 @@ private boolean isComplete;
             Slice listKey = Slice.of(listPrefix).skip(groupKey.length);
             GroupKind kind = isRequested.test(listKey) ? GroupKind.LIST : GroupKind.HEAD;
             readEntries(listPrefix, AdjacencyHead.Limits.of(kind, listKey));
-            if (!AdjacencyHead.writeList(head, GroupKind.HEAD, listKey, entryCount, isComplete, Slice.of(entries)) && kind == GroupKind.LIST) {
+            if (!AdjacencyHead.writeList(head, GroupKind.HEAD, listKey, entryCount, isComplete, Slice.of(entries))
+                    && kind == GroupKind.LIST) {
                 separateLists.add(new StoredEntry(listPrefix, encodeList(listKey)));
             }
         }

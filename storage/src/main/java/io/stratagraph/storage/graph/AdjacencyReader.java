@@ -118,7 +118,10 @@ final class AdjacencyReader {
             this.query = query;
             this.cursor = cursor;
             this.labels = names.encodeAll(query.labels());
-            this.isPlain = cursor == null && selectsFirstEdges(query) && query.output() != AdjacencyQuery.Output.EDGES;
+            this.isPlain = cursor == null
+                    && selectsFirstEdges(query)
+                    && query.output() != AdjacencyQuery.Output.EDGES
+                    && query.getSummarizedKey() == null;
         }
 
         @Override
@@ -162,10 +165,10 @@ final class AdjacencyReader {
             return cursor != null;
         }
 
-    @Override
-    byte[][] getEdgeLabels() {
-        return labels;
-    }
+        @Override
+        byte[][] getEdgeLabels() {
+            return labels;
+        }
 
         private boolean hasChangedResult(byte[] groupKey, Slice head, long timestamp) {
             return store.mayHaveChangeAfter(layout.getHeader(groupKey), timestamp)

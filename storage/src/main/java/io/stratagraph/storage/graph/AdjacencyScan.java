@@ -6,6 +6,7 @@ import io.stratagraph.model.graph.Direction;
 import io.stratagraph.model.graph.EdgeRecord;
 import io.stratagraph.model.query.AdjacencyPage;
 import io.stratagraph.model.query.AdjacencyQuery;
+import io.stratagraph.model.query.NumberSummary;
 import io.stratagraph.model.query.PropertyFilter;
 import io.stratagraph.model.query.PropertyOrder;
 import io.stratagraph.model.query.ValuePredicate;
@@ -53,6 +54,8 @@ final class AdjacencyScan {
     private final TreeSet<Candidate> candidates = new TreeSet<>(this::compareCandidates);
     private final List<ElementId> neighbors = new ArrayList<>();
     private final List<EdgeRecord> edges = new ArrayList<>();
+    private final @Nullable String summarizedKey;
+    private final NumberSummary summary = new NumberSummary();
     private long candidateBytes;
     private int pageCount;
     private int budget;
@@ -71,6 +74,7 @@ final class AdjacencyScan {
         this.start = start;
         this.budget = budget;
         neighbor = query.neighbor() == null ? null : ElementId.CODEC.toBytes(query.neighbor());
+        summarizedKey = query.getSummarizedKey();
         scannedKey = start.scannedKey();
         lastReturned = start.lastReturned().isEmpty()
                 ? null
@@ -94,7 +98,11 @@ final class AdjacencyScan {
             }
         }
         return new AdjacencyPage(
-                pageCount, neighbors, edges, next == null ? null : AdjacencyCursor.CODEC.toBytes(next));
+                pageCount,
+                neighbors,
+                edges,
+                summarizedKey == null ? null : summary,
+                next == null ? null : AdjacencyCursor.CODEC.toBytes(next));
     }
 
     int getRemainingBudget() {
@@ -211,12 +219,17 @@ final class AdjacencyScan {
             return;
         }
         boolean returnsEdges = query.output() == AdjacencyQuery.Output.EDGES;
-        byte[] value = returnsEdges || !query.filters().isEmpty() ? readValue(cursor) : Slice.EMPTY.array();
+        byte[] value = returnsEdges || summarizedKey != null || !query.filters().isEmpty()
+                ? readValue(cursor)
+                : Slice.EMPTY.array();
         for (PropertyFilter filter : query.filters()) {
             Object property = findProperty(filter.key(), orderValue, value);
             if (property == null || !filter.testValue(property)) {
                 return;
             }
+        }
+        if (summarizedKey != null) {
+            summary.addValue(findProperty(summarizedKey, orderValue, value));
         }
         addToPage(scannedKey, returnsEdges ? format.decode(scannedKey, value) : null);
         listFinished = getReturnedCount() >= query.limit();
@@ -264,7 +277,11 @@ final class AdjacencyScan {
         switch (query.output()) {
             case NEIGHBORS -> neighbors.add(format.getNeighbor(key));
             case EDGES -> edges.add(EdgeFormat.project(Objects.requireNonNull(edge), query.propertyKeys()));
-            case COUNT -> {}
+            case COUNT ->
+                summary.addValue(
+                        edge == null || summarizedKey == null
+                                ? null
+                                : edge.properties().get(summarizedKey));
         }
     }
 

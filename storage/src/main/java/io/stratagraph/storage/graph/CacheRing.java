@@ -47,7 +47,6 @@ final class CacheRing {
     /** An address below that of every entry. */
     static final long ABSENT = 0;
 
-
     private final EventLoop loop;
     private final long[] slots;
     private final byte[][] segments;
@@ -83,8 +82,6 @@ final class CacheRing {
         oldestAddress = ringBytes;
         nextAddress = ringBytes;
     }
-
-
 
     /** Returns the value of {@code key}, or null. {@code hash} is any 64-bit function of the key. */
     @Nullable

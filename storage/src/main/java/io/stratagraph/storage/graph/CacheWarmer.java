@@ -1,6 +1,5 @@
 package io.stratagraph.storage.graph;
 
-import io.stratagraph.model.codec.ByteWriter;
 import io.stratagraph.runtime.Cancellable;
 import io.stratagraph.runtime.EventLoop;
 import io.stratagraph.runtime.KeyValueIterator;
@@ -193,6 +192,4 @@ final class CacheWarmer {
         }
         return new Page(groups, null);
     }
-
-
 }

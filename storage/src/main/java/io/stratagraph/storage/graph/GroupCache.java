@@ -6,7 +6,7 @@ import org.jspecify.annotations.Nullable;
 /** One partition's part of a loop's {@link ReadCache}. It maps the key of a group to its newest value; see {@link GroupKind}. */
 final class GroupCache {
     private final ReadCache cache;
-private final CacheRing mainRing;
+    private final CacheRing mainRing;
     private final KeyLayout layout;
     private final int firstNamespace;
     private final ByteWriter headWriter = new ByteWriter();
@@ -14,7 +14,7 @@ private final CacheRing mainRing;
     /** {@code instanceId} is never reused on a loop, so the entries of a closed replica are unreachable. */
     GroupCache(ReadCache cache, KeyLayout layout, int instanceId) {
         this.cache = cache;
-this.mainRing = cache.getMainRing();
+        this.mainRing = cache.getMainRing();
         this.layout = layout;
         this.firstNamespace = instanceId * KeySpace.COUNT;
     }
@@ -29,8 +29,6 @@ this.mainRing = cache.getMainRing();
     Slice getAndRecordUse(GroupKind kind, Slice key) {
         return cache.getAndRecordUse(getNamespace(key), getHash(kind, key), getOwner(key));
     }
-
-
 
     /** See {@link CacheRing#probe}; each of {@code headers} is a {@link KeyLayout#getHeader}. */
     void probe(long[] headers, int count, long[] addresses) {
@@ -51,12 +49,12 @@ this.mainRing = cache.getMainRing();
 
     /** Adds a group that was read from the state store, unless it is cached. */
     void offer(GroupKind kind, Slice key, Slice value) {
-cache.offer(getNamespace(key), getHash(kind, key), getOwner(key), value);
+        cache.offer(getNamespace(key), getHash(kind, key), getOwner(key), value);
     }
 
     /** Keeps a row or claim current if it is cached. Writes never add a group, so a bulk load evicts nothing. */
     void updateValue(byte[] key, byte[] cachedForm) {
-replace(GroupKind.VALUE, Slice.of(key), Slice.of(cachedForm));
+        replace(GroupKind.VALUE, Slice.of(key), Slice.of(cachedForm));
     }
 
     /** Applies the change of {@code edgeKey} to the head or list {@code key}, and returns whether that changed a cached value. */
@@ -67,15 +65,13 @@ replace(GroupKind.VALUE, Slice.of(key), Slice.of(cachedForm));
             return false;
         }
         Slice updated = Slice.of(headWriter);
-replace(kind, key, value == null && AdjacencyHead.isDepleted(kind, updated) ? null : updated);
+        replace(kind, key, value == null && AdjacencyHead.isDepleted(kind, updated) ? null : updated);
         return true;
     }
 
     private void replace(GroupKind kind, Slice key, @Nullable Slice value) {
         cache.replace(getNamespace(key), getHash(kind, key), getOwner(key), value);
     }
-
-
 
     private long getHash(GroupKind kind, Slice key) {
         long hash = layout.getHeader(key.array());

@@ -55,7 +55,7 @@ final class GroupLoad {
         this.layout = layout;
         this.kind = kind;
         this.key = key;
-this.labels = labels;
+        this.labels = labels;
     }
 
     /** Reads {@code loads} on any thread, with one look-up call and one iterator. */
@@ -94,9 +94,9 @@ this.labels = labels;
     /** Takes a result of {@link #readAll}, and returns the newest state. Repeating a write that it already has is harmless. */
     byte[] finish(byte[] loaded) {
         value = loaded;
-if (!concurrentWrites.isEmpty()) {
-sortedLists.clear();
-}
+        if (!concurrentWrites.isEmpty()) {
+            sortedLists.clear();
+        }
         concurrentWrites.forEach(write -> applyWrite(write.key, write.value));
         concurrentWrites.clear();
         return Objects.requireNonNull(value);
@@ -121,9 +121,12 @@ sortedLists.clear();
 
     private byte[] readLists(AdjacencyHeadLoader heads) {
         heads.start(key, unwritten == null ? Overlay.create() : unwritten.createOverlay(KeyRange.ofPrefix(key)));
-                return kind == GroupKind.LIST
+        return kind == GroupKind.LIST
                 ? heads.loadList(key, layout.getGroupLength(key))
-                : heads.loadHead(key, listKey -> NameDictionary.isAcceptedAt(listKey.array(), listKey.offset(), labels)
-                        && EdgeFormat.readOrderType(listKey.newReader()) != OrderType.NONE, sortedLists);
+                : heads.loadHead(
+                        key,
+                        listKey -> NameDictionary.isAcceptedAt(listKey.array(), listKey.offset(), labels)
+                                && EdgeFormat.readOrderType(listKey.newReader()) != OrderType.NONE,
+                        sortedLists);
     }
 }

@@ -2,6 +2,7 @@ package io.stratagraph.storage.graph;
 
 import io.stratagraph.runtime.EventLoop;
 import org.jspecify.annotations.Nullable;
+
 /**
  * The read cache of one loop: a main {@link CacheRing} that, once full, admits only keys that it has repeatedly lacked, so a
  * traversal of cold vertices evicts nothing from it. Other loaded keys go to a small probation ring. It serves the look-ups that
@@ -10,7 +11,7 @@ import org.jspecify.annotations.Nullable;
  * <p>A hit in the main ring is not counted, and so costs nothing extra. Invariant: a key is in at most one ring.
  */
 final class ReadCache {
-    
+
     private static final int CAPACITY_PER_PROBATION_BYTE = 48;
     private static final int CAPACITY_PER_SKETCH_BYTE = 48;
     private static final long MAX_PROBATION_BYTES = 16 << 20;

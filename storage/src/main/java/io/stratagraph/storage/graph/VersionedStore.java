@@ -217,7 +217,7 @@ final class VersionedStore {
         if (value != null) {
             foundMissCounts[layout.getSpaceOrdinal(load.key)] += value.length > 0 ? 1 : 0;
             cacheGroup(load.kind, load.key, value);
-load.sortedLists.forEach(list -> cacheGroup(GroupKind.LIST, list.key(), list.value()));
+            load.sortedLists.forEach(list -> cacheGroup(GroupKind.LIST, list.key(), list.value()));
         }
     }
 

@@ -206,7 +206,7 @@ final class VertexTable {
 
     private @Nullable Slice findCachedRow(ElementId id) {
         layout.writeGroupKey(keyWriter, KeySpace.VERTEX, id);
-        return store.findValue( Slice.of(keyWriter));
+        return store.findValue(Slice.of(keyWriter));
     }
 
     /** See {@link VersionedStore#getNewestValue}. */

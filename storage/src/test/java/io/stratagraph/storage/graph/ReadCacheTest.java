@@ -1,15 +1,18 @@
 package io.stratagraph.storage.graph;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.stratagraph.simulation.Simulation;
 import java.nio.ByteBuffer;
 import java.util.Random;
-import io.stratagraph.simulation.Simulation;
 import org.junit.jupiter.api.Test;
-import static org.assertj.core.api.Assertions.assertThat;
+
 class ReadCacheTest {
     private static final int CAPACITY_BYTES = 1 << 20;
     private static final int HOT_KEY_COUNT = 2000;
 
-    private final ReadCache cache = new ReadCache(new Simulation(1).addNode("storage").start().getLoop(), CAPACITY_BYTES);
+    private final ReadCache cache =
+            new ReadCache(new Simulation(1).addNode("storage").start().getLoop(), CAPACITY_BYTES);
 
     @Test
     void keepsHotKeysDuringScanOfTenTimesItsCapacity() {
@@ -34,7 +37,8 @@ class ReadCacheTest {
                 assertThat(cached.newReader().readInt()).isEqualTo(versions[number]);
             }
             if (random.nextInt(4) == 0) {
-                cache.replace(0, number, encode(number, Integer.BYTES), encode(++versions[number], random.nextInt(4, 200)));
+                cache.replace(
+                        0, number, encode(number, Integer.BYTES), encode(++versions[number], random.nextInt(4, 200)));
             }
         }
     }

@@ -8,6 +8,7 @@ import io.stratagraph.model.graph.Mutation;
 import io.stratagraph.model.graph.ReadCondition;
 import io.stratagraph.model.query.AdjacencyPage;
 import io.stratagraph.model.query.AdjacencyQuery;
+import io.stratagraph.model.query.NumberSummary;
 import io.stratagraph.model.schema.EdgeOrder;
 import io.stratagraph.model.schema.IndexDefinition;
 import io.stratagraph.model.schema.Schema;
@@ -132,15 +133,19 @@ final class StoreFixture {
     /** Returns all pages as one, and runs {@code betweenPages} after each but the last. */
     AdjacencyPage readAllPages(AdjacencyQuery query, ElementId vertex, long timestamp, Runnable betweenPages) {
         AdjacencyPage all = new AdjacencyPage(0, new ArrayList<>(), new ArrayList<>(), null);
+        NumberSummary summary = new NumberSummary();
         int count = 0;
         for (byte[] cursor = null; ; betweenPages.run()) {
             AdjacencyPage page = readPage(query, vertex, cursor, timestamp);
             count += page.count();
+            if (query.getSummarizedKey() != null) {
+                summary.addAll(page.summary());
+            }
             all.neighbors().addAll(page.neighbors());
             all.edges().addAll(page.edges());
             cursor = page.cursor();
             if (cursor == null) {
-                return new AdjacencyPage(count, all.neighbors(), all.edges(), null);
+                return new AdjacencyPage(count, all.neighbors(), all.edges(), summary, null);
             }
         }
     }

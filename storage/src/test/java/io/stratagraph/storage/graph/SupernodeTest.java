@@ -10,6 +10,7 @@ import io.stratagraph.model.graph.Mutation;
 import io.stratagraph.model.query.AdjacencyPage;
 import io.stratagraph.model.query.AdjacencyQuery;
 import io.stratagraph.model.query.AdjacencyQuery.Output;
+import io.stratagraph.model.query.NumberSummary;
 import io.stratagraph.model.query.Operator;
 import io.stratagraph.model.query.PropertyFilter;
 import io.stratagraph.model.query.PropertyOrder;
@@ -111,6 +112,25 @@ class SupernodeTest {
                         .count())
                 .isEqualTo(DEGREE);
         fixture.commit(++timestamp, new Mutation.RemoveEdge(Direction.OUT, oldEdge));
+    }
+
+    @Test
+    void summarizesPropertyAcrossPagesAndOfNewestEdges() {
+        NumberSummary window =
+                summarizeTimes(List.of(PropertyFilter.of("time", Operator.LT, 10_000L)), null, AdjacencyQuery.NO_LIMIT);
+        assertThat(window.isUniform()).isTrue();
+        assertThat(List.of(window.getSum().getSum(), window.getMin(), window.getMax()))
+                .containsExactly(49_995_000L, 0L, 9999L);
+        assertThat(summarizeTimes(List.of(), new PropertyOrder("time", true), 2)
+                        .getSum()
+                        .getSum())
+                .isEqualTo(2L * DEGREE - 3);
+    }
+
+    private NumberSummary summarizeTimes(List<PropertyFilter> filters, PropertyOrder order, int limit) {
+        AdjacencyQuery query = new AdjacencyQuery(
+                Direction.OUT, List.of("paid"), null, filters, order, limit, Output.COUNT, List.of("time"));
+        return fixture.readAllPages(query, HUB, timestamp, () -> {}).summary();
     }
 
     private AdjacencyPage readCheaply(AdjacencyQuery query) {
