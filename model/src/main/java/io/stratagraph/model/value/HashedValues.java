@@ -6,6 +6,7 @@ import java.util.AbstractList;
 import java.util.Collection;
 import java.util.Date;
 import java.util.List;
+import java.util.Objects;
 import java.util.RandomAccess;
 import java.util.UUID;
 import java.util.concurrent.atomic.AtomicReferenceArray;
@@ -108,7 +109,7 @@ public final class HashedValues extends AbstractList<@Nullable Object> implement
                     case FLOAT -> Float.floatToIntBits(number.floatValue() + 0.0f);
                 };
             case String _, Boolean _, Character _, UUID _, Duration _, OffsetDateTime _, Date _ ->
-                CanonicalValues.canonicalize(value).hashCode();
+                Objects.hashCode(CanonicalValues.canonicalizeNullable(value));
             case null, default -> 0;
         };
     }

@@ -76,6 +76,9 @@ public final class BatchReader {
                 return false;
             }
             progress.recordKey(output.getSize() - offset);
+            if (output.getSize() - startOffset >= ReadResult.Answers.FULL_BYTES) {
+                break;
+            }
         }
         return true;
     }

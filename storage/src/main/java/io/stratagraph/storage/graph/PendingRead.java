@@ -11,13 +11,13 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * A read of keys that needs the disk or more than one slice of the loop. It evaluates a window of keys at a time, starts all
- * their loads and scans together, and evaluates the keys without a result again when those have finished.
+ * their loads and scans together, and evaluates the keys without a result again when those have finished. It ends early once its output is {@linkplain ReadResult.Answers#FULL_BYTES full}.
  */
 final class PendingRead {
     /** Bounds the memory of the loaded groups, which are at most tens of kilobytes each. */
     private static final int WINDOW_KEY_COUNT = 256;
 
-    /** The result of a scan can be as large as a row. */
+    /** Rows are scanned one at a time instead, since one of them can fill the output. */
     private static final int MAX_CONCURRENT_SCAN_COUNT = 8;
 
     private final EventLoop loop;
@@ -85,17 +85,23 @@ final class PendingRead {
             context.recordWork(progress.workUnits);
             context.reserveMemory(unreservedBytes);
             unreservedBytes = 0;
-            startLoads();
+            if (!isFinished()) {
+                startLoads();
+            }
         } catch (RuntimeException e) {
             fail(e);
             return;
         }
-        if (nextKey == groups.getKeyCount()) {
+        if (isFinished()) {
             loadedKeys.close();
             future.complete(new ReadResult.Answers(output.getBuffer(), 0, output.getSize()));
         } else if (awaitedCount == 0) {
             loop.execute(context.getWorkClass(), this::runSlice);
         }
+    }
+
+    private boolean isFinished() {
+        return nextKey == groups.getKeyCount() || output.getSize() >= ReadResult.Answers.FULL_BYTES;
     }
 
     private void evaluateWindow() {
@@ -105,10 +111,12 @@ final class PendingRead {
         }
         progress.workUnits = 0;
         scanCount = 0;
+        int maxScanCount = reader.space == KeySpace.VERTEX ? 1 : MAX_CONCURRENT_SCAN_COUNT;
         for (int key = nextKey;
                 key < windowEnd
                         && progress.workUnits < loop.getSliceWorkUnits()
-                        && scanCount < MAX_CONCURRENT_SCAN_COUNT;
+                        && scanCount < maxScanCount
+                        && !isFinished();
                 key++) {
             byte[] result = earlyResults[key % earlyResults.length];
             if (result == null) {
@@ -144,7 +152,7 @@ final class PendingRead {
         await(store.scanAsync(range, timestamp, workClass, context, reader.createScan(groups, key, progress))
                 .thenAccept(result -> {
                     earlyResults[key % earlyResults.length] = result;
-                    context.reserveMemory(result.length);
+                    unreservedBytes += result.length;
                 }));
     }
 
@@ -169,8 +177,6 @@ final class PendingRead {
                 fail(Futures.unwrap(failure));
             } else if (--awaitedCount == 0 && !future.isDone()) {
                 loop.execute(context.getWorkClass(), this::runSlice);
-            } else if (future.isDone()) {
-                loadedKeys.close();
             }
         });
     }
