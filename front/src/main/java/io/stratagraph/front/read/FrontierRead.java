@@ -81,7 +81,7 @@ public final class FrontierRead<K, V extends @Nullable Object> extends Completab
         this.context = context;
         this.valueDecoder = valueDecoder;
         this.postponedValueFactory = postponedValueFactory;
-        this.template = ReadBatch.encodeTemplate(operation);
+        this.template = batcher.getTemplate(operation);
         this.keyCost =
                 operation instanceof ReadOperation.Adjacency read && read.cursor() != null ? CONTINUATION_COST : 1;
         this.routes = new long[keys.size()];

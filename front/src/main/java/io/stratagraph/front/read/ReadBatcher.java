@@ -1,5 +1,8 @@
 package io.stratagraph.front.read;
 
+import io.stratagraph.protocol.storage.ReadBatch;
+import io.stratagraph.protocol.storage.ReadOperation;
+import io.stratagraph.protocol.storage.TemplateCache;
 import io.micrometer.core.instrument.Counter;
 import io.stratagraph.protocol.cluster.ClusterView;
 import io.stratagraph.protocol.cluster.ReadPolicy;
@@ -28,6 +31,7 @@ public final class ReadBatcher implements ReadLoad {
     private final ClusterView view;
     private final ReadPolicy policy;
     private final Counter resendCounter;
+private final TemplateCache<ReadOperation, byte[]> templates = new TemplateCache<>();
 
     /** The short reads of partition {@code p} are at index {@code 2 * p}, and its background reads follow. */
     private final List<ReadQueue> queues = new ArrayList<>();
@@ -78,7 +82,17 @@ public final class ReadBatcher implements ReadLoad {
         queues.get(index).add(part);
     }
 
-    ReadPolicy getPolicy() {
+    /** Returns the template of {@code operation}, which has no keys. */
+byte[] getTemplate(ReadOperation operation) {
+    byte[] template = templates.find(operation);
+    if (template == null) {
+        template = ReadBatch.encodeTemplate(operation);
+        templates.put(operation, template, template.length);
+    }
+    return template;
+}
+
+ReadPolicy getPolicy() {
         return policy;
     }
 

@@ -20,18 +20,14 @@ import org.jspecify.annotations.Nullable;
  * @param <T> what the caller compiles a template to; the results for the short templates seen last are kept
  */
 public final class ReadBatchDecoder<T> {
-    private static final int TEMPLATE_COUNT = 256;
-    private static final int MAX_TEMPLATE_BYTES = 256;
     private static final int INITIAL_CAPACITY = 64;
 
     private record Template<T>(byte[] bytes, ReadOperation operation, T compiled) {}
 
     private final Function<ReadOperation, T> compiler;
     private final CRC32C checksum = new CRC32C();
-    private final List<@Nullable Template<T>> knownTemplates =
-            new ArrayList<>(Collections.nCopies(TEMPLATE_COUNT, null));
-
-    private byte[] bytes = new byte[0];
+    private final TemplateCache<Integer, Template<T>> templatesByChecksum = new TemplateCache<>();
+private byte[] bytes = new byte[0];
     private final List<Template<T>> templates = new ArrayList<>();
     private long[] timestamps = new long[INITIAL_CAPACITY];
 
@@ -71,7 +67,7 @@ public final class ReadBatchDecoder<T> {
 
     /** Compiles every template again when it is next used. */
     public void forgetTemplates() {
-        Collections.fill(knownTemplates, null);
+        templatesByChecksum.clear();
     }
 
     public int getReadCount() {
@@ -159,17 +155,15 @@ public final class ReadBatchDecoder<T> {
         int start = reader.skip(length);
         checksum.reset();
         checksum.update(bytes, start, length);
-        int index = (int) checksum.getValue() & (TEMPLATE_COUNT - 1);
-        Template<T> known = knownTemplates.get(index);
+        Integer key = (int) checksum.getValue();
+        Template<T> known = templatesByChecksum.find(key);
         if (known != null && Arrays.equals(known.bytes, 0, known.bytes.length, bytes, start, start + length)) {
             return known;
         }
         byte[] encoded = Arrays.copyOfRange(bytes, start, start + length);
         ReadOperation operation = ReadBatch.OPERATION_CODEC.fromBytes(encoded);
         Template<T> template = new Template<>(encoded, operation, compiler.apply(operation));
-        if (length <= MAX_TEMPLATE_BYTES) {
-            knownTemplates.set(index, template);
-        }
+        templatesByChecksum.put(key, template, length);
         return template;
     }
 }
