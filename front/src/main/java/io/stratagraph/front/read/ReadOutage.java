@@ -9,9 +9,6 @@ import org.slf4j.LoggerFactory;
 
 /** The consecutive attempts in which no replica of a partition served a read, and when the next one is due. */
 final class ReadOutage {
-    /** How long a read waits for a replica to serve it. An election takes about half of this. */
-    static final long MAX_WAIT_NANOS = TimeUnit.MILLISECONDS.toNanos(1_200);
-
     private static final Logger LOG = LoggerFactory.getLogger(ReadOutage.class);
 
     private final int partition;
@@ -38,7 +35,7 @@ final class ReadOutage {
 
     /** Returns whether the outage has lasted longer than an election does. */
     boolean isProlonged(long nowNanos) {
-        return isActive() && nowNanos - startNanos > MAX_WAIT_NANOS;
+        return isActive() && nowNanos - startNanos > PartitionRoute.MAX_OUTAGE_WAIT_NANOS;
     }
 
     /** Returns the time until the next attempt, which is negative once that is overdue. */

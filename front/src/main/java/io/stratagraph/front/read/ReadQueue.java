@@ -24,9 +24,6 @@ import org.jspecify.annotations.Nullable;
  * ReadOutage}, one call at a time is sent.
  */
 final class ReadQueue {
-    /** During a prolonged outage, this many parts wait and detect its end. Further ones are refused at once. */
-    static final int MAX_PROLONGED_WAIT_COUNT = 16;
-
     /** How long a short read may wait for room in the window of an overloaded replica. */
     static final long MAX_CONGESTED_WAIT_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
 
@@ -90,7 +87,7 @@ final class ReadQueue {
     /** Queues a part that the attempt with {@code attemptNumber} did not serve, or fails it. */
     void resend(ReadPart part, int attemptNumber, long nowNanos) {
         outage.recordFailure(attemptNumber, nowNanos);
-        if (part.measureWaitNanos(nowNanos) > ReadOutage.MAX_WAIT_NANOS || !resendBudget.tryResend(nowNanos)) {
+        if (part.measureWaitNanos(nowNanos) > PartitionRoute.MAX_OUTAGE_WAIT_NANOS || !resendBudget.tryResend(nowNanos)) {
             part.fail(outage.refuseRead());
         } else {
             batcher.countResend();
@@ -166,7 +163,7 @@ final class ReadQueue {
 
     private @Nullable StratagraphException findUnsentError(ReadCall call, ReadPart part, long nowNanos) {
         if (outage.isActive()) {
-            return part.measureWaitNanos(nowNanos) > ReadOutage.MAX_WAIT_NANOS
+            return part.measureWaitNanos(nowNanos) > PartitionRoute.MAX_OUTAGE_WAIT_NANOS
                     ? outage.refuseRead()
                     : findRequestError(part, nowNanos);
         }
@@ -178,10 +175,10 @@ final class ReadQueue {
     }
 
     private boolean admitDuringOutage(long nowNanos) {
-        if (partCount == 0 && outage.getRetryDelayNanos(nowNanos) < -ReadOutage.MAX_WAIT_NANOS) {
+        if (partCount == 0 && outage.getRetryDelayNanos(nowNanos) < -PartitionRoute.MAX_OUTAGE_WAIT_NANOS) {
             outage.reset();
         }
-        return partCount < MAX_PROLONGED_WAIT_COUNT || (!outage.isProlonged(nowNanos) && batcher.tryAddWaitingRead());
+        return partCount < PartitionRoute.MAX_OUTAGE_WAIT_COUNT || (!outage.isProlonged(nowNanos) && batcher.tryAddWaitingRead());
     }
 
     private void enqueue(ReadPart part) {

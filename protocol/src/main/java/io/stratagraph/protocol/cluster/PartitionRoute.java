@@ -12,7 +12,13 @@ import org.slf4j.LoggerFactory;
 
 /** What one loop knows about the replicas of one partition: which probably leads, and which are reachable and fast. */
 public final class PartitionRoute {
-    private static final Logger LOG = LoggerFactory.getLogger(PartitionRoute.class);
+    /** How long requests wait for a partition before they are refused. An election takes about half of this. */
+public static final long MAX_OUTAGE_WAIT_NANOS = TimeUnit.MILLISECONDS.toNanos(1_200);
+
+/** In a longer outage, this many requests still wait, and detect its end. */
+public static final int MAX_OUTAGE_WAIT_COUNT = 16;
+
+private static final Logger LOG = LoggerFactory.getLogger(PartitionRoute.class);
 
     /** How long a partition counts as leaderless after the last failure, unless a leader responds. */
     private static final long LEADERLESS_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
@@ -25,6 +31,9 @@ public final class PartitionRoute {
 
     private static final long LATENCY_ROUND_PERIOD_NANOS = TimeUnit.MILLISECONDS.toNanos(300);
     private static final int FAILURES_PER_MAP_REQUEST = 12;
+
+/** The calls that wait in an outage back off for seconds, so a new one is admitted this often. */
+private static final long TRIAL_CALL_PERIOD_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
 
     private static final class Replica {
         final ReplicaMonitor monitor;
@@ -54,7 +63,10 @@ public final class PartitionRoute {
     /** Changes of {@code leaderName} since a leader last responded. */
     private int failureCount;
 
-    private long lastFailureNanos;
+    private long firstFailureNanos;
+private long lastFailureNanos;
+private long nextTrialCallNanos;
+private int openLeaderCallCount;
     private int readFailureCount;
     private int relayIndex;
     private long unavailableUntilNanos;
@@ -162,6 +174,10 @@ public final class PartitionRoute {
             avoidLeader(nodeName);
         }
         lastFailureNanos = getNanos();
+if (failureCount == 0) {
+    firstFailureNanos = lastFailureNanos;
+    nextTrialCallNanos = lastFailureNanos;
+}
         requestMapPeriodically(++failureCount);
     }
 
@@ -177,7 +193,26 @@ public final class PartitionRoute {
         return failureCount > 1 && getNanos() - lastFailureNanos < LEADERLESS_NANOS;
     }
 
-    boolean isUnavailable() {
+    /** Returns whether this loop has found no leader for longer than an election takes. */
+public boolean isOutageProlonged() {
+    return failureCount > 1 && lastFailureNanos - firstFailureNanos > MAX_OUTAGE_WAIT_NANOS;
+}
+
+/** Returns false if a new call to the leader would only add to those that wait in a prolonged outage. */
+public boolean tryAdmitLeaderCall() {
+    if (openLeaderCallCount < MAX_OUTAGE_WAIT_COUNT || !isOutageProlonged()) {
+        return true;
+    }
+    if (getNanos() - nextTrialCallNanos < 0) {
+        return false;
+    }
+    nextTrialCallNanos = getNanos() + TRIAL_CALL_PERIOD_NANOS;
+    return true;
+}
+
+void addOpenLeaderCalls(int count) { openLeaderCallCount += count; }
+
+boolean isUnavailable() {
         return unavailableUntilNanos - getNanos() > 0 || listUnreachableNodes().size() == replicas.size();
     }
 

@@ -167,8 +167,11 @@ public final class PartitionRouter {
             Function<R, @Nullable Redirect> redirectOf) {
         LeaderCall<Q, R> call = new LeaderCall<>(partition, method, request, deadlineNanos, redirectOf);
         call.attemptTimeoutNanos = firstAttemptTimeoutNanos;
-        call.send();
-        return call;
+        PartitionRoute route = routes.get(partition);
+route.addOpenLeaderCalls(1);
+call.whenComplete((_, _) -> route.addOpenLeaderCalls(-1));
+call.send();
+return call;
     }
 
     private final class LeaderCall<Q, R> extends CompletableFuture<R> {

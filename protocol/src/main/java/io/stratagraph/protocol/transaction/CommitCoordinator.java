@@ -1,5 +1,6 @@
 package io.stratagraph.protocol.transaction;
 
+import io.stratagraph.protocol.cluster.PartitionRoute;
 import io.stratagraph.model.graph.Mutation;
 import io.stratagraph.model.graph.ReadCondition;
 import io.stratagraph.protocol.cluster.ClusterMap;
@@ -69,7 +70,13 @@ public final class CommitCoordinator {
         Map<Integer, Share> shares = groupByPartition(request);
         for (int partition : shares.keySet()) {
             // A prepare record that cannot be decided would block the readers of the healthy participants.
-            if (shares.size() > 1 && router.isKnownLeaderless(partition)) {
+            boolean isUndecidable = shares.size() > 1 && router.isKnownLeaderless(partition);
+PartitionRoute route = router.getRoute(partition);
+if (isUndecidable ? route.isOutageProlonged() : !route.tryAdmitLeaderCall()) {
+    // The front server does not retry this reason, so the request leaves it at once.
+    return CompletableFuture.completedFuture(new CommitResult.Aborted(AbortReason.OVERLOADED, "Partition=%d is unavailable: no leader responds. `cluster status` shows the cause.".formatted(partition), null));
+}
+if (isUndecidable) {
                 return refuseCommit("Partition=%d has no leader".formatted(partition));
             }
         }

@@ -1,5 +1,8 @@
 package io.stratagraph.verification.transaction;
 
+import java.util.stream.IntStream;
+import io.stratagraph.protocol.cluster.RoutingMethods;
+import io.stratagraph.protocol.transaction.TransactionMethods;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -104,8 +107,24 @@ class ReadRoutingTest {
         assertThat(front.view().getRouter().listUnavailablePartitions()).isEmpty();
     }
 
-    @Test
-    void sendsASlowReadOnceAndReportsItsTimeoutTruthfully() {
+    @ParameterizedTest
+@ValueSource(ints = {1, 2})
+void refusesBlindWritesToAnUnavailablePartitionAtOnce(int participantCount) {
+    simulation.getNetwork().addInterceptor(message -> message.getSource().equals(frontNode) && getPartition(message) == 1);
+    List<List<ElementId>> newIds = List.of(findIds(1, 1001), findIds(0, 1001)).subList(0, participantCount);
+    List<CompletableFuture<?>> writes = new ArrayList<>();
+
+    for (int index : IntStream.rangeClosed(1, 1000).toArray()) {
+        writes.add(startWrites(transaction -> newIds.forEach(partitionIds -> transaction.addVertex(new VertexRecord(partitionIds.get(index), "account", Map.of()), true))));
+        simulation.runFor(Duration.ofMillis(10));
+    }
+
+    assertThat(writes.subList(500, 1000)).filteredOn(CompletableFuture::isDone).hasSizeGreaterThan(450)
+        .allSatisfy(write -> assertThat(write.exceptionNow()).hasMessageContainingAll("RETRYABLE", "Partition=1 is unavailable"));
+}
+
+@Test
+void sendsASlowReadOnceAndReportsItsTimeoutTruthfully() {
         simulation.getNetwork().addInterceptor(this::isReadRequest);
 
         assertThatThrownBy(() -> simulation.await(startRead(createContext(Duration.ofSeconds(3)), ids.subList(0, 1))))
@@ -136,21 +155,22 @@ class ReadRoutingTest {
         assertThat(readRequests).hasSize(1);
     }
 
-    @Test
-    void readsLeaveASlowReplicaAndReturn() {
+    @ParameterizedTest
+@ValueSource(ints = {60, 420})
+void readsLeaveASlowReplicaAndReturn(int delayMillis) {
         SimulatedNode slowNode =
                 cluster.getNode(front.view().getRouter().getLeader(1)).getMachine();
         Cancellable delay = simulation.getNetwork().addInterceptor(message -> {
             boolean isDelayed =
                     message.getSource().equals(slowNode) && message.getTarget().equals(frontNode);
             if (isDelayed) {
-                simulation.schedule(Duration.ofMillis(60).toNanos(), message::deliver);
+                simulation.schedule(Duration.ofMillis(delayMillis).toNanos(), message::deliver);
             }
             return isDelayed;
         });
 
-        readFor(Duration.ofSeconds(3));
-        assertThat(readFor(Duration.ofSeconds(10))).isNotEmpty().doesNotContain(slowNode);
+        readFor(Duration.ofSeconds(5));
+assertThat(readFor(Duration.ofSeconds(10))).isNotEmpty().doesNotContain(slowNode);
         delay.cancel();
         readFor(Duration.ofSeconds(3));
 
@@ -190,7 +210,9 @@ class ReadRoutingTest {
     private static int getPartition(SimulatedMessage message) {
         return switch (message.decodeRequest().orElse(null)) {
             case ReadBatch batch -> batch.partition();
-            case Integer probedPartition -> probedPartition;
+            case TransactionMethods.PrepareRequest prepare -> prepare.partition();
+case RoutingMethods.ForwardRequest forwarded -> forwarded.partition();
+case Integer probedPartition -> probedPartition;
             case null, default -> RpcMethod.NO_PARTITION;
         };
     }
@@ -237,9 +259,12 @@ class ReadRoutingTest {
     }
 
     private void commitWrites(Consumer<GraphTransaction> writes) {
-        simulation.await(front.call(_ -> front.transactions().runWrite(createContext(TIMEOUT), transaction -> {
+        simulation.await(startWrites(writes));
+}
+
+private CompletableFuture<?> startWrites(Consumer<GraphTransaction> writes) {
+return front.call(_ -> front.transactions().runWrite(createContext(TIMEOUT), transaction -> {
             writes.accept(transaction);
-            return CompletableFuture.completedFuture(true);
-        })));
+            return CompletableFuture.completedFuture(true); }));
     }
 }
