@@ -5,7 +5,6 @@ import io.stratagraph.model.Slots;
 import io.stratagraph.model.codec.ByteReader;
 import io.stratagraph.model.codec.MalformedDataException;
 import io.stratagraph.model.graph.ClaimKey;
-import io.stratagraph.protocol.storage.ReadBatch;
 import io.stratagraph.protocol.storage.ReadBatchEncoder;
 import io.stratagraph.protocol.storage.ReadOperation;
 import io.stratagraph.protocol.storage.ReadResult;

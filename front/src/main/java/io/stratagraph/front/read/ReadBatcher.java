@@ -1,13 +1,13 @@
 package io.stratagraph.front.read;
 
-import io.stratagraph.protocol.storage.ReadBatch;
-import io.stratagraph.protocol.storage.ReadOperation;
-import io.stratagraph.protocol.storage.TemplateCache;
 import io.micrometer.core.instrument.Counter;
 import io.stratagraph.protocol.cluster.ClusterView;
 import io.stratagraph.protocol.cluster.ReadPolicy;
+import io.stratagraph.protocol.storage.ReadBatch;
+import io.stratagraph.protocol.storage.ReadOperation;
 import io.stratagraph.protocol.storage.ReadRequest;
 import io.stratagraph.protocol.storage.ReadResult;
+import io.stratagraph.protocol.storage.TemplateCache;
 import io.stratagraph.runtime.NodeRuntime;
 import io.stratagraph.runtime.work.RequestContext;
 import io.stratagraph.runtime.work.WorkClass;
@@ -31,7 +31,7 @@ public final class ReadBatcher implements ReadLoad {
     private final ClusterView view;
     private final ReadPolicy policy;
     private final Counter resendCounter;
-private final TemplateCache<ReadOperation, byte[]> templates = new TemplateCache<>();
+    private final TemplateCache<ReadOperation, byte[]> templates = new TemplateCache<>();
 
     /** The short reads of partition {@code p} are at index {@code 2 * p}, and its background reads follow. */
     private final List<ReadQueue> queues = new ArrayList<>();
@@ -83,16 +83,16 @@ private final TemplateCache<ReadOperation, byte[]> templates = new TemplateCache
     }
 
     /** Returns the template of {@code operation}, which has no keys. */
-byte[] getTemplate(ReadOperation operation) {
-    byte[] template = templates.find(operation);
-    if (template == null) {
-        template = ReadBatch.encodeTemplate(operation);
-        templates.put(operation, template, template.length);
+    byte[] getTemplate(ReadOperation operation) {
+        byte[] template = templates.find(operation);
+        if (template == null) {
+            template = ReadBatch.encodeTemplate(operation);
+            templates.put(operation, template, template.length);
+        }
+        return template;
     }
-    return template;
-}
 
-ReadPolicy getPolicy() {
+    ReadPolicy getPolicy() {
         return policy;
     }
 

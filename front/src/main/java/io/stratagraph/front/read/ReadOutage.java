@@ -3,7 +3,6 @@ package io.stratagraph.front.read;
 import io.stratagraph.model.StratagraphException;
 import io.stratagraph.protocol.cluster.PartitionRoute;
 import io.stratagraph.protocol.cluster.PartitionRouter;
-import java.util.concurrent.TimeUnit;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 

@@ -87,7 +87,8 @@ final class ReadQueue {
     /** Queues a part that the attempt with {@code attemptNumber} did not serve, or fails it. */
     void resend(ReadPart part, int attemptNumber, long nowNanos) {
         outage.recordFailure(attemptNumber, nowNanos);
-        if (part.measureWaitNanos(nowNanos) > PartitionRoute.MAX_OUTAGE_WAIT_NANOS || !resendBudget.tryResend(nowNanos)) {
+        if (part.measureWaitNanos(nowNanos) > PartitionRoute.MAX_OUTAGE_WAIT_NANOS
+                || !resendBudget.tryResend(nowNanos)) {
             part.fail(outage.refuseRead());
         } else {
             batcher.countResend();
@@ -178,7 +179,8 @@ final class ReadQueue {
         if (partCount == 0 && outage.getRetryDelayNanos(nowNanos) < -PartitionRoute.MAX_OUTAGE_WAIT_NANOS) {
             outage.reset();
         }
-        return partCount < PartitionRoute.MAX_OUTAGE_WAIT_COUNT || (!outage.isProlonged(nowNanos) && batcher.tryAddWaitingRead());
+        return partCount < PartitionRoute.MAX_OUTAGE_WAIT_COUNT
+                || (!outage.isProlonged(nowNanos) && batcher.tryAddWaitingRead());
     }
 
     private void enqueue(ReadPart part) {

@@ -1,13 +1,11 @@
 package io.stratagraph.model.graph;
 
 import io.stratagraph.model.codec.Codec;
-import io.stratagraph.model.codec.typed.Codecs;
-import io.stratagraph.model.codec.typed.ValueCodec;
 import java.util.Map;
 
 /** An edge with its properties, or with those that a read asked for. */
 public record EdgeRecord(EdgeKey key, Map<String, Object> properties) {
-    public static final Codec<Map<String, Object>> PROPERTIES_CODEC = Codecs.forMap(Codecs.STRING, ValueCodec.INSTANCE);
+    public static final Codec<Map<String, Object>> PROPERTIES_CODEC = PropertyMaps.CODEC;
 
     public static final Codec<EdgeRecord> CODEC = Codec.of(
             (writer, edge) -> {

@@ -13,12 +13,12 @@ import org.slf4j.LoggerFactory;
 /** What one loop knows about the replicas of one partition: which probably leads, and which are reachable and fast. */
 public final class PartitionRoute {
     /** How long requests wait for a partition before they are refused. An election takes about half of this. */
-public static final long MAX_OUTAGE_WAIT_NANOS = TimeUnit.MILLISECONDS.toNanos(1_200);
+    public static final long MAX_OUTAGE_WAIT_NANOS = TimeUnit.MILLISECONDS.toNanos(1_200);
 
-/** In a longer outage, this many requests still wait, and detect its end. */
-public static final int MAX_OUTAGE_WAIT_COUNT = 16;
+    /** In a longer outage, this many requests still wait, and detect its end. */
+    public static final int MAX_OUTAGE_WAIT_COUNT = 16;
 
-private static final Logger LOG = LoggerFactory.getLogger(PartitionRoute.class);
+    private static final Logger LOG = LoggerFactory.getLogger(PartitionRoute.class);
 
     /** How long a partition counts as leaderless after the last failure, unless a leader responds. */
     private static final long LEADERLESS_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
@@ -32,8 +32,8 @@ private static final Logger LOG = LoggerFactory.getLogger(PartitionRoute.class);
     private static final long LATENCY_ROUND_PERIOD_NANOS = TimeUnit.MILLISECONDS.toNanos(300);
     private static final int FAILURES_PER_MAP_REQUEST = 12;
 
-/** The calls that wait in an outage back off for seconds, so a new one is admitted this often. */
-private static final long TRIAL_CALL_PERIOD_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
+    /** The calls that wait in an outage back off for seconds, so a new one is admitted this often. */
+    private static final long TRIAL_CALL_PERIOD_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
 
     private static final class Replica {
         final ReplicaMonitor monitor;
@@ -64,9 +64,9 @@ private static final long TRIAL_CALL_PERIOD_NANOS = TimeUnit.MILLISECONDS.toNano
     private int failureCount;
 
     private long firstFailureNanos;
-private long lastFailureNanos;
-private long nextTrialCallNanos;
-private int openLeaderCallCount;
+    private long lastFailureNanos;
+    private long nextTrialCallNanos;
+    private int openLeaderCallCount;
     private int readFailureCount;
     private int relayIndex;
     private long unavailableUntilNanos;
@@ -174,10 +174,10 @@ private int openLeaderCallCount;
             avoidLeader(nodeName);
         }
         lastFailureNanos = getNanos();
-if (failureCount == 0) {
-    firstFailureNanos = lastFailureNanos;
-    nextTrialCallNanos = lastFailureNanos;
-}
+        if (failureCount == 0) {
+            firstFailureNanos = lastFailureNanos;
+            nextTrialCallNanos = lastFailureNanos;
+        }
         requestMapPeriodically(++failureCount);
     }
 
@@ -194,25 +194,27 @@ if (failureCount == 0) {
     }
 
     /** Returns whether this loop has found no leader for longer than an election takes. */
-public boolean isOutageProlonged() {
-    return failureCount > 1 && lastFailureNanos - firstFailureNanos > MAX_OUTAGE_WAIT_NANOS;
-}
+    public boolean isOutageProlonged() {
+        return failureCount > 1 && lastFailureNanos - firstFailureNanos > MAX_OUTAGE_WAIT_NANOS;
+    }
 
-/** Returns false if a new call to the leader would only add to those that wait in a prolonged outage. */
-public boolean tryAdmitLeaderCall() {
-    if (openLeaderCallCount < MAX_OUTAGE_WAIT_COUNT || !isOutageProlonged()) {
+    /** Returns false if a new call to the leader would only add to those that wait in a prolonged outage. */
+    public boolean tryAdmitLeaderCall() {
+        if (openLeaderCallCount < MAX_OUTAGE_WAIT_COUNT || !isOutageProlonged()) {
+            return true;
+        }
+        if (getNanos() - nextTrialCallNanos < 0) {
+            return false;
+        }
+        nextTrialCallNanos = getNanos() + TRIAL_CALL_PERIOD_NANOS;
         return true;
     }
-    if (getNanos() - nextTrialCallNanos < 0) {
-        return false;
+
+    void addOpenLeaderCalls(int count) {
+        openLeaderCallCount += count;
     }
-    nextTrialCallNanos = getNanos() + TRIAL_CALL_PERIOD_NANOS;
-    return true;
-}
 
-void addOpenLeaderCalls(int count) { openLeaderCallCount += count; }
-
-boolean isUnavailable() {
+    boolean isUnavailable() {
         return unavailableUntilNanos - getNanos() > 0 || listUnreachableNodes().size() == replicas.size();
     }
 

@@ -168,10 +168,10 @@ public final class PartitionRouter {
         LeaderCall<Q, R> call = new LeaderCall<>(partition, method, request, deadlineNanos, redirectOf);
         call.attemptTimeoutNanos = firstAttemptTimeoutNanos;
         PartitionRoute route = routes.get(partition);
-route.addOpenLeaderCalls(1);
-call.whenComplete((_, _) -> route.addOpenLeaderCalls(-1));
-call.send();
-return call;
+        route.addOpenLeaderCalls(1);
+        call.whenComplete((_, _) -> route.addOpenLeaderCalls(-1));
+        call.send();
+        return call;
     }
 
     private final class LeaderCall<Q, R> extends CompletableFuture<R> {

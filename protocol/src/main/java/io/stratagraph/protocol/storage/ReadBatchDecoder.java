@@ -7,11 +7,9 @@ import io.stratagraph.model.codec.MalformedDataException;
 import io.stratagraph.model.graph.ClaimKey;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Collections;
 import java.util.List;
 import java.util.function.Function;
 import java.util.zip.CRC32C;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Locates the reads and keys of one {@link ReadBatch} at a time, and creates no object for either. The keys of all
@@ -27,7 +25,7 @@ public final class ReadBatchDecoder<T> {
     private final Function<ReadOperation, T> compiler;
     private final CRC32C checksum = new CRC32C();
     private final TemplateCache<Integer, Template<T>> templatesByChecksum = new TemplateCache<>();
-private byte[] bytes = new byte[0];
+    private byte[] bytes = new byte[0];
     private final List<Template<T>> templates = new ArrayList<>();
     private long[] timestamps = new long[INITIAL_CAPACITY];
 

@@ -3,6 +3,7 @@ package io.stratagraph.protocol.storage;
 import java.util.HashMap;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
+
 /**
  * Remembers a value for each short template of a {@link ReadBatch}. Templates that contain a request's own arguments never
  * recur, so the cache is emptied when it is full, and the few that do recur are then computed once more. Not thread-safe.

@@ -1,10 +1,10 @@
 package io.stratagraph.protocol.transaction;
 
-import io.stratagraph.protocol.cluster.PartitionRoute;
 import io.stratagraph.model.graph.Mutation;
 import io.stratagraph.model.graph.ReadCondition;
 import io.stratagraph.protocol.cluster.ClusterMap;
 import io.stratagraph.protocol.cluster.ClusterView;
+import io.stratagraph.protocol.cluster.PartitionRoute;
 import io.stratagraph.protocol.cluster.PartitionRouter;
 import io.stratagraph.protocol.index.IntentBatch;
 import io.stratagraph.protocol.transaction.TransactionMethods.PrepareRequest;
@@ -71,12 +71,16 @@ public final class CommitCoordinator {
         for (int partition : shares.keySet()) {
             // A prepare record that cannot be decided would block the readers of the healthy participants.
             boolean isUndecidable = shares.size() > 1 && router.isKnownLeaderless(partition);
-PartitionRoute route = router.getRoute(partition);
-if (isUndecidable ? route.isOutageProlonged() : !route.tryAdmitLeaderCall()) {
-    // The front server does not retry this reason, so the request leaves it at once.
-    return CompletableFuture.completedFuture(new CommitResult.Aborted(AbortReason.OVERLOADED, "Partition=%d is unavailable: no leader responds. `cluster status` shows the cause.".formatted(partition), null));
-}
-if (isUndecidable) {
+            PartitionRoute route = router.getRoute(partition);
+            if (isUndecidable ? route.isOutageProlonged() : !route.tryAdmitLeaderCall()) {
+                // The front server does not retry this reason, so the request leaves it at once.
+                return CompletableFuture.completedFuture(new CommitResult.Aborted(
+                        AbortReason.OVERLOADED,
+                        "Partition=%d is unavailable: no leader responds. `cluster status` shows the cause."
+                                .formatted(partition),
+                        null));
+            }
+            if (isUndecidable) {
                 return refuseCommit("Partition=%d has no leader".formatted(partition));
             }
         }

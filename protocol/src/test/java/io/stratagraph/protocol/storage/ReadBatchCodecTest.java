@@ -57,22 +57,22 @@ class ReadBatchCodecTest {
     }
 
     @Test
-void rarelyCompilesRecurringTemplatesAmongUniqueOnes() {
-    List<ReadOperation> compiled = new ArrayList<>();
-    ReadBatchDecoder<Boolean> countingDecoder = new ReadBatchDecoder<>(compiled::add);
-    int uniqueCount = 10 * TemplateCache.MAX_ENTRY_COUNT;
+    void rarelyCompilesRecurringTemplatesAmongUniqueOnes() {
+        List<ReadOperation> compiled = new ArrayList<>();
+        ReadBatchDecoder<Boolean> countingDecoder = new ReadBatchDecoder<>(compiled::add);
+        int uniqueCount = 10 * TemplateCache.MAX_ENTRY_COUNT;
 
-    for (int index = 0; index < uniqueCount; index++) {
-        writeRead(createRead(index % 40), 1);
-        writeRead(createRead(40 + index), 1);
-        countingDecoder.decodeReads(encoder.takeReads());
+        for (int index = 0; index < uniqueCount; index++) {
+            writeRead(createRead(index % 40), 1);
+            writeRead(createRead(40 + index), 1);
+            countingDecoder.decodeReads(encoder.takeReads());
+        }
+
+        assertThat(compiled.size() - uniqueCount).isBetween(40, uniqueCount / 20);
     }
 
-    assertThat(compiled.size() - uniqueCount).isBetween(40, uniqueCount / 20);
-}
-
-@Test
-void refusesReferenceBeforeTheFirstRead() {
+    @Test
+    void refusesReferenceBeforeTheFirstRead() {
         assertThatThrownBy(() -> decoder.decodeReads(new byte[] {1, 1, 0})).isInstanceOf(MalformedDataException.class);
     }
 

@@ -1,8 +1,5 @@
 package io.stratagraph.verification.transaction;
 
-import java.util.stream.IntStream;
-import io.stratagraph.protocol.cluster.RoutingMethods;
-import io.stratagraph.protocol.transaction.TransactionMethods;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -12,8 +9,10 @@ import io.stratagraph.model.StratagraphException;
 import io.stratagraph.model.graph.PropertyValue;
 import io.stratagraph.model.graph.VertexRecord;
 import io.stratagraph.model.query.VertexQuery;
+import io.stratagraph.protocol.cluster.RoutingMethods;
 import io.stratagraph.protocol.storage.ReadBatch;
 import io.stratagraph.protocol.storage.StorageMethods;
+import io.stratagraph.protocol.transaction.TransactionMethods;
 import io.stratagraph.runtime.Cancellable;
 import io.stratagraph.runtime.RpcMethod;
 import io.stratagraph.runtime.work.RequestContext;
@@ -31,6 +30,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -108,23 +108,30 @@ class ReadRoutingTest {
     }
 
     @ParameterizedTest
-@ValueSource(ints = {1, 2})
-void refusesBlindWritesToAnUnavailablePartitionAtOnce(int participantCount) {
-    simulation.getNetwork().addInterceptor(message -> message.getSource().equals(frontNode) && getPartition(message) == 1);
-    List<List<ElementId>> newIds = List.of(findIds(1, 1001), findIds(0, 1001)).subList(0, participantCount);
-    List<CompletableFuture<?>> writes = new ArrayList<>();
+    @ValueSource(ints = {1, 2})
+    void refusesBlindWritesToAnUnavailablePartitionAtOnce(int participantCount) {
+        simulation
+                .getNetwork()
+                .addInterceptor(message -> message.getSource().equals(frontNode) && getPartition(message) == 1);
+        List<List<ElementId>> newIds =
+                List.of(findIds(1, 1001), findIds(0, 1001)).subList(0, participantCount);
+        List<CompletableFuture<?>> writes = new ArrayList<>();
 
-    for (int index : IntStream.rangeClosed(1, 1000).toArray()) {
-        writes.add(startWrites(transaction -> newIds.forEach(partitionIds -> transaction.addVertex(new VertexRecord(partitionIds.get(index), "account", Map.of()), true))));
-        simulation.runFor(Duration.ofMillis(10));
+        for (int index : IntStream.rangeClosed(1, 1000).toArray()) {
+            writes.add(startWrites(transaction -> newIds.forEach(partitionIds ->
+                    transaction.addVertex(new VertexRecord(partitionIds.get(index), "account", Map.of()), true))));
+            simulation.runFor(Duration.ofMillis(10));
+        }
+
+        assertThat(writes.subList(500, 1000))
+                .filteredOn(CompletableFuture::isDone)
+                .hasSizeGreaterThan(450)
+                .allSatisfy(write -> assertThat(write.exceptionNow())
+                        .hasMessageContainingAll("RETRYABLE", "Partition=1 is unavailable"));
     }
 
-    assertThat(writes.subList(500, 1000)).filteredOn(CompletableFuture::isDone).hasSizeGreaterThan(450)
-        .allSatisfy(write -> assertThat(write.exceptionNow()).hasMessageContainingAll("RETRYABLE", "Partition=1 is unavailable"));
-}
-
-@Test
-void sendsASlowReadOnceAndReportsItsTimeoutTruthfully() {
+    @Test
+    void sendsASlowReadOnceAndReportsItsTimeoutTruthfully() {
         simulation.getNetwork().addInterceptor(this::isReadRequest);
 
         assertThatThrownBy(() -> simulation.await(startRead(createContext(Duration.ofSeconds(3)), ids.subList(0, 1))))
@@ -156,8 +163,8 @@ void sendsASlowReadOnceAndReportsItsTimeoutTruthfully() {
     }
 
     @ParameterizedTest
-@ValueSource(ints = {60, 420})
-void readsLeaveASlowReplicaAndReturn(int delayMillis) {
+    @ValueSource(ints = {60, 420})
+    void readsLeaveASlowReplicaAndReturn(int delayMillis) {
         SimulatedNode slowNode =
                 cluster.getNode(front.view().getRouter().getLeader(1)).getMachine();
         Cancellable delay = simulation.getNetwork().addInterceptor(message -> {
@@ -170,7 +177,7 @@ void readsLeaveASlowReplicaAndReturn(int delayMillis) {
         });
 
         readFor(Duration.ofSeconds(5));
-assertThat(readFor(Duration.ofSeconds(10))).isNotEmpty().doesNotContain(slowNode);
+        assertThat(readFor(Duration.ofSeconds(10))).isNotEmpty().doesNotContain(slowNode);
         delay.cancel();
         readFor(Duration.ofSeconds(3));
 
@@ -211,8 +218,8 @@ assertThat(readFor(Duration.ofSeconds(10))).isNotEmpty().doesNotContain(slowNode
         return switch (message.decodeRequest().orElse(null)) {
             case ReadBatch batch -> batch.partition();
             case TransactionMethods.PrepareRequest prepare -> prepare.partition();
-case RoutingMethods.ForwardRequest forwarded -> forwarded.partition();
-case Integer probedPartition -> probedPartition;
+            case RoutingMethods.ForwardRequest forwarded -> forwarded.partition();
+            case Integer probedPartition -> probedPartition;
             case null, default -> RpcMethod.NO_PARTITION;
         };
     }
@@ -260,11 +267,12 @@ case Integer probedPartition -> probedPartition;
 
     private void commitWrites(Consumer<GraphTransaction> writes) {
         simulation.await(startWrites(writes));
-}
+    }
 
-private CompletableFuture<?> startWrites(Consumer<GraphTransaction> writes) {
-return front.call(_ -> front.transactions().runWrite(createContext(TIMEOUT), transaction -> {
+    private CompletableFuture<?> startWrites(Consumer<GraphTransaction> writes) {
+        return front.call(_ -> front.transactions().runWrite(createContext(TIMEOUT), transaction -> {
             writes.accept(transaction);
-            return CompletableFuture.completedFuture(true); }));
+            return CompletableFuture.completedFuture(true);
+        }));
     }
 }
