@@ -5,12 +5,14 @@ import io.stratagraph.protocol.cluster.ClusterView;
 import io.stratagraph.protocol.index.PostingScan;
 import io.stratagraph.protocol.index.PostingScanResponse;
 import io.stratagraph.runtime.EventLoop;
+import io.stratagraph.runtime.Futures;
 import io.stratagraph.runtime.NodeRuntime;
 import java.util.ArrayDeque;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 
@@ -30,6 +32,7 @@ final class IndexBuilder {
     private final EventLoop loop;
     private final ClusterView view;
     private final ShardStore store;
+    private final ProgressMonitor progress;
     private final Runnable pullTrigger;
     private final Runnable completionListener;
     private final Map<Integer, IndexPostings> indexes = new TreeMap<>();
@@ -52,6 +55,7 @@ final class IndexBuilder {
         this.loop = runtime.getLoop();
         this.view = view;
         this.store = store;
+        this.progress = new ProgressMonitor(loop, "scan of storage");
         this.completionListener = completionListener;
         indexIds.forEach(indexId -> indexes.put(indexId, store.resetIndex(indexId)));
         long schemaVersion = view.getMap().schema().version();
@@ -79,6 +83,11 @@ final class IndexBuilder {
         return List.copyOf(indexes.keySet());
     }
 
+    /** Describes why no page has arrived for a long time, while some are missing. */
+    Optional<String> findStall() {
+        return isScanned() ? Optional.empty() : progress.findStall();
+    }
+
     long getScannedPostingCount() {
         return scannedPostingCount;
     }
@@ -91,6 +100,10 @@ final class IndexBuilder {
     /** Takes the next record of a partition's log, for an index that is not built. */
     void onRecord(int partitionId, IntentRecord record) {
         Objects.requireNonNull(partitions.get(partitionId)).onRecord(record);
+    }
+
+    private boolean isScanned() {
+        return partitions.values().stream().allMatch(PartitionBuild::isScanned);
     }
 
     private void startNextPartition() {
@@ -117,6 +130,10 @@ final class IndexBuilder {
                     if (error == null && partition.isCurrent(page)) {
                         applyPage(partition, page);
                     } else {
+                        progress.recordFailure(
+                                error == null
+                                        ? "a deposed leader responds"
+                                        : String.valueOf(Futures.unwrap(error).getMessage()));
                         partition.releaseSnapshot();
                         loop.schedule(RETRY_DELAY_NANOS, () -> readPage(partition));
                     }
@@ -126,9 +143,10 @@ final class IndexBuilder {
     private void applyPage(PartitionBuild partition, PostingScanResponse.Page page) {
         long startNanos = loop.getNanos();
         partition.applyPage(page);
+        progress.recordProgress();
         scannedPostingCount += page.postings().size();
         store.writeBackIfDue();
-        if (partitions.values().stream().allMatch(PartitionBuild::isScanned)) {
+        if (isScanned()) {
             finish();
         } else if (partition.isScanned()) {
             startNextPartition();

@@ -23,6 +23,7 @@ import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
@@ -218,7 +219,12 @@ public final class IndexNode implements AutoCloseable {
         for (Map.Entry<Integer, ShardReplica> entry : replicas.entrySet()) {
             ReplicaStatus status = entry.getValue().getStatus();
             lag += status.lagRecordCount();
-            if (status.rebuilding()) {
+            Optional<String> stall = entry.getValue().findStall();
+            if (stall.isPresent()) {
+                problems.add(
+                        "Index shard %d makes no progress: %s. Check this node's log and disk, and its links to the storage nodes."
+                                .formatted(entry.getKey(), stall.get()));
+            } else if (status.rebuilding()) {
                 problems.add("Index shard %d is being rebuilt from storage (%d postings so far); wait for it."
                         .formatted(entry.getKey(), status.scannedPostingCount()));
             }

@@ -10,9 +10,10 @@ import io.stratagraph.runtime.EventLoop;
 import io.stratagraph.runtime.Futures;
 import io.stratagraph.runtime.NodeRuntime;
 import io.stratagraph.runtime.RpcException;
-import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
@@ -24,8 +25,10 @@ import org.jspecify.annotations.Nullable;
  * at the replica's pace, in steps between which both nodes serve other requests.
  */
 final class IntentPuller {
-    /** A few milliseconds of work on either node. With fewer, the round trips limit how fast a backlog drains. */
-    private static final int MAX_RECORD_COUNT = 4096;
+    /** A few milliseconds of work on either node. With less, the round trips limit how fast a backlog drains. */
+    private static final int MAX_PULL_BYTES = 256 << 10;
+
+    private static final int CACHE_BYTES_PER_PULL_BYTE = 64;
 
     /** Polling backs off between these while no record arrives, which keeps an idle cluster quiet. */
     private static final long MIN_POLL_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
@@ -48,10 +51,15 @@ final class IntentPuller {
     private static final long LEASE_RETRY_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
     private static final int MAX_COUNTED_FAILURES = 100;
 
+    /** A background pull waits behind all other requests, so its timeout is this many times longer. */
+    private static final int BACKLOG_TIMEOUT_MULTIPLE = 4;
+
     /** Reports to the replica. */
     interface Listener {
         /** Called after each response. */
         void onProgress();
+
+        boolean hasWaitingSearches();
 
         /** The log does not continue from the applied position of {@code follower}. */
         void onTrimmed(PartitionFollower follower, long logEnd);
@@ -59,6 +67,7 @@ final class IntentPuller {
 
     private static final class Source {
         final PartitionFollower follower;
+        final ProgressMonitor progress;
         boolean inFlight;
         int failureCount;
 
@@ -69,8 +78,12 @@ final class IntentPuller {
         boolean pollDue = true;
         boolean contacted;
 
-        Source(PartitionFollower follower) {
+        /** The read timestamp of a pull whose pending writes did not fit. It is repeated, since a newer one admits more. */
+        long postponedTimestamp;
+
+        Source(PartitionFollower follower, EventLoop loop) {
             this.follower = follower;
+            this.progress = new ProgressMonitor(loop, "pull from partition=" + follower.getPartitionId());
         }
     }
 
@@ -114,7 +127,8 @@ final class IntentPuller {
                 .mapToInt(index -> index.getId() + 1)
                 .max()
                 .orElse(0);
-        this.sources = followers.stream().map(Source::new).toList();
+        this.sources =
+                followers.stream().map(follower -> new Source(follower, loop)).toList();
         this.nextRoundNanos = loop.getNanos();
     }
 
@@ -143,6 +157,13 @@ final class IntentPuller {
     /** Returns whether every partition has reported its log end since the start, so that the lag is meaningful. */
     boolean hasContactedAll() {
         return sources.stream().allMatch(source -> source.contacted);
+    }
+
+    /** Describes a partition from which no pull has succeeded for a long time. */
+    Optional<String> findStall() {
+        return sources.stream()
+                .flatMap(source -> source.progress.findStall().stream())
+                .findFirst();
     }
 
     void close() {
@@ -174,7 +195,7 @@ final class IntentPuller {
         List<Source> dueSources = sources.stream().filter(this::needsPull).toList();
         if (!dueSources.isEmpty()) {
             for (Source source : dueSources) {
-                pull(view.getRouter().getLeader(source.follower.getPartitionId()), List.of(source));
+                pull(view.getRouter().getLeader(source.follower.getPartitionId()), source);
             }
             if (searchCountSinceRound > 0) {
                 roundDelayNanos = Math.clamp(
@@ -194,38 +215,33 @@ final class IntentPuller {
         return source.pollDue || source.follower.getLag() > 0 || source.follower.needsBarrier(requiredTimestamp);
     }
 
-    private void pull(String nodeName, List<Source> batch) {
-        List<PullRequest.Partition> partitions = new ArrayList<>(batch.size());
-        long readTimestamp = PullRequest.NO_TIMESTAMP;
-        int timeoutCount = 0;
-        for (Source source : batch) {
-            PartitionFollower follower = source.follower;
-            int partitionId = follower.getPartitionId();
-            long position = follower.getAppliedPosition();
-            partitions.add(new PullRequest.Partition(
-                    partitionId,
-                    follower.getEpoch(),
-                    position,
-                    Math.min(position, store.getDurablePosition(partitionId))));
-            readTimestamp = follower.needsBarrier(requiredTimestamp) ? requiredTimestamp : readTimestamp;
-            timeoutCount = Math.max(timeoutCount, source.timeoutCount);
-            source.inFlight = true;
-            source.pollDue = false;
-        }
-        PullRequest request = new PullRequest(
-                view.getConfig().name(), epoch, readTimestamp, MAX_RECORD_COUNT, nextIndexId, partitions);
-        long timeoutNanos = FIRST_TIMEOUT_NANOS + timeoutCount * TIMEOUT_INCREMENT_NANOS;
+    private void pull(String nodeName, Source source) {
+        PullRequest request = createRequest(source);
+        boolean isBacklog = source.follower.getLag() > 0 && !listener.hasWaitingSearches();
+        long timeoutNanos = FIRST_TIMEOUT_NANOS + source.timeoutCount * TIMEOUT_INCREMENT_NANOS;
+        source.inFlight = true;
+        source.pollDue = false;
         metrics.pulls().increment();
         view.getRouter()
-                .callReplica(partitions.getFirst().partitionId(), nodeName, IndexMethods.PULL, request, timeoutNanos)
+                .callReplica(
+                        source.follower.getPartitionId(),
+                        nodeName,
+                        isBacklog ? IndexMethods.PULL_BACKLOG : IndexMethods.PULL,
+                        request,
+                        isBacklog ? BACKLOG_TIMEOUT_MULTIPLE * timeoutNanos : timeoutNanos)
                 .handle((response, error) -> {
-                    if (error != null
-                            && Futures.unwrap(error) instanceof RpcException failure
-                            && failure.getKind() == RpcException.Kind.TIMEOUT) {
-                        batch.forEach(source ->
-                                source.timeoutCount = Math.min(source.timeoutCount + 1, MAX_COUNTED_FAILURES));
+                    if (!closed) {
+                        source.inFlight = false;
+                        if (error == null) {
+                            onResponse(source, nodeName, request, response);
+                        } else {
+                            onError(source, nodeName, Futures.unwrap(error));
+                        }
+                        listener.onProgress();
+                        if (needsPull(source)) {
+                            scheduleRound();
+                        }
                     }
-                    onResponse(nodeName, batch, request, error == null ? response : null);
                     return null;
                 })
                 .exceptionally(error -> {
@@ -234,31 +250,46 @@ final class IntentPuller {
                 });
     }
 
-    private void onResponse(String nodeName, List<Source> batch, PullRequest request, @Nullable PullResponse response) {
-        if (closed) {
-            return;
+    private PullRequest createRequest(Source source) {
+        PartitionFollower follower = source.follower;
+        int partitionId = follower.getPartitionId();
+        long position = follower.getAppliedPosition();
+        long timestamp =
+                follower.needsBarrier(source.postponedTimestamp) ? source.postponedTimestamp : requiredTimestamp;
+        return new PullRequest(
+                view.getConfig().name(),
+                epoch,
+                follower.needsBarrier(timestamp) ? timestamp : PullRequest.NO_TIMESTAMP,
+                Math.clamp(view.getConfig().cacheBytes() / CACHE_BYTES_PER_PULL_BYTE, 1, MAX_PULL_BYTES),
+                nextIndexId,
+                List.of(new PullRequest.Partition(
+                        partitionId,
+                        follower.getEpoch(),
+                        position,
+                        Math.min(position, store.getDurablePosition(partitionId)))));
+    }
+
+    private void onError(Source source, String nodeName, Throwable error) {
+        if (error instanceof RpcException failure && failure.getKind() == RpcException.Kind.TIMEOUT) {
+            source.timeoutCount = Math.min(source.timeoutCount + 1, MAX_COUNTED_FAILURES);
         }
-        for (int i = 0; i < batch.size(); i++) {
-            Source source = batch.get(i);
-            long requestedPosition = request.partitions().get(i).appliedPosition();
-            source.inFlight = false;
-            switch (response == null ? null : response.partitions().get(i)) {
-                case PullResponse.Intents intents ->
-                    applyIntents(source, nodeName, request.readTimestamp(), requestedPosition, intents);
-                case PullResponse.Trimmed trimmed -> {
-                    recordSuccess(source, nodeName);
-                    source.pollDue = true;
-                    if (source.follower.getAppliedPosition() == requestedPosition) {
-                        listener.onTrimmed(source.follower, trimmed.logEnd());
-                    }
+        recordFailure(source, nodeName, null, String.valueOf(error.getMessage()));
+    }
+
+    private void onResponse(Source source, String nodeName, PullRequest request, PullResponse response) {
+        long requestedPosition = request.partitions().getFirst().appliedPosition();
+        switch (response.partitions().getFirst()) {
+            case PullResponse.Intents intents ->
+                applyIntents(source, nodeName, request.readTimestamp(), requestedPosition, intents);
+            case PullResponse.Trimmed trimmed -> {
+                recordSuccess(source, nodeName);
+                source.pollDue = true;
+                if (source.follower.getAppliedPosition() == requestedPosition) {
+                    listener.onTrimmed(source.follower, trimmed.logEnd());
                 }
-                case PullResponse.Unavailable unavailable -> recordFailure(source, nodeName, unavailable.leaderName());
-                case null -> recordFailure(source, nodeName, null);
             }
-        }
-        listener.onProgress();
-        if (batch.stream().anyMatch(this::needsPull)) {
-            scheduleRound();
+            case PullResponse.Unavailable unavailable ->
+                recordFailure(source, nodeName, unavailable.leaderName(), "no leader serves the partition");
         }
     }
 
@@ -269,15 +300,21 @@ final class IntentPuller {
         source.follower.deliver(requestedPosition + 1, intents.records());
         // A newer schema may have dropped an index that the replica still serves, and whose writes the pull omits.
         boolean knowsSchema = intents.schemaVersion() <= view.getMap().schema().version();
+        boolean provesFreshness = knowsSchema && intents.pending() != null;
         source.follower.observeLogEnd(
-                knowsSchema ? readTimestamp : PullRequest.NO_TIMESTAMP, intents.logEnd(), intents.pending());
+                provesFreshness ? readTimestamp : PullRequest.NO_TIMESTAMP,
+                intents.logEnd(),
+                Objects.requireNonNullElse(intents.pending(), List.of()));
         if (!knowsSchema && readTimestamp != PullRequest.NO_TIMESTAMP) {
             // A timestamp brings the current map.
             view.getTimestamp();
-            recordFailure(source, nodeName, nodeName);
+            recordFailure(source, nodeName, nodeName, "this node lacks schemaVersion=" + intents.schemaVersion());
         } else if (intents.records().isEmpty() && source.follower.getLag() > 0) {
             // A deposed leader lacks records that its successor has reported.
-            recordFailure(source, nodeName, null);
+            recordFailure(source, nodeName, null, "the log ends at position=" + intents.logEnd());
+        } else if (intents.pending() == null) {
+            source.postponedTimestamp = readTimestamp;
+            recordFailure(source, nodeName, nodeName, "large writes are prepared but not resolved");
         } else {
             recordSuccess(source, nodeName);
         }
@@ -288,9 +325,11 @@ final class IntentPuller {
         source.failureCount = 0;
         source.timeoutCount = 0;
         source.contacted = true;
+        source.progress.recordProgress();
     }
 
-    private void recordFailure(Source source, String nodeName, @Nullable String leaderHint) {
+    private void recordFailure(Source source, String nodeName, @Nullable String leaderHint, String cause) {
+        source.progress.recordFailure(cause);
         view.getRouter().reportFailure(source.follower.getPartitionId(), nodeName, leaderHint);
         source.failureCount = Math.min(source.failureCount + 1, MAX_COUNTED_FAILURES);
         source.pollDue = true;

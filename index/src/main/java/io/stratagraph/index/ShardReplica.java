@@ -17,6 +17,7 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -183,6 +184,16 @@ final class ShardReplica implements IntentPuller.Listener {
             caughtUp = true;
             readinessListener.run();
         }
+    }
+
+    @Override
+    public boolean hasWaitingSearches() {
+        return !searches.isEmpty();
+    }
+
+    /** Describes why the replica's pulls or its build make no progress. */
+    Optional<String> findStall() {
+        return puller.findStall().or(() -> builder == null ? Optional.empty() : builder.findStall());
     }
 
     long getEpoch() {

@@ -120,6 +120,11 @@ public final class ElementId implements Comparable<ElementId> {
         writer.truncate(end);
     }
 
+    /** Returns the size of the id's value, without the tag and length of its encoding. */
+    public int getByteCount() {
+        return utf8 == null ? Long.BYTES : utf8.length;
+    }
+
     public boolean isString() {
         return utf8 != null;
     }

@@ -10,4 +10,12 @@ import io.stratagraph.model.ElementId;
  * @param key in the format of {@code IndexKeys}
  * @param timestamp the commit timestamp from which the posting has this state
  */
-public record IntentRecord(int indexId, ElementId vertexId, byte[] key, boolean live, long timestamp) {}
+public record IntentRecord(int indexId, ElementId vertexId, byte[] key, boolean live, long timestamp) {
+    /** The most bytes that the fixed fields, tags and lengths take. */
+    private static final int OVERHEAD_BYTES = 24;
+
+    /** Returns an upper bound of the record's encoded size. */
+    public int estimateByteCount() {
+        return OVERHEAD_BYTES + vertexId.getByteCount() + key.length;
+    }
+}

@@ -12,6 +12,9 @@ public final class IndexMethods {
                     70, "index.pull", PullRequest.class, PullResponse.class)
             .withPartition(request -> request.partitions().getFirst().partitionId());
 
+    /** A {@link #PULL} for which no search waits. */
+    public static final RpcMethod<PullRequest, PullResponse> PULL_BACKLOG = PULL.withWorkClass(WorkClass.BACKGROUND);
+
     public static final RpcMethod<PostingScanRequest, PostingScanResponse> SCAN_POSTINGS = RpcMethod.of(
                     71, "index.scanPostings", PostingScanRequest.class, PostingScanResponse.class)
             .withWorkClass(WorkClass.BACKGROUND)

@@ -9,14 +9,14 @@ import java.util.List;
  * @param epoch the caller's recovery epoch; a partition in another one is unavailable
  * @param readTimestamp {@link #NO_TIMESTAMP}, or the timestamp at which the pull counts as a read: the leader needs
  *     its timestamp lease, raises its highest read timestamp and reports its pending writes
- * @param maxRecordCount per partition; may be 0. The leader may return fewer to bound the size of the response
+ * @param maxByteCount a partition's records end with the one that reaches this size. The leader may return fewer
  * @param nextIndexId above the id of every index that the replica has kept from an earlier epoch
  */
 public record PullRequest(
         String replicaName,
         long epoch,
         long readTimestamp,
-        int maxRecordCount,
+        int maxByteCount,
         int nextIndexId,
         List<Partition> partitions) {
     public static final String NO_REPLICA = "";

@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** Pages through all vertices or edges of one snapshot of a partition. A cursor is the first key of the next page. */
@@ -64,9 +65,13 @@ final class GraphScanner {
         byte[][] labels =
                 names.encodeAll(indexes.stream().map(IndexDefinition::label).toList());
         List<String> keys = indexes.stream().map(IndexDefinition::property).toList();
-        return scanPage(KeySpace.VERTEX, cursor, maxExamined, (key, row) -> {
+        // Every word of a text repeats the vertex id, so postings can be far larger than their rows.
+        long[] postingBytes = {0};
+        Consumer<IntentRecord> countedPostings =
+                postings.andThen(posting -> postingBytes[0] += posting.estimateByteCount());
+        return scanPage(KeySpace.VERTEX, cursor, maxExamined, () -> postingBytes[0], (key, row) -> {
                     if (NameDictionary.isAcceptedAt(row, 0, labels)) {
-                        VertexTable.derivePostings(indexes, decodeVertex(key, row, keys), true, 0, postings);
+                        VertexTable.derivePostings(indexes, decodeVertex(key, row, keys), true, 0, countedPostings);
                     }
                 })
                 .cursor;
@@ -77,6 +82,16 @@ final class GraphScanner {
     }
 
     Page scanPage(KeySpace space, byte @Nullable [] cursor, int maxExamined, BiConsumer<byte[], byte[]> visitor) {
+        return scanPage(space, cursor, maxExamined, () -> 0, visitor);
+    }
+
+    /** Ends the page when the entries or the visitor's {@code outputBytes} reach {@link #MAX_PAGE_BYTES}. */
+    private Page scanPage(
+            KeySpace space,
+            byte @Nullable [] cursor,
+            int maxExamined,
+            LongSupplier outputBytes,
+            BiConsumer<byte[], byte[]> visitor) {
         KeyRange range = layout.getRange(space);
         if (cursor != null) {
             range = range.intersect(new KeyRange(cursor, range.toKey()));
@@ -86,7 +101,7 @@ final class GraphScanner {
         long byteCount = 0;
         try (EntryCursor entries = snapshot.apply(range)) {
             while (entries.next()) {
-                if (count == maxCount || byteCount >= MAX_PAGE_BYTES) {
+                if (count == maxCount || Math.max(byteCount, outputBytes.getAsLong()) >= MAX_PAGE_BYTES) {
                     return new Page(count, entries.getKey());
                 }
                 byte[] key = entries.getKey();

@@ -93,6 +93,20 @@ class IntentPullTest {
     }
 
     @Test
+    void returnsOneRecordAndNoPendingWritesAboveTheByteLimit() {
+        addVertices(10);
+        client.prepare(client.createKey(), new int[] {0, 1}, setValue(vertex, 11));
+        long readTimestamp = client.getTimestamp();
+        client.read(cluster.allocateVertexId(0), readTimestamp);
+
+        PullResponse.Intents intents = (PullResponse.Intents) pull(createRequest(readTimestamp, 0, 0, 1));
+
+        assertThat(intents.records()).hasSize(1);
+        assertThat(intents.logEnd()).isEqualTo(11);
+        assertThat(intents.pending()).isNull();
+    }
+
+    @Test
     void deposedLeaderAnswersNoPullAboveItsLease() {
         SimulatedNode deposed = cluster.getLeader(0);
         pullFresh();
@@ -169,11 +183,16 @@ class IntentPullTest {
     }
 
     private PullRequest createRequest(long readTimestamp, long appliedPosition, long durablePosition) {
+        return createRequest(readTimestamp, appliedPosition, durablePosition, 1 << 20);
+    }
+
+    private PullRequest createRequest(
+            long readTimestamp, long appliedPosition, long durablePosition, int maxByteCount) {
         return new PullRequest(
                 StorageCluster.INDEX_NODE_NAME,
                 client.getEpoch(),
                 readTimestamp,
-                10_000,
+                maxByteCount,
                 0,
                 List.of(new PullRequest.Partition(0, client.getEpoch(), appliedPosition, durablePosition)));
     }

@@ -214,7 +214,7 @@ class IndexTraceTest {
                 PullRequest.NO_REPLICA,
                 epoch,
                 PullRequest.NO_TIMESTAMP,
-                1000,
+                1 << 20,
                 0,
                 List.of(new PullRequest.Partition(0, epoch, 0, 0)));
         PullResponse response = cluster.simulation.await(front.startCall(leader, IndexMethods.PULL, request));

@@ -25,7 +25,7 @@ import java.util.concurrent.TimeUnit;
  * others keep serving.
  */
 public final class IndexRepairer {
-    private static final int REPLAY_BATCH_SIZE = 2048;
+    private static final int REPLAY_BATCH_BYTES = 128 << 10;
     private static final long PULL_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(5);
     private static final long POLL_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
@@ -95,13 +95,13 @@ public final class IndexRepairer {
                 PullRequest.NO_REPLICA,
                 epoch,
                 PullRequest.NO_TIMESTAMP,
-                REPLAY_BATCH_SIZE,
+                REPLAY_BATCH_BYTES,
                 0,
                 List.of(new PullRequest.Partition(partitionId, epoch, position, 0)));
         return view.getRouter()
                 .callLeader(
                         partitionId,
-                        IndexMethods.PULL,
+                        IndexMethods.PULL_BACKLOG,
                         request,
                         loop.getNanos() + PULL_TIMEOUT_NANOS,
                         response -> response.partitions().getFirst() instanceof PullResponse.Unavailable unavailable

@@ -12,11 +12,15 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /** Serves a leader's intent log to index replicas, and trims it behind the slowest of them. */
 public final class PullService {
     /** Bounds the time for which one pull of a lagging replica occupies the loop. */
-    private static final int MAX_RECORD_COUNT = 8_192;
+    private static final int MAX_BYTE_COUNT = 512 << 10;
+
+    /** Pending postings cannot be paged and a search waits while they do not fit, so their limit is a multiple. */
+    private static final int PENDING_LIMIT_MULTIPLE = 8;
 
     private final LeaderTerm term;
 
@@ -51,18 +55,31 @@ public final class PullService {
         if (partition.appliedPosition() < log.getTrimmedPosition()) {
             return new PullResponse.Trimmed(log.getEnd());
         }
-        List<IntentRecord> pendingPostings = new ArrayList<>();
-        for (PendingTransaction pending : term.locks.getAll()) {
-            if (pending.mayBeVisibleAt(readTimestamp)) {
-                pendingPostings.addAll(pending.getPostings(
-                        term.state.getGraph(), term.state.getSchema().version()));
-            }
-        }
+        int maxByteCount = Math.min(request.maxByteCount(), MAX_BYTE_COUNT);
         return new PullResponse.Intents(
                 term.state.getSchema().version(),
                 log.getEnd(),
-                log.readAfter(partition.appliedPosition(), Math.min(request.maxRecordCount(), MAX_RECORD_COUNT)),
-                pendingPostings);
+                log.readAfter(partition.appliedPosition(), maxByteCount),
+                collectPendingPostings(readTimestamp, PENDING_LIMIT_MULTIPLE * maxByteCount));
+    }
+
+    /** Returns null if the postings exceed {@code maxByteCount}. */
+    private @Nullable List<IntentRecord> collectPendingPostings(long readTimestamp, int maxByteCount) {
+        List<IntentRecord> postings = new ArrayList<>();
+        long byteCount = 0;
+        for (PendingTransaction pending : term.locks.getAll()) {
+            if (pending.mayBeVisibleAt(readTimestamp)) {
+                for (IntentRecord posting : pending.getPostings(
+                        term.state.getGraph(), term.state.getSchema().version())) {
+                    byteCount += posting.estimateByteCount();
+                    if (byteCount > maxByteCount) {
+                        return null;
+                    }
+                    postings.add(posting);
+                }
+            }
+        }
+        return postings;
     }
 
     /** Proposes to trim the records that every replica of the partition's index shard has made durable. */

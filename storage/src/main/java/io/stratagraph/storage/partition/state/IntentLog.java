@@ -39,6 +39,11 @@ public final class IntentLog {
     /** The chunks below this number are deleted from the store. */
     private long firstStoredChunk;
 
+    /** The stored chunk within which the last read ended, if any, so that the next read does not decode it again. */
+    private List<IntentRecord> openChunk = List.of();
+
+    private long openChunkNumber;
+
     IntentLog(PartitionKeys keys, KeyValueReader store, long maxRecordCount, long trimmedPosition, long end) {
         this.keys = keys;
         this.store = store;
@@ -70,17 +75,31 @@ public final class IntentLog {
         trimmedPosition = Math.clamp(position, trimmedPosition, getEnd());
     }
 
-    /** Returns at most {@code maxCount} records that follow {@code position}, which is at least the trimmed position. */
-    public List<IntentRecord> readAfter(long position, int maxCount) {
-        long end = Math.min(getEnd(), position + maxCount);
-        List<IntentRecord> records = new ArrayList<>((int) Math.max(0, end - position));
-        for (long next = position; next < end; next = position + records.size()) {
-            long sourceStart = Math.min(tailStart, next - next % CHUNK_SIZE);
-            List<IntentRecord> source = sourceStart == tailStart ? tail : loadChunk(next / CHUNK_SIZE);
-            records.addAll(
-                    source.subList((int) (next - sourceStart), (int) Math.min(source.size(), end - sourceStart)));
+    /**
+     * Returns the records that follow {@code position}, which is at least the trimmed position, through the one with which
+     * they reach {@code maxByteCount}.
+     */
+    public List<IntentRecord> readAfter(long position, int maxByteCount) {
+        List<IntentRecord> records = new ArrayList<>();
+        long byteCount = 0;
+        for (long offset = position; offset < getEnd() && byteCount < maxByteCount; offset++) {
+            IntentRecord record = offset >= tailStart ? tail.get((int) (offset - tailStart)) : readStoredRecord(offset);
+            records.add(record);
+            byteCount += record.estimateByteCount();
         }
         return records;
+    }
+
+    private IntentRecord readStoredRecord(long offset) {
+        if (openChunk.isEmpty() || openChunkNumber != offset / CHUNK_SIZE) {
+            openChunk = loadChunk(offset / CHUNK_SIZE);
+            openChunkNumber = offset / CHUNK_SIZE;
+        }
+        IntentRecord record = openChunk.get((int) (offset % CHUNK_SIZE));
+        if ((offset + 1) % CHUNK_SIZE == 0) {
+            openChunk = List.of();
+        }
+        return record;
     }
 
     private List<IntentRecord> loadChunk(long number) {
