@@ -51,3 +51,17 @@ paced connections, was planned for the second series. Its build had failed unnot
 Each loop first had a fixed share of the node's request memory, so that loops shared nothing. A small front server with four lanes then had 21 MB
 per request, and refused sorts that 0.1.0 ran. Each loop now keeps half of its share, and the other halves are lent through one atomic counter,
 which only a loop above its own half touches. Eviction still considers only the accounts of the same loop.
+
+## Several storage loops on one host
+
+With two data loops per storage node, 4 + 6 + 4 nodes at 50,000/s spent 224 us of storage CPU per operation, against 130 with one loop and 105 in
+0.1.0 (single runs, one machine). Only a third of it was requests. A storage node sent 12,600 frames and made 1,880 syncs a second, and each hand-over
+between loops woke a thread. Index nodes were nearly idle, so their interval was 0 and every loop answered every pull at once.
+
+| Change | Result at 40,000 to 45,000/s |
+| --- | --- |
+| The hybrid: loops sleep for up to 0.5 or 0.7 ms as well | Two loops still took 261 us. With one, p50 rose from 10.8 to 13.5 ms. Dropped |
+| A node's interval is at least 0.85 of its callers', with one loop | 5,300 frames a second. Kept |
+| Syncs at least 2 ms apart instead of 1 ms | They had taken a quarter of the storage node's CPU. Kept, without a run of its own |
+| Client flushes follow the send interval, up to 4 ms | They had taken 11% of a lane. Kept, without a run of its own |
+| Local clusters get half as many loops | One loop on 32 cores |

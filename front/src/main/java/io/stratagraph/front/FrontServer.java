@@ -86,6 +86,7 @@ public final class FrontServer implements AutoCloseable {
                 view,
                 new ServerLane(
                         runtime.getLoop(),
+                        runtime.getRpc()::getSendIntervalNanos,
                         runtime.getMemoryPool(),
                         dispatcher,
                         operations,

@@ -55,7 +55,8 @@ public final class ClusterMonitor implements ResourceMonitor {
                 .filter(line -> line.startsWith("process_") || line.startsWith("stratagraph_"))
                 .forEach(line -> totals.merge(
                         line.split("[{ ]", 2)[0],
-                        Double.parseDouble(line.substring(line.lastIndexOf(' ') + 1)),
+                        Double.parseDouble(
+                                line.substring(line.lastIndexOf(' ') + 1).replace("Inf", "Infinity")),
                         Double::sum));
         Double cpuSeconds = totals.get("process_cpu_seconds_total");
         if (cpuSeconds == null) {

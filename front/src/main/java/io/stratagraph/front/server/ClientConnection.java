@@ -24,11 +24,13 @@ import org.slf4j.LoggerFactory;
 
 /**
  * One client socket, and the first handler of its pipeline. Confined to its lane's loop. Messages written during one iteration
- * of the loop share one flush, and on a busy lane those of a millisecond do: a flush costs a system call and wakes the client.
+ * of the loop share one flush, and on a busy lane those of a few milliseconds do: a flush costs a system call and wakes the client.
  */
 final class ClientConnection extends ChannelInboundHandlerAdapter {
     private static final Logger LOG = LoggerFactory.getLogger(ClientConnection.class);
     private static final long MIN_FLUSH_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
+
+    private static final long MAX_FLUSH_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(4);
 
     /** With this many requests in progress on the lane, each takes several flush intervals anyway. */
     private static final int BUSY_REQUEST_COUNT = 64;
@@ -226,13 +228,18 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
             flushScheduled = true;
             long delayNanos = lane.dispatcher().getForegroundCount() < BUSY_REQUEST_COUNT
                     ? 0
-                    : lastFlushNanos + MIN_FLUSH_INTERVAL_NANOS - lane.loop().getNanos();
+                    : lastFlushNanos + getFlushIntervalNanos() - lane.loop().getNanos();
             if (delayNanos > 0) {
                 lane.loop().schedule(delayNanos, () -> lane.loop().runBeforeFlush(flushTask));
             } else {
                 lane.loop().runBeforeFlush(flushTask);
             }
         }
+    }
+
+    /** A response then waits half a send interval on average, like each of its request's hops. */
+    private long getFlushIntervalNanos() {
+        return Math.clamp(lane.sendIntervalNanos().getAsLong(), MIN_FLUSH_INTERVAL_NANOS, MAX_FLUSH_INTERVAL_NANOS);
     }
 
     private void flush() {

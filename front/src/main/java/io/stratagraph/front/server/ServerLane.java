@@ -6,6 +6,7 @@ import io.stratagraph.runtime.work.MemoryPool;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 
 /**
@@ -17,6 +18,7 @@ import java.util.function.Supplier;
  */
 public record ServerLane(
         NettyLoop loop,
+        LongSupplier sendIntervalNanos,
         MemoryPool memory,
         RequestDispatcher dispatcher,
         Map<String, AdminOperation> adminOperations,

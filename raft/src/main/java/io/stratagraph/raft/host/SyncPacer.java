@@ -14,8 +14,8 @@ import org.jspecify.annotations.Nullable;
  * meanwhile. A follower's sync delays the commit, so it waits only for a fraction.
  */
 final class SyncPacer {
-    private static final long MIN_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
-    private static final int URGENT_SYNCS_PER_INTERVAL = 4;
+    private static final long MIN_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(2);
+    private static final int URGENT_SYNCS_PER_INTERVAL = 2;
     private static final long BURST_NANOS = 8 * MIN_INTERVAL_NANOS;
 
     private final EventLoop loop;

@@ -58,6 +58,10 @@ public final class RpcTransport implements AutoCloseable {
                 System.nanoTime());
     }
 
+    public long getSendIntervalNanos() {
+        return pacer.getIntervalNanos();
+    }
+
     /** Creates the endpoint of the node's next loop. All endpoints must exist before the first is used. */
     public NettyRpc addEndpoint(NettyLoop loop, MemoryPool memoryPool) {
         if (endpoints.size() == PendingCalls.MAX_LOOP_COUNT) {
@@ -146,8 +150,10 @@ public final class RpcTransport implements AutoCloseable {
     void recordSentFrame(Connection connection, int byteCount) {
         metrics.sentFrames.increment();
         metrics.sentBytes.add(byteCount);
-        if (!(connection instanceof OutboundConnection client && client.getKind() == ConnectionKind.BULK)) {
-            pacer.recordFrame(connection instanceof OutboundConnection, System.nanoTime());
+        if (!(connection instanceof OutboundConnection client)) {
+            pacer.recordResponseFrame(connection.getIntervalNanos(), System.nanoTime());
+        } else if (client.getKind() != ConnectionKind.BULK) {
+            pacer.recordRequestFrame(System.nanoTime());
         }
     }
 

@@ -23,6 +23,12 @@ final class SendPacer {
     /** Peers set the rate of responses, so requests keep this share of the budget however many responses there are. */
     private static final double MIN_REQUEST_SHARE = 1.0 / 3;
 
+    /**
+     * The interval is at least this share of the callers' mean interval, since a node's frames also cost its busier peers. It is below
+     * 1 so that the intervals of nodes that call each other decay.
+     */
+    private static final double CALLER_INTERVAL_SHARE = 0.85;
+
     /** A shorter interval is dominated by the cost of its timer. */
     private static final long MIN_INTERVAL_NANOS = TimeUnit.MICROSECONDS.toNanos(100);
 
@@ -34,6 +40,7 @@ final class SendPacer {
     private long windowStartCpuNanos;
     private int requestFrameCount;
     private int responseFrameCount;
+    private long callerIntervalSumNanos;
 
     /** {@code loopCpuNanos} returns the mean CPU time that the node's loops have used. */
     SendPacer(int coreCount, long maxIntervalNanos, LongSupplier loopCpuNanos, long nowNanos) {
@@ -47,12 +54,18 @@ final class SendPacer {
         return intervalNanos;
     }
 
-    synchronized void recordFrame(boolean hasRequests, long nowNanos) {
-        if (hasRequests) {
-            requestFrameCount++;
-        } else {
-            responseFrameCount++;
-        }
+    synchronized void recordRequestFrame(long nowNanos) {
+        requestFrameCount++;
+        endWindowIfDue(nowNanos);
+    }
+
+    synchronized void recordResponseFrame(long callerIntervalNanos, long nowNanos) {
+        responseFrameCount++;
+        callerIntervalSumNanos += callerIntervalNanos;
+        endWindowIfDue(nowNanos);
+    }
+
+    private void endWindowIfDue(long nowNanos) {
         if (nowNanos - windowStartNanos >= WINDOW_NANOS) {
             long cpuNanos = loopCpuNanos.getAsLong();
             adjustInterval(nowNanos - windowStartNanos, cpuNanos - windowStartCpuNanos);
@@ -60,6 +73,7 @@ final class SendPacer {
             windowStartCpuNanos = cpuNanos;
             requestFrameCount = 0;
             responseFrameCount = 0;
+            callerIntervalSumNanos = 0;
         }
     }
 
@@ -72,6 +86,8 @@ final class SendPacer {
         // The square root halves each correction, which damps the noise of one window.
         long adjustedNanos =
                 (long) (Math.max(intervalNanos, MIN_INTERVAL_NANOS) * Math.sqrt(requestFrameCount / requestBudget));
+        adjustedNanos = Math.max(adjustedNanos, (long)
+                (CALLER_INTERVAL_SHARE * callerIntervalSumNanos / Math.max(1, responseFrameCount)));
         intervalNanos = adjustedNanos < MIN_INTERVAL_NANOS ? 0 : Math.min(adjustedNanos, maxIntervalNanos);
     }
 }

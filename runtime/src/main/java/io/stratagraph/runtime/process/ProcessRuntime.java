@@ -1,6 +1,7 @@
 package io.stratagraph.runtime.process;
 
 import io.micrometer.core.instrument.MeterRegistry;
+import io.micrometer.core.instrument.TimeGauge;
 import io.micrometer.prometheusmetrics.PrometheusConfig;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import io.netty.util.ResourceLeakDetector;
@@ -98,6 +99,13 @@ public final class ProcessRuntime implements AutoCloseable {
                 dataDirectory == null ? null : new DataDirectory(dataDirectory, registry),
                 new CopyOnWriteArrayList<>());
         nodes.add(node);
+        TimeGauge.builder(
+                        "stratagraph.rpc.send.interval",
+                        node.transport(),
+                        TimeUnit.NANOSECONDS,
+                        RpcTransport::getSendIntervalNanos)
+                .description("The least time between two request frames to one peer")
+                .register(registry);
         double heapShare = dataDirectory == null ? STATELESS_REQUEST_SHARE : STATEFUL_REQUEST_SHARE;
         long requestMemoryBytes = (long) (Runtime.getRuntime().maxMemory() * heapShare / loopCount);
         for (MemoryPool pool : MemoryPool.createPools(loopCount, requestMemoryBytes)) {

@@ -33,6 +33,12 @@ class SendPacerTest {
     }
 
     @Test
+    void followsTheIntervalOfItsCallers() {
+        pacer.recordResponseFrame(8_000_000, SendPacer.WINDOW_NANOS);
+        assertThat(pacer.getIntervalNanos()).isBetween(6_000_000L, 7_999_999L);
+    }
+
+    @Test
     void neverExceedsTheMaximumInterval() {
         sendForOneSecond(500, 100_000, 0.9);
         assertThat(pacer.getIntervalNanos()).isEqualTo(MAX_INTERVAL_NANOS);
@@ -43,7 +49,7 @@ class SendPacerTest {
             long gapNanos = Math.max(1_000_000_000 / messageRate, pacer.getIntervalNanos() / peerCount);
             nowNanos += gapNanos;
             cpuNanos += (long) (gapNanos * utilization);
-            pacer.recordFrame(true, nowNanos);
+            pacer.recordRequestFrame(nowNanos);
         }
     }
 }
