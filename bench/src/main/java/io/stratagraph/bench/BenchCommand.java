@@ -11,6 +11,7 @@ import picocli.CommandLine.Command;
             ShapesCommand.class,
             FeaturesCommand.class,
             ContentionCommand.HotKey.class,
+            ContentionCommand.Payments.class,
             ContentionCommand.Counter.class
         })
 final class BenchCommand {}

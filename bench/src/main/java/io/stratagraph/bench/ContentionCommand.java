@@ -1,10 +1,12 @@
 package io.stratagraph.bench;
 
 import io.stratagraph.bench.client.StockSender;
+import io.stratagraph.bench.contention.CheckedPayments;
 import io.stratagraph.bench.contention.ContentionBenchmarks;
 import io.stratagraph.bench.contention.ContentionReport;
 import io.stratagraph.bench.contention.PacedStream;
 import io.stratagraph.cli.options.OutputOptions;
+import java.time.Duration;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -12,7 +14,7 @@ import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Spec;
 
-/** What {@code bench hot-key} and {@code bench counter} share. */
+/** What {@code bench hot-key}, {@code bench counter} and {@code bench checked-payments} share. */
 @SuppressWarnings("NullAway.Init")
 abstract class ContentionCommand implements Callable<Integer> {
     private static final int CONNECTIONS_PER_ENDPOINT = 4;
@@ -43,6 +45,44 @@ abstract class ContentionCommand implements Callable<Integer> {
         }
     }
 
+    @Command(
+            name = "checked-payments",
+            showDefaultValues = true,
+            description = "Pay one seller after reading its payments.")
+    static final class Payments extends ContentionCommand {
+        @Option(
+                names = "--check",
+                paramLabel = "past|newest",
+                description = "Which ten payments a checking client reads.")
+        private CheckedPayments.Check check = CheckedPayments.Check.NEWEST;
+
+        @Option(
+                names = "--isolation",
+                paramLabel = "serializable|snapshot",
+                description = "The isolation of checking clients.")
+        private CheckedPayments.Isolation isolation = CheckedPayments.Isolation.SERIALIZABLE;
+
+        @Option(names = "--clients", paramLabel = "N", description = "Clients that check before they pay.")
+        private int checkingClientCount = 16;
+
+        @Option(names = "--plain-clients", paramLabel = "N", description = "Clients that only pay.")
+        private int plainClientCount = 0;
+
+        @Override
+        ContentionReport runBenchmark(StockSender sender) {
+            OptionRanges.requireWithin(super.command, "--clients", checkingClientCount, 0, 1_000);
+            OptionRanges.requireWithin(super.command, "--plain-clients", plainClientCount, 0, 1_000);
+            return new CheckedPayments(
+                            check,
+                            isolation,
+                            checkingClientCount,
+                            plainClientCount,
+                            Duration.ofSeconds(super.warmUpSeconds),
+                            Duration.ofSeconds(super.durationSeconds))
+                    .runClients(sender);
+        }
+    }
+
     @Option(names = "--duration", paramLabel = "SECONDS", description = "The measured interval.")
     private int durationSeconds = 20;
 
@@ -62,13 +102,13 @@ abstract class ContentionCommand implements Callable<Integer> {
 
     final PacedStream createStream(String option, int rate) {
         OptionRanges.requireWithin(command, option, rate, 1, 100_000);
-        OptionRanges.requireWithin(command, "--duration", durationSeconds, 1, 3600);
-        OptionRanges.requireWithin(command, "--warm-up", warmUpSeconds, 0, 3600);
         return new PacedStream(rate, warmUpSeconds, durationSeconds);
     }
 
     @Override
     public Integer call() {
+        OptionRanges.requireWithin(command, "--duration", durationSeconds, 1, 3600);
+        OptionRanges.requireWithin(command, "--warm-up", warmUpSeconds, 0, 3600);
         try (StockSender sender = new StockSender(serverOptions.toServers(), CONNECTIONS_PER_ENDPOINT)) {
             ContentionReport report = runBenchmark(sender);
             output.printResult(report, report.formatText());

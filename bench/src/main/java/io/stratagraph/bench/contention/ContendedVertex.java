@@ -3,9 +3,11 @@ package io.stratagraph.bench.contention;
 import io.stratagraph.bench.check.Answers;
 import io.stratagraph.bench.client.RequestFailure;
 import io.stratagraph.bench.client.StockSender;
+import io.stratagraph.bench.report.Latencies;
 import io.stratagraph.model.ErrorCode;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import org.apache.tinkerpop.gremlin.process.traversal.Traversal;
@@ -37,6 +39,10 @@ final class ContendedVertex {
                                 .property(VALUE_KEY, initialValue)
                                 .id())
                 .getFirst();
+    }
+
+    Object getId() {
+        return id;
     }
 
     GraphTraversal<Vertex, Vertex> startTraversal() {
@@ -85,7 +91,9 @@ final class ContendedVertex {
         }
     }
 
-    synchronized List<String> getWrongAnswers() {
-        return List.copyOf(wrongAnswers);
+    /** Call it after the last write has completed or timed out. */
+    synchronized ContentionReport createReport(Map<String, Latencies.Summary> operations) {
+        return new ContentionReport(
+                operations, possibleCount.get() - acknowledgedCount.get(), List.copyOf(wrongAnswers));
     }
 }

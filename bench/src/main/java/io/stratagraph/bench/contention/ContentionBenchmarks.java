@@ -63,7 +63,7 @@ public final class ContentionBenchmarks {
         Map<String, Summary> summaries =
                 new TreeMap<>(Map.of("write", writeSummary.join(), "read", readSummary.join()));
         vertex.checkWriteCount(vertex.startTraversal().inE(EDGE_LABEL).count());
-        return new ContentionReport(summaries, vertex.getWrongAnswers());
+        return vertex.createReport(summaries);
     }
 
     /** Each request increments one property and returns the new value, which no other request may return. */
@@ -87,6 +87,6 @@ public final class ContentionBenchmarks {
                         }))
                 .join();
         vertex.checkWriteCount(vertex.startTraversal().values(VALUE_KEY));
-        return new ContentionReport(Map.of("increment", summary), vertex.getWrongAnswers());
+        return vertex.createReport(Map.of("increment", summary));
     }
 }

@@ -10,7 +10,7 @@ import java.util.function.IntFunction;
 
 /** One kind of request at a fixed rate, open loop. Latency counts from the intended send time. */
 public record PacedStream(int rate, int warmUpSeconds, int durationSeconds) {
-    private static final Duration TIMEOUT = Duration.ofSeconds(10);
+    static final Duration TIMEOUT = Duration.ofSeconds(10);
 
     int getRequestCount() {
         return Math.multiplyExact(rate, warmUpSeconds + durationSeconds);

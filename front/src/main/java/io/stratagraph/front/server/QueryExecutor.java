@@ -111,6 +111,7 @@ final class QueryExecutor {
     private CompletableFuture<ResultStream> runTask(
             QueryRequest request, GraphTransaction transaction, ResultStream stream) {
         request.state().startAttempt(transaction, request.options().idempotencyKey() != null);
+        transaction.setIsolation(request.options().isolation());
         return startQuery(request, transaction, stream)
                 .whenComplete((_, _) -> stream.stopStreaming())
                 .thenApply(_ -> {

@@ -2,6 +2,7 @@ package io.stratagraph.front.server;
 
 import static io.stratagraph.front.query.Query.IDEMPOTENCY_KEY;
 
+import io.stratagraph.front.transaction.Isolation;
 import io.stratagraph.model.StratagraphException;
 import java.time.Duration;
 import java.util.Map;
@@ -18,6 +19,7 @@ record RequestOptions(
         long timeoutMillis,
         int batchSize,
         boolean materializesProperties,
+        Isolation isolation,
         @Nullable String idempotencyKey) {
     static final long MAX_TIMEOUT_MILLIS = Duration.ofHours(1).toMillis();
 
@@ -32,7 +34,6 @@ record RequestOptions(
         OptionNames.checkOptions(queryOptions.keySet(), allowsCustomOptions);
         OptionNames.checkArguments(arguments.keySet());
         Settings settings = new Settings(arguments, queryOptions);
-        checkIsolation(settings.find(OptionNames.ISOLATION));
         long timeoutMillis = settings.getCount(
                 Tokens.ARGS_EVAL_TIMEOUT, 0, settings.getCount(OptionNames.SCRIPT_TIMEOUT, 0, defaultTimeoutMillis));
         long batchSize = settings.getCount(Tokens.ARGS_BATCH_SIZE, 1, DEFAULT_BATCH_SIZE);
@@ -41,14 +42,18 @@ record RequestOptions(
                 timeoutMillis == 0 ? MAX_TIMEOUT_MILLIS : Math.min(timeoutMillis, MAX_TIMEOUT_MILLIS),
                 (int) Math.min(batchSize, Integer.MAX_VALUE),
                 parseMaterialization(settings.find(Tokens.ARGS_MATERIALIZE_PROPERTIES)),
+                parseIsolation(settings.find(OptionNames.ISOLATION)),
                 parseIdempotencyKey(settings));
     }
 
-    /** Every write runs as serializable, which also gives what snapshot isolation promises. */
-    private static void checkIsolation(@Nullable Object value) {
-        if (value != null && !value.equals("serializable") && !value.equals("snapshot")) {
-            throw StratagraphException.invalidRequest("isolation must be 'serializable' or 'snapshot', not " + value);
+    private static Isolation parseIsolation(@Nullable Object value) {
+        if (value == null || value.equals("serializable")) {
+            return Isolation.SERIALIZABLE;
         }
+        if (value.equals("snapshot")) {
+            return Isolation.SNAPSHOT;
+        }
+        throw StratagraphException.invalidRequest("isolation must be 'serializable' or 'snapshot', not " + value);
     }
 
     private static boolean parseMaterialization(@Nullable Object value) {

@@ -180,7 +180,7 @@ final class CommitPlanner {
             if (stored != null) {
                 for (Direction half : HALVES) {
                     mutations.add(new Mutation.RemoveEdge(half, stored));
-                    reads.addEdgeRead(change.key, half);
+                    reads.addCondition(ReadSet.createEdgeCondition(change.key, half));
                     reads.addCondition(new ReadCondition.VertexExistence(change.key.getVertex(half)));
                 }
                 if (change.key.supplied() && change.current == null) {

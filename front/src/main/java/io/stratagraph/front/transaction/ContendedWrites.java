@@ -5,6 +5,7 @@ import io.stratagraph.model.ElementId;
 import io.stratagraph.model.ErrorCode;
 import io.stratagraph.model.StratagraphException;
 import io.stratagraph.model.graph.ReadCondition;
+import io.stratagraph.model.query.EdgeRanges;
 import io.stratagraph.protocol.cluster.ClusterView;
 import io.stratagraph.protocol.cluster.PartitionRouter;
 import io.stratagraph.protocol.transaction.AbortReason;
@@ -12,9 +13,7 @@ import io.stratagraph.protocol.transaction.TransactionMethods;
 import io.stratagraph.protocol.transaction.TransactionMethods.AdvisoryLock;
 import io.stratagraph.runtime.EventLoop;
 import io.stratagraph.runtime.Futures;
-import io.stratagraph.runtime.NodeAddress;
 import io.stratagraph.runtime.NodeRuntime;
-import io.stratagraph.runtime.Rpc;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -23,10 +22,11 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Queues a lane's read-modify-writes of a contended vertex, such as a counter, where optimistic retries would commit one
+ * Queues a lane's read-modify-writes of a contended vertex, such as a counter or a seller whose newest payments each payment checks, where optimistic retries would commit one
  * request per replication round and starve most of the others.
  *
  * <p>A vertex is contended from a conflict until its queue has been idle for a while. The lane takes an advisory lock at
@@ -62,14 +62,12 @@ final class ContendedWrites {
     private record Entry(Request request, boolean isCombinable) {}
 
     private final EventLoop loop;
-    private final Rpc rpc;
     private final ClusterView view;
     private final TransactionManager manager;
     private final Map<ElementId, VertexQueue> queues = new HashMap<>();
 
     ContendedWrites(NodeRuntime runtime, ClusterView view, TransactionManager manager) {
         this.loop = runtime.getLoop();
-        this.rpc = runtime.getRpc();
         this.view = view;
         this.manager = manager;
     }
@@ -79,7 +77,7 @@ final class ContendedWrites {
         if (queues.isEmpty() || attempt.isReadOnly()) {
             return false;
         }
-        for (ReadCondition condition : attempt.getWriteState().reads().getConditions()) {
+        for (ReadCondition condition : attempt.getWriteState().reads().collectConditions()) {
             VertexQueue queue = queues.get(findRewrittenVertex(attempt, condition));
             if (queue != null) {
                 return queue.offer(request);
@@ -96,7 +94,7 @@ final class ContendedWrites {
         ReadCondition failed = aborted.abort.failedCondition();
         ElementId conflicting =
                 failed instanceof ReadCondition.VertexExistence existence ? existence.vertex() : findReadVertex(failed);
-        for (ReadCondition condition : attempt.getWriteState().reads().getConditions()) {
+        for (ReadCondition condition : attempt.getWriteState().reads().collectConditions()) {
             if (conflicting != null && conflicting.equals(findRewrittenVertex(attempt, condition))) {
                 return queues.computeIfAbsent(conflicting, VertexQueue::new).offer(request);
             }
@@ -108,15 +106,27 @@ final class ContendedWrites {
         return switch (condition) {
             case ReadCondition.Property property -> property.vertex();
             case ReadCondition.AllProperties properties -> properties.vertex();
+            case ReadCondition.Adjacency list -> list.neighbor() == null ? list.vertex() : null;
+            case ReadCondition.AdjacencyRange range -> range.list().vertex();
             case null, default -> null;
         };
     }
 
-    /** Returns the vertex whose properties {@code condition} read, if {@code attempt} also writes some of them. */
+    /** Returns the vertex whose properties or edges {@code condition} read, if {@code attempt} also writes some of them. */
     private static @Nullable ElementId findRewrittenVertex(GraphTransaction attempt, ReadCondition condition) {
         ElementId vertex = findReadVertex(condition);
-        VertexChange change =
-                vertex == null ? null : attempt.getWriteState().writes().findVertexChange(vertex);
+        if (vertex == null) {
+            return null;
+        }
+        WriteSet writes = attempt.getWriteState().writes();
+        ReadCondition widened = condition instanceof ReadCondition.AdjacencyRange range ? range.list() : condition;
+        if (widened instanceof ReadCondition.Adjacency list) {
+            boolean isRewritten = writes.getEdgeChanges(vertex, list.direction()).stream()
+                    .flatMap(edge -> Stream.of(edge.stored, edge.current))
+                    .anyMatch(edge -> edge != null && EdgeRanges.coversEdge(condition, list.direction(), edge));
+            return isRewritten ? vertex : null;
+        }
+        VertexChange change = writes.findVertexChange(vertex);
         return change == null || change.hidesStored() ? null : vertex;
     }
 
@@ -156,14 +166,20 @@ final class ContendedWrites {
             isBusy = true;
             batchCount++;
             PartitionRouter router = view.getRouter();
-            NodeAddress leader =
-                    router.getAddress(router.getLeader(view.getMap().getPartitionOfSlot(vertex.getSlot())));
-            AdvisoryLock lock = new AdvisoryLock(vertex, loop.getRandom().nextLong());
+            int partition = view.getMap().getPartitionOfSlot(vertex.getSlot());
+            String leader = router.getLeader(partition);
+            AdvisoryLock lock =
+                    new AdvisoryLock(partition, vertex, loop.getRandom().nextLong());
             Runnable release = () -> {
-                rpc.send(leader, TransactionMethods.RELEASE_ADVISORY_LOCK, lock);
+                router.sendToReplica(partition, leader, TransactionMethods.RELEASE_ADVISORY_LOCK, lock);
                 finishBatch();
             };
-            rpc.call(leader, TransactionMethods.ACQUIRE_ADVISORY_LOCK, lock, AdvisoryLock.MAX_WAIT_NANOS)
+            router.callReplica(
+                            partition,
+                            leader,
+                            TransactionMethods.ACQUIRE_ADVISORY_LOCK,
+                            lock,
+                            AdvisoryLock.MAX_WAIT_NANOS)
                     .whenComplete((_, _) -> new Batch(this, takeBatch(), release).start());
         }
 

@@ -29,7 +29,6 @@ final class EdgeOverlay {
     /** Returns the first page of whole edges at each of {@code ids}. */
     CompletableFuture<List<Page<EdgeRecord>>> readEdges(List<ElementId> ids, AdjacencyQuery query) {
         int startSequence = writes.getEdgeChanges().size();
-        // Storage cannot apply the limit when buffered writes may hide some of the edges that it counts.
         boolean isAffected = ids.stream().anyMatch(id -> writes.affectsAdjacency(id, query.direction()));
         AdjacencyQuery storedQuery = new AdjacencyQuery(
                 query.direction(),
@@ -37,7 +36,7 @@ final class EdgeOverlay {
                 query.neighbor(),
                 query.filters(),
                 query.order(),
-                isAffected ? AdjacencyQuery.NO_LIMIT : query.limit(),
+                isAffected ? getStoredLimit(ids, query) : query.limit(),
                 AdjacencyQuery.Output.EDGES,
                 null);
         List<List<EdgeRecord>> ownEdges = new ArrayList<>(ids.size());
@@ -68,6 +67,23 @@ final class EdgeOverlay {
         return Scan.scanEdges(snapshot, query.labels(), query.filters())
                 .thenApply(page -> page.mapPages(edges -> applyChanges(edges, startSequence, query::matches))
                         .mergeItems(ownEdges, null));
+    }
+
+    /** Raises the limit by the number of stored edges that buffered writes may hide at one of {@code ids}. */
+    private int getStoredLimit(List<ElementId> ids, AdjacencyQuery query) {
+        if (writes.hasDroppedVertex()) {
+            return AdjacencyQuery.NO_LIMIT;
+        }
+        long hiddenCount = 0;
+        for (ElementId id : ids) {
+            List<EdgeChange> changes = writes.getEdgeChanges(id, query.direction());
+            hiddenCount = Math.max(
+                    hiddenCount,
+                    changes.stream()
+                            .filter(change -> change.stored != null || change.key.supplied())
+                            .count());
+        }
+        return (int) Math.min(AdjacencyQuery.NO_LIMIT, query.limit() + hiddenCount);
     }
 
     private static CompletableFuture<Page<EdgeRecord>> mergePages(

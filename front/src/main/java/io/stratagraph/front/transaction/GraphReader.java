@@ -80,8 +80,12 @@ public final class GraphReader {
         if (state == null) {
             return snapshot.readEdges(ids, query);
         }
-        registerAdjacency(ids, query);
-        return new EdgeOverlay(snapshot, state.writes()).readEdges(ids, query);
+        return new EdgeOverlay(snapshot, state.writes()).readEdges(ids, query).thenApply(pages -> {
+            for (int index = 0; reads != null && index < pages.size(); index++) {
+                reads.addEdgesRead(ids.get(index), query, pages.get(index));
+            }
+            return pages;
+        });
     }
 
     /** Returns the first page of neighbors of each vertex. The output of {@code query} must be {@code NEIGHBORS}. */
@@ -170,7 +174,8 @@ public final class GraphReader {
                 .scanEdges(query)
                 .thenApply(page -> page.mapPages(edges -> {
                     if (reads != null) {
-                        edges.forEach(edge -> reads.addEdgeRead(edge.key(), Direction.OUT));
+                        edges.forEach(
+                                edge -> reads.addQueryRead(ReadSet.createEdgeCondition(edge.key(), Direction.OUT)));
                     }
                     return edges;
                 }));
@@ -302,7 +307,7 @@ public final class GraphReader {
     private void registerAdjacency(List<ElementId> ids, AdjacencyQuery query) {
         if (reads != null) {
             for (ElementId id : ids) {
-                reads.addAdjacencyRead(id, query);
+                query.forEachReadCondition(id, reads::addQueryRead);
             }
         }
     }

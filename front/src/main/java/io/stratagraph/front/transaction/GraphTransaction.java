@@ -56,10 +56,17 @@ public final class GraphTransaction {
         return prefetchReader;
     }
 
-    /** Makes the commit fail if {@code condition} has changed since the snapshot. Ignored when read-only. */
+    /** Makes the commit fail if {@code condition} has changed since the snapshot, as far as the {@link Isolation} requires. Ignored when read-only. */
     public void registerRead(ReadCondition condition) {
         if (state != null) {
-            state.reads().addCondition(condition);
+            state.reads().addQueryRead(condition);
+        }
+    }
+
+    /** Sets the isolation of the reads that follow. Ignored when read-only. */
+    public void setIsolation(Isolation isolation) {
+        if (state != null) {
+            state.reads().setIsolation(isolation);
         }
     }
 

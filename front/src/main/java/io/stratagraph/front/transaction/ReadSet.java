@@ -4,6 +4,7 @@ import io.stratagraph.model.ElementId;
 import io.stratagraph.model.StratagraphException;
 import io.stratagraph.model.graph.Direction;
 import io.stratagraph.model.graph.EdgeKey;
+import io.stratagraph.model.graph.EdgeRecord;
 import io.stratagraph.model.graph.Mutation;
 import io.stratagraph.model.graph.ReadCondition;
 import io.stratagraph.model.graph.VertexRecord;
@@ -11,13 +12,20 @@ import io.stratagraph.model.query.AdjacencyQuery;
 import io.stratagraph.model.query.PropertyFilter;
 import io.stratagraph.model.query.VertexQuery;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The distinct read conditions of a write transaction, in the order of their first registration. */
 final class ReadSet {
+    /** Storage tests each recent change of a list against each of its ranges, so further ranges become the whole list. */
+    private static final int MAX_RANGE_COUNT_PER_LIST = 8;
+
     private final WriteSet writes;
     private final Set<ReadCondition> distinctConditions = new HashSet<>();
     private final List<ReadCondition> conditions = new ArrayList<>();
@@ -25,19 +33,47 @@ final class ReadSet {
     /** Null until the first search by index or scan, so that other transactions pay nothing. */
     private @Nullable UpsertGuard upsertGuard;
 
+    private final Map<ReadCondition.Adjacency, Integer> rangeCounts = new HashMap<>();
+
+    /** What queries read under {@link Isolation#SNAPSHOT}, and a later write may still require to be validated. */
+    private final Set<ReadCondition> snapshotReads = new LinkedHashSet<>();
+
+    private Isolation isolation = Isolation.SERIALIZABLE;
+
     ReadSet(WriteSet writes) {
         this.writes = writes;
     }
 
+    void setIsolation(Isolation newIsolation) {
+        isolation = newIsolation;
+    }
+
+    /** Adds a condition that is validated under any isolation. */
     void addCondition(ReadCondition condition) {
-        if (distinctConditions.add(condition)) {
+        if (condition instanceof ReadCondition.AdjacencyRange range
+                && !distinctConditions.contains(range)
+                && rangeCounts.merge(range.list(), 1, Integer::sum) > MAX_RANGE_COUNT_PER_LIST) {
+            addCondition(range.list());
+        } else if (distinctConditions.add(condition)) {
             conditions.add(condition);
-            if (conditions.size() > TransactionLimits.MAX_READ_CONDITION_COUNT) {
-                throw StratagraphException.invalidRequest(
-                        "The write transaction reads more than maxReadConditionCount=%d keys; split it"
-                                .formatted(TransactionLimits.MAX_READ_CONDITION_COUNT));
-            }
+            checkConditionCount();
         }
+    }
+
+    /** Adds something that a query read, as far as the isolation requires. */
+    void addQueryRead(ReadCondition condition) {
+        if (isolation == Isolation.SERIALIZABLE || condition instanceof ReadCondition.Claim) {
+            addCondition(condition);
+        } else if (condition instanceof ReadCondition.Property
+                || condition instanceof ReadCondition.AllProperties
+                || (condition instanceof ReadCondition.Adjacency pair && pair.neighbor() != null)) {
+            snapshotReads.add(condition);
+            checkConditionCount();
+        }
+    }
+
+    int getConditionCount() {
+        return conditions.size() + snapshotReads.size();
     }
 
     /** Adds what {@code query} tests and returns at {@code vertex}, except what the transaction wrote itself. */
@@ -46,11 +82,11 @@ final class ReadSet {
         if (change != null && change.hidesStored()) {
             return;
         }
-        addCondition(new ReadCondition.VertexExistence(vertex));
+        addQueryRead(new ReadCondition.VertexExistence(vertex));
         Set<String> writtenKeys = change == null ? Set.of() : change.properties.keySet();
         List<String> keys = query.returnsRecord() ? query.propertyKeys() : List.of();
         if (keys == null) {
-            addCondition(new ReadCondition.AllProperties(vertex, List.copyOf(writtenKeys)));
+            addQueryRead(new ReadCondition.AllProperties(vertex, List.copyOf(writtenKeys)));
             return;
         }
         for (PropertyFilter filter : query.filters()) {
@@ -65,10 +101,18 @@ final class ReadSet {
         query.forEachReadCondition(vertex, this::addCondition);
     }
 
-    /** Adds the narrowest range that holds the half of {@code edge} in {@code direction}. */
-    void addEdgeRead(EdgeKey edge, Direction direction) {
-        addCondition(new ReadCondition.Adjacency(
-                edge.getVertex(direction), direction, edge.label(), edge.getVertex(direction.getOpposite())));
+    /** Adds what the query's {@code result} at {@code vertex} depends on. No edge after a reached limit can change it. */
+    void addEdgesRead(ElementId vertex, AdjacencyQuery query, Page<EdgeRecord> result) {
+        List<EdgeRecord> edges = result.items();
+        // The transaction may have changed the order value of an edge after storage selected it.
+        boolean endsAtLimit = !edges.isEmpty() && edges.size() >= query.limit() && !isReplaced(edges.getLast());
+        query.forEachReadCondition(vertex, endsAtLimit ? edges.getLast() : null, this::addQueryRead);
+    }
+
+    /** Returns the narrowest condition that covers the half of {@code edge} in {@code direction}. */
+    static ReadCondition.Adjacency createEdgeCondition(EdgeKey edge, Direction direction) {
+        return new ReadCondition.Adjacency(
+                edge.getVertex(direction), direction, edge.label(), edge.getVertex(direction.getOpposite()));
     }
 
     UpsertGuard getUpsertGuard() {
@@ -92,13 +136,59 @@ final class ReadSet {
         }
     }
 
-    List<ReadCondition> getConditions() {
+    /** Returns what the commit must validate, given the writes so far. */
+    List<ReadCondition> collectConditions() {
+        if (!snapshotReads.isEmpty()) {
+            snapshotReads.forEach(this::addWrittenProperties);
+            addWrittenPairs();
+        }
         return conditions;
+    }
+
+    private void addWrittenProperties(ReadCondition read) {
+        if (read instanceof ReadCondition.Property property
+                && getWrittenKeys(property.vertex()).contains(property.key())) {
+            addCondition(property);
+        } else if (read instanceof ReadCondition.AllProperties(ElementId vertex, List<String> excludedKeys)) {
+            Set<String> keys = new LinkedHashSet<>(getWrittenKeys(vertex));
+            excludedKeys.forEach(keys::remove);
+            keys.forEach(key -> addCondition(new ReadCondition.Property(vertex, key)));
+        }
+    }
+
+    /** Looks the conditions up by edge, because a vertex may have many of both. */
+    private void addWrittenPairs() {
+        for (EdgeChange change : writes.getEdgeChanges()) {
+            for (Direction half : Direction.values()) {
+                ReadCondition.Adjacency pair = createEdgeCondition(change.key, half);
+                Stream.of(pair, new ReadCondition.Adjacency(pair.vertex(), half, null, pair.neighbor()))
+                        .filter(snapshotReads::contains)
+                        .forEach(this::addCondition);
+            }
+        }
+    }
+
+    private Set<String> getWrittenKeys(ElementId vertex) {
+        VertexChange change = writes.findVertexChange(vertex);
+        return change == null ? Set.of() : change.properties.keySet();
+    }
+
+    private boolean isReplaced(EdgeRecord edge) {
+        EdgeChange change = writes.findEdgeChange(edge.key());
+        return change != null && change.stored != null;
+    }
+
+    private void checkConditionCount() {
+        if (getConditionCount() > TransactionLimits.MAX_READ_CONDITION_COUNT) {
+            throw StratagraphException.invalidRequest(
+                    "The write transaction reads more than maxReadConditionCount=%d keys; split it"
+                            .formatted(TransactionLimits.MAX_READ_CONDITION_COUNT));
+        }
     }
 
     private void addPropertyRead(ElementId vertex, String key, Set<String> writtenKeys) {
         if (!writtenKeys.contains(key)) {
-            addCondition(new ReadCondition.Property(vertex, key));
+            addQueryRead(new ReadCondition.Property(vertex, key));
         }
     }
 }

@@ -101,11 +101,6 @@ public final class TransactionManager {
         return batcher;
     }
 
-    /** Returns a count that rises while some storage node is overloaded with reads. */
-    public long getSlowReadCount() {
-        return batcher.getCongestedTickCount();
-    }
-
     /** Returns a context for work that no client can cancel. */
     public RequestContext createContext(long deadlineNanos) {
         return new RequestContext(memoryPool, WorkClass.SHORT_READ, deadlineNanos);
@@ -207,7 +202,7 @@ public final class TransactionManager {
                 transaction.getTimestamp(),
                 transaction.getSchema().version(),
                 mutations,
-                transaction.getWriteState().reads().getConditions(),
+                transaction.getWriteState().reads().collectConditions(),
                 transaction.getContext().getDeadlineNanos(),
                 forwardsIntents);
         return coordinator.commit(request).thenAccept(result -> {
@@ -319,7 +314,13 @@ public final class TransactionManager {
             if (result.isDone()) {
                 return CompletableFuture.completedFuture(() -> {});
             }
-            return body.apply(transaction).thenApply(value -> () -> result.complete(value));
+            transaction.getWriteState().reads().setIsolation(Isolation.SERIALIZABLE);
+            RequestContext batchContext = transaction.getContext();
+            transaction.setContext(context);
+            return body.apply(transaction).thenApply(value -> {
+                transaction.setContext(batchContext);
+                return () -> result.complete(value);
+            });
         }
 
         @Override

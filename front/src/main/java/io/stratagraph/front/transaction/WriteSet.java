@@ -244,6 +244,10 @@ final class WriteSet {
                 || (!edges.isEmpty() && !getEdgeChanges(vertex, direction).isEmpty());
     }
 
+    boolean hasDroppedVertex() {
+        return hasDroppedVertex;
+    }
+
     /** Returns whether the stored edge {@code key} is removed together with one of its vertices. */
     boolean hasDroppedEndpoint(EdgeKey key) {
         return hasDroppedVertex && (dropsStored(key.outVertex()) || dropsStored(key.inVertex()));

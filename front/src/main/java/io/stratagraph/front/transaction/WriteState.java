@@ -77,6 +77,6 @@ record WriteState(SnapshotCache cache, WriteSet writes, ReadSet reads) {
 
     long estimateRetainedBytes() {
         return writes.getByteCount()
-                + ENTRY_BYTES * (writes.getWriteCount() + reads.getConditions().size() + cache.getEntryCount());
+                + ENTRY_BYTES * (writes.getWriteCount() + reads.getConditionCount() + cache.getEntryCount());
     }
 }

@@ -13,7 +13,8 @@ public sealed interface ReadCondition
                 ReadCondition.Property,
                 ReadCondition.AllProperties,
                 ReadCondition.Adjacency,
-                ReadCondition.Claim {
+                ReadCondition.Claim,
+                ReadCondition.AdjacencyRange {
     int getSlot();
 
     /** Whether the vertex exists, and its label. Only creating and dropping it write this. */
@@ -57,6 +58,17 @@ public sealed interface ReadCondition
                     && edge.getVertex(half).equals(vertex)
                     && (label == null || label.equals(edge.label()))
                     && (neighbor == null || neighbor.equals(edge.getVertex(half.getOpposite())));
+        }
+    }
+
+    /** Those halves of {@code list} whose properties lie within all {@code bounds}; see {@code model.query.EdgeRanges}. */
+    record AdjacencyRange(Adjacency list, List<Bound> bounds) implements ReadCondition {
+        /** An inclusive bound, in Gremlin's total order. An edge without {@code key} is outside it. */
+        public record Bound(String key, boolean isUpper, Object value) {}
+
+        @Override
+        public int getSlot() {
+            return list.getSlot();
         }
     }
 

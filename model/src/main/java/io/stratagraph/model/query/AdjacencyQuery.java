@@ -47,13 +47,19 @@ public record AdjacencyQuery(
                 : null;
     }
 
-    /** Passes on the conditions under which this query's answer at {@code vertex} stays valid. */
+    /** Passes on the conditions under which any result of this query at {@code vertex} stays valid. */
     public void forEachReadCondition(ElementId vertex, Consumer<ReadCondition> action) {
-        if (labels.isEmpty()) {
-            action.accept(new ReadCondition.Adjacency(vertex, direction, null, neighbor));
-        }
-        for (String label : labels) {
-            action.accept(new ReadCondition.Adjacency(vertex, direction, label, neighbor));
+        forEachReadCondition(vertex, null, action);
+    }
+
+    /** Like the other overload, and narrower if the result reached the limit with {@code lastEdge}. */
+    public void forEachReadCondition(ElementId vertex, @Nullable EdgeRecord lastEdge, Consumer<ReadCondition> action) {
+        List<ReadCondition.AdjacencyRange.Bound> bounds =
+                neighbor == null ? EdgeRanges.deriveBounds(this, lastEdge) : List.of();
+        for (int index = 0; index < Math.max(1, labels.size()); index++) {
+            ReadCondition.Adjacency list = new ReadCondition.Adjacency(
+                    vertex, direction, labels.isEmpty() ? null : labels.get(index), neighbor);
+            action.accept(bounds.isEmpty() ? list : new ReadCondition.AdjacencyRange(list, bounds));
         }
     }
 

@@ -25,7 +25,7 @@ import org.jspecify.annotations.Nullable;
  * Commits transactions in one replication round, and keeps no state that recovery needs.
  *
  * <p>It sends {@code prepare} to all participants at once and decides by the rule of {@link VoteTally}. It reports the
- * decision and then forwards it to the prepared participants. It never aborts on its own: when a prepare has no answer,
+ * decision and then forwards it to the prepared participants. It never aborts on its own: when a prepare has no response,
  * it fences that participant, as {@link TransactionRecovery} would, and reports an unknown outcome if that fails too.
  */
 public final class CommitCoordinator {
@@ -45,6 +45,7 @@ public final class CommitCoordinator {
     private final ClusterView view;
     private final PartitionRouter router;
     private final TransactionRecovery recovery;
+    private final CommitLatency latency = new CommitLatency();
 
     public CommitCoordinator(NodeRuntime runtime, ClusterView view) {
         this.loop = runtime.getLoop();
@@ -64,8 +65,10 @@ public final class CommitCoordinator {
         if (request.mutations().isEmpty()) {
             return CompletableFuture.completedFuture(new CommitResult.Committed(request.startTimestamp(), NO_INTENTS));
         }
-        if (request.deadlineNanos() - loop.getNanos() <= 0) {
-            return refuseCommit("The deadline passed before the commit began");
+        long nowNanos = loop.getNanos();
+        if (request.deadlineNanos() - nowNanos <= latency.estimateUpperBoundNanos(nowNanos)) {
+            // A refusal is final, whereas a prepare without a response by the deadline has an unknown outcome.
+            return refuseCommit("Too little of the request's timeout is left to commit it");
         }
         Map<Integer, Share> shares = groupByPartition(request);
         for (int partition : shares.keySet()) {
@@ -122,7 +125,7 @@ public final class CommitCoordinator {
     }
 
     /**
-     * A participant and the node that answered for it, which gets the decision. By then the router's guess may have moved
+     * A participant and the node that responded for it, which gets the decision. By then the router's guess may have moved
      * to a follower because a read timed out, and a decision lost there would block further reads.
      */
     private record Voter(int partition, String nodeName) {}
@@ -131,6 +134,7 @@ public final class CommitCoordinator {
         private final CommitRequest request;
         private final TransactionKey key;
         private final VoteTally tally;
+        private final long startNanos = loop.getNanos();
         private final CompletableFuture<CommitResult> result = new CompletableFuture<>();
 
         /** The participants that have reported a prepare record and have not been sent the decision. */
@@ -154,13 +158,18 @@ public final class CommitCoordinator {
             }
             int sizeDelayMillis = request.mutations().size() / MUTATIONS_PER_DELAY_MILLI;
             long attemptTimeoutNanos = BASE_PREPARE_TIMEOUT_NANOS + TimeUnit.MILLISECONDS.toNanos(sizeDelayMillis);
-            long fenceNanos = Math.min(MAX_FENCE_NANOS, (request.deadlineNanos() - loop.getNanos()) / 4);
+            long remainingNanos = request.deadlineNanos() - startNanos;
+            long fenceNanos = Math.min(MAX_FENCE_NANOS, remainingNanos / 4);
+            int recoveryDelayMillis = BASE_RECOVERY_DELAY_MILLIS + sizeDelayMillis;
+            // The other participants hold their locks meanwhile, so waiting ends well before they start recovery.
+            int maxWaitMillis =
+                    Math.clamp(TimeUnit.NANOSECONDS.toMillis(remainingNanos) / 4, 0, recoveryDelayMillis / 3);
             shares.forEach((partition, share) -> {
                 PrepareRecord record = new PrepareRecord(
                         key,
                         request.startTimestamp(),
                         request.schemaVersion(),
-                        BASE_RECOVERY_DELAY_MILLIS + sizeDelayMillis,
+                        recoveryDelayMillis,
                         participants,
                         PrepareRecord.MUTATIONS_CODEC.toBytes(share.mutations()),
                         PrepareRecord.CONDITIONS_CODEC.toBytes(share.conditions()));
@@ -171,6 +180,7 @@ public final class CommitCoordinator {
                                         partition,
                                         view.getEpoch(request.startTimestamp()),
                                         record,
+                                        maxWaitMillis,
                                         request.returnsIntents()),
                                 request.deadlineNanos() - fenceNanos,
                                 attemptTimeoutNanos,
@@ -188,7 +198,7 @@ public final class CommitCoordinator {
         private void fenceParticipant(int partition) {
             recovery.fence(partition, key, request.deadlineNanos()).whenComplete((status, error) -> {
                 if (error != null) {
-                    unknownCause = "partition=%d did not answer: %s"
+                    unknownCause = "partition=%d did not respond: %s"
                             .formatted(partition, Futures.unwrap(error).getMessage());
                 }
                 onResponse(partition, status);
@@ -204,6 +214,7 @@ public final class CommitCoordinator {
                 prepared.add(new Voter(partition, router.getLeader(partition)));
             }
             if (tally.getDecision() instanceof TransactionStatus.Committed committed) {
+                latency.recordCommit(startNanos, loop.getNanos());
                 result.complete(new CommitResult.Committed(committed.commitTimestamp(), sendCommit(committed)));
             } else if (tally.getDecision() instanceof TransactionStatus.Aborted aborted) {
                 sendDecision(ResolveRequest.ABORTED);

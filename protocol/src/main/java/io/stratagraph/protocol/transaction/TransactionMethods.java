@@ -44,34 +44,44 @@ public final class TransactionMethods {
     /** Answers when the lock is granted, in arrival order. The caller goes on without it after any failure. */
     public static final RpcMethod<AdvisoryLock, Void> ACQUIRE_ADVISORY_LOCK = RpcMethod.of(
                     46, "transaction.acquireAdvisoryLock", AdvisoryLock.class, Void.class)
-            .withWorkClass(WorkClass.COMMIT);
+            .withWorkClass(WorkClass.COMMIT)
+            .withPartition(AdvisoryLock::partition);
 
     /** One-way. Releases the lock, or withdraws the request for it. */
     public static final RpcMethod<AdvisoryLock, Void> RELEASE_ADVISORY_LOCK = RpcMethod.of(
                     47, "transaction.releaseAdvisoryLock", AdvisoryLock.class, Void.class)
-            .withWorkClass(WorkClass.COMMIT);
+            .withWorkClass(WorkClass.COMMIT)
+            .withPartition(AdvisoryLock::partition);
 
     private TransactionMethods() {}
 
     /** One request, with a random {@code holderId}, for the lock that orders the writers of a contended vertex. */
-    public record AdvisoryLock(ElementId vertex, long holderId) {
+    public record AdvisoryLock(int partition, ElementId vertex, long holderId) {
         public static final long MAX_HOLD_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
         public static final long MAX_WAIT_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
     }
 
-    /** {@code returnsIntents} applies to a transaction with a single participant, which this request commits. */
-    public record PrepareRequest(int partition, long epoch, PrepareRecord record, boolean returnsIntents) {
+    /**
+     * The prepare of one participant.
+     *
+     * @param maxWaitMillis how long the leader may wait for locks and memory before it votes
+     * @param returnsIntents applies to a transaction with a single participant, which this request commits
+     */
+    public record PrepareRequest(
+            int partition, long epoch, PrepareRecord record, int maxWaitMillis, boolean returnsIntents) {
         public static final Codec<PrepareRequest> CODEC = Codec.of(
                 (writer, request) -> {
                     writer.writeVarInt(request.partition);
                     writer.writeLong(request.epoch);
                     PrepareRecord.CODEC.encode(writer, request.record);
+                    writer.writeVarInt(request.maxWaitMillis);
                     writer.writeBoolean(request.returnsIntents);
                 },
                 reader -> new PrepareRequest(
                         reader.readVarInt(),
                         reader.readLong(),
                         PrepareRecord.CODEC.decode(reader),
+                        reader.readVarInt(),
                         reader.readBoolean()));
     }
 

@@ -12,6 +12,7 @@ import io.stratagraph.model.graph.IntentRecord;
 import io.stratagraph.model.graph.Mutation;
 import io.stratagraph.model.graph.ReadCondition;
 import io.stratagraph.model.query.AdjacencyQuery;
+import io.stratagraph.model.query.EdgeRanges;
 import io.stratagraph.model.schema.Schema;
 import io.stratagraph.protocol.storage.ReadOperation;
 import io.stratagraph.protocol.storage.ReadResult;
@@ -166,6 +167,11 @@ public final class GraphStore implements AutoCloseable {
                 vertices.hasChangedSince(
                         read.vertex(), timestamp, key -> !read.excludedKeys().contains(key));
             case ReadCondition.Adjacency read -> edges.hasChangedSince(read, timestamp, changedNeighbors);
+            case ReadCondition.AdjacencyRange read ->
+                hasEdgeChangedSince(
+                        read.list(),
+                        timestamp,
+                        edge -> EdgeRanges.coversEdge(read, read.list().direction(), edge));
             case ReadCondition.Claim read -> claims.hasChangedSince(read.key(), timestamp);
         };
     }

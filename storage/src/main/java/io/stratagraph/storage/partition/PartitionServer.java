@@ -48,10 +48,7 @@ final class PartitionServer {
         rpc.registerOneWay(TransactionMethods.RELEASE_ADVISORY_LOCK, (_, lock) -> advisoryLocks.release(lock));
         rpc.register(
                 TransactionMethods.PREPARE,
-                (peer, request) -> callLeader(
-                        request.partition(),
-                        leader -> leader.prepares.prepare(
-                                peer, request.epoch(), request.record(), request.returnsIntents())));
+                (peer, request) -> callLeader(request.partition(), leader -> leader.prepares.prepare(peer, request)));
         rpc.register(
                 TransactionMethods.FENCE,
                 (_, request) -> callLeader(request.partition(), leader -> leader.prepares.fence(request.key())));

@@ -197,7 +197,9 @@ final class StorageClient {
                 PrepareRecord.MUTATIONS_CODEC.toBytes(List.of(mutation)),
                 PrepareRecord.CONDITIONS_CODEC.toBytes(conditions));
         return callLeader(
-                partition, TransactionMethods.PREPARE, new PrepareRequest(partition, getEpoch(), record, false));
+                partition,
+                TransactionMethods.PREPARE,
+                new PrepareRequest(partition, getEpoch(), record, MANUAL_RECOVERY_DELAY_MILLIS / 3, false));
     }
 
     TransactionStatus prepare(TransactionKey key, int[] participants, Mutation mutation) {

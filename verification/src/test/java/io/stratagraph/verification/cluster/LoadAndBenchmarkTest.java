@@ -110,6 +110,14 @@ class LoadAndBenchmarkTest {
     @Test
     void contendedKeysGiveNoWrongAnswer() {
         cluster.runSuccessfully("bench", "hot-key", "--rate=100", "--read-rate=100", "--warm-up=0", "--duration=1");
+        cluster.runSuccessfully(
+                "bench",
+                "checked-payments",
+                "--check=past",
+                "--clients=2",
+                "--plain-clients=2",
+                "--warm-up=0",
+                "--duration=1");
         cluster.runSuccessfully("bench", "counter", "--rate=50", "--warm-up=0", "--duration=1");
     }
 

@@ -17,13 +17,17 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
 import java.util.UUID;
 import org.apache.tinkerpop.gremlin.driver.Client;
 import org.apache.tinkerpop.gremlin.driver.remote.DriverRemoteConnection;
 import org.apache.tinkerpop.gremlin.process.traversal.Bytecode;
 import org.apache.tinkerpop.gremlin.process.traversal.GraphOp;
+import org.apache.tinkerpop.gremlin.process.traversal.Order;
+import org.apache.tinkerpop.gremlin.process.traversal.P;
 import org.apache.tinkerpop.gremlin.process.traversal.dsl.graph.GraphTraversalSource;
+import org.apache.tinkerpop.gremlin.structure.Direction;
 import org.apache.tinkerpop.gremlin.structure.T;
 import org.apache.tinkerpop.gremlin.structure.Transaction;
 import org.junit.jupiter.api.AfterAll;
@@ -141,6 +145,69 @@ class TransactionSessionTest {
         assertRefused(596, stale::commit);
         stale.rollback();
         assertThat(observer.V("counter").values("written").next()).isNotEqualTo(3);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"serializable, 5, true", "serializable, 15, false", "serializable, 25, true", "snapshot, 15, true"})
+    void validatesOnlyTheEdgesThatTheIsolationAndTheWindowRequire(
+            String isolation, int concurrentTime, boolean commits) {
+        Object seller = g.addV()
+                .as("v")
+                .addE("sold")
+                .to("v")
+                .property("time", 10)
+                .inV()
+                .id()
+                .next();
+        Transaction transaction = g.tx();
+        transaction
+                .begin(GraphTraversalSource.class)
+                .with("isolation", isolation)
+                .V(seller)
+                .inE("sold")
+                .has("time", P.lt(20))
+                .order()
+                .by("time", Order.desc)
+                .limit(1)
+                .inV()
+                .property("checked", true)
+                .iterate();
+
+        observer.V(seller)
+                .as("v")
+                .addE("sold")
+                .to("v")
+                .property("time", concurrentTime)
+                .iterate();
+
+        if (commits) {
+            transaction.commit();
+        } else {
+            assertRefused(596, transaction::commit).startsWith("RETRYABLE: ");
+        }
+        assertThat(observer.V(seller).has("checked").hasNext()).isEqualTo(commits);
+    }
+
+    @Test
+    void snapshotIsolationValidatesOnlyReadsThatTheTransactionAlsoWrites() {
+        Object id = g.addV().property("read", 0).id().next();
+        Map<Object, Object> edge = Map.of(T.label, "owns", Direction.OUT, id, Direction.IN, id);
+        List<Transaction> transactions = List.of(g.tx(), g.tx(), g.tx());
+        List<GraphTraversalSource> sources = transactions.stream()
+                .map(transaction ->
+                        transaction.begin(GraphTraversalSource.class).with("isolation", "snapshot"))
+                .toList();
+        sources.get(0).V(id).has("read", 0).property("written", 1).iterate();
+        sources.get(1).V(id).has("read", 0).property("read", 2).iterate();
+        sources.get(2).mergeE(edge).iterate();
+
+        observer.V(id).property("read", 1).mergeE(edge).iterate();
+
+        transactions.get(0).commit();
+        assertRefused(596, transactions.get(1)::commit);
+        assertRefused(596, transactions.get(2)::commit);
+        assertThat(observer.V(id).values("read", "written").toList()).containsExactly(1, 1);
+        assertThat(observer.V(id).outE().count().next()).isEqualTo(1);
     }
 
     @Test

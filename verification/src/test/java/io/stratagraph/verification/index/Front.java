@@ -188,7 +188,12 @@ public final class Front {
     }
 
     public <T> CompletableFuture<T> startTransaction(Function<GraphTransaction, CompletableFuture<T>> body) {
-        return startOperation(() -> transactions.runWrite(getDeadlineNanos(), body));
+        return startTransaction(TIMEOUT, body);
+    }
+
+    public <T> CompletableFuture<T> startTransaction(
+            Duration timeout, Function<GraphTransaction, CompletableFuture<T>> body) {
+        return startOperation(() -> transactions.runWrite(getLoop().getNanos() + timeout.toNanos(), body));
     }
 
     /** Returns the ids of the vertices whose value equals {@code value}. */

@@ -7,6 +7,7 @@ import io.stratagraph.model.graph.ReadCondition;
 import io.stratagraph.protocol.transaction.AbortReason;
 import io.stratagraph.protocol.transaction.PrepareRecord;
 import io.stratagraph.protocol.transaction.TransactionKey;
+import io.stratagraph.protocol.transaction.TransactionMethods.PrepareRequest;
 import io.stratagraph.protocol.transaction.TransactionStatus;
 import io.stratagraph.protocol.transaction.TransactionStatus.Aborted;
 import io.stratagraph.runtime.RpcPeer;
@@ -67,8 +68,8 @@ public final class PrepareService {
         this.term = term;
     }
 
-    public CompletableFuture<TransactionStatus> prepare(
-            RpcPeer coordinator, long epoch, PrepareRecord record, boolean returnsIntents) {
+    public CompletableFuture<TransactionStatus> prepare(RpcPeer coordinator, PrepareRequest request) {
+        PrepareRecord record = request.record();
         CompletableFuture<TransactionStatus> known = findResponse(record.key());
         if (known != null) {
             return known;
@@ -78,8 +79,8 @@ public final class PrepareService {
             return reject(record.key(), openVote(record.key()), AbortReason.OVERLOADED, "has too many writes queued");
         }
         Vote vote = openVote(record.key());
-        vote.returnsIntents = returnsIntents;
-        vote.loader = new PrepareLoader(term, record, new Admission(vote, coordinator, epoch, record));
+        vote.returnsIntents = request.returnsIntents();
+        vote.loader = new PrepareLoader(term, record, new Admission(vote, coordinator, request));
         vote.loader.start();
         return vote.response;
     }
@@ -165,16 +166,17 @@ public final class PrepareService {
         private final RpcPeer coordinator;
         private final long epoch;
         private final PrepareRecord record;
-        private final long arrivalNanos = term.getNanos();
+        private final long deadlineNanos;
 
         /** Set before the first run. */
         private PrepareLoader.@Nullable Contents loadedContents;
 
-        Admission(Vote vote, RpcPeer coordinator, long epoch, PrepareRecord record) {
+        Admission(Vote vote, RpcPeer coordinator, PrepareRequest request) {
             this.vote = vote;
             this.coordinator = coordinator;
-            this.epoch = epoch;
-            this.record = record;
+            this.epoch = request.epoch();
+            this.record = request.record();
+            this.deadlineNanos = term.getNanos() + TimeUnit.MILLISECONDS.toNanos(request.maxWaitMillis());
         }
 
         @Override
@@ -235,10 +237,9 @@ public final class PrepareService {
                     - record.encodedMutations().length;
         }
 
-        /** Waiting ends well before the other participants start recovery, since they hold their locks meanwhile. */
         @Override
         public long getDeadlineNanos() {
-            return arrivalNanos + TimeUnit.MILLISECONDS.toNanos(record.recoveryDelayMillis()) / 3;
+            return deadlineNanos;
         }
 
         @Override

@@ -40,7 +40,7 @@ public final class AdvisoryLocks {
             throw StratagraphException.retryable("An advisory lock has maxWaiters=" + MAX_QUEUE_LENGTH);
         }
         CompletableFuture<Void> grant = queue.grants.computeIfAbsent(lock.holderId(), _ -> new CompletableFuture<>());
-        grantFirst(lock.vertex(), queue);
+        grantFirst(lock.partition(), lock.vertex(), queue);
         return grant;
     }
 
@@ -55,16 +55,16 @@ public final class AdvisoryLocks {
         if (!wasWaiting && queue.expiry != null) {
             queue.expiry.cancel();
         }
-        grantFirst(lock.vertex(), queue);
+        grantFirst(lock.partition(), lock.vertex(), queue);
     }
 
-    private void grantFirst(ElementId vertex, LockQueue queue) {
+    private void grantFirst(int partition, ElementId vertex, LockQueue queue) {
         Map.Entry<Long, CompletableFuture<Void>> first = queue.grants.firstEntry();
         if (first == null) {
             queues.remove(vertex);
         } else if (first.getValue().complete(null)) {
-            queue.expiry =
-                    loop.schedule(AdvisoryLock.MAX_HOLD_NANOS, () -> release(new AdvisoryLock(vertex, first.getKey())));
+            queue.expiry = loop.schedule(
+                    AdvisoryLock.MAX_HOLD_NANOS, () -> release(new AdvisoryLock(partition, vertex, first.getKey())));
         }
     }
 }

@@ -8,6 +8,7 @@ import static io.stratagraph.storage.partition.lock.LockScope.getEdgeKind;
 import io.stratagraph.model.graph.Mutation;
 import io.stratagraph.model.graph.ReadCondition;
 import io.stratagraph.model.query.AdjacencyQuery;
+import io.stratagraph.model.query.EdgeRanges;
 import io.stratagraph.model.query.PropertyFilter;
 import io.stratagraph.model.query.VertexQuery;
 import java.util.ArrayList;
@@ -82,6 +83,7 @@ public final class Footprint {
             case ReadCondition.Property property -> property.vertex();
             case ReadCondition.AllProperties properties -> properties.vertex();
             case ReadCondition.Adjacency adjacency -> adjacency.vertex();
+            case ReadCondition.AdjacencyRange range -> getKey(range.list());
             case ReadCondition.Claim claim -> claim.key();
         };
     }
@@ -103,6 +105,7 @@ public final class Footprint {
             case ReadCondition.VertexExistence _, ReadCondition.Claim _ -> EXISTENCE;
             case ReadCondition.Property _, ReadCondition.AllProperties _ -> PROPERTIES;
             case ReadCondition.Adjacency adjacency -> getEdgeKind(adjacency.direction());
+            case ReadCondition.AdjacencyRange range -> getKind(range.list());
         };
     }
 
@@ -120,6 +123,7 @@ public final class Footprint {
         return switch (condition) {
             case ReadCondition.Property property -> property.key();
             case ReadCondition.Adjacency adjacency -> Objects.requireNonNullElse(adjacency.label(), ANY_NAME);
+            case ReadCondition.AdjacencyRange range -> getName(range.list());
             default -> ANY_NAME;
         };
     }
@@ -256,11 +260,10 @@ public final class Footprint {
             case ReadCondition.AllProperties properties ->
                 mutation instanceof Mutation.SetProperty set
                         && !properties.excludedKeys().contains(set.key());
-            case ReadCondition.Adjacency adjacency ->
-                (mutation instanceof Mutation.AddEdge add
-                                && adjacency.covers(add.half(), add.edge().key()))
+            case ReadCondition.Adjacency _, ReadCondition.AdjacencyRange _ ->
+                (mutation instanceof Mutation.AddEdge add && EdgeRanges.coversEdge(condition, add.half(), add.edge()))
                         || (mutation instanceof Mutation.RemoveEdge remove
-                                && adjacency.covers(remove.half(), remove.edge().key()));
+                                && EdgeRanges.coversEdge(condition, remove.half(), remove.edge()));
             case ReadCondition.VertexExistence _, ReadCondition.Claim _ -> false;
         };
     }

@@ -2,6 +2,7 @@ package io.stratagraph.verification.simulator.history;
 
 import io.stratagraph.front.transaction.GraphReader;
 import io.stratagraph.front.transaction.GraphTransaction;
+import io.stratagraph.front.transaction.Isolation;
 import io.stratagraph.front.transaction.VertexSearch;
 import io.stratagraph.model.ElementId;
 import io.stratagraph.model.graph.EdgeRecord;
@@ -46,11 +47,23 @@ public final class RecordedTransaction {
 
     /** Returns those of {@code ids} that exist and match, in the order of {@code ids}. */
     public CompletableFuture<List<VertexRecord>> readVertices(List<ElementId> ids, VertexQuery query) {
-        return recordRead(reader -> reader.readVertices(ids, query)).thenApply(records -> {
+        return readVertices(ids, query, Isolation.SERIALIZABLE);
+    }
+
+    /** Under {@link Isolation#SNAPSHOT}, the caller must overwrite the returned keys, and only they must hold at the commit. */
+    public CompletableFuture<List<VertexRecord>> readVertices(
+            List<ElementId> ids, VertexQuery query, Isolation isolation) {
+        return recordRead(isolation, reader -> reader.readVertices(ids, query)).thenApply(records -> {
             List<VertexRecord> actual = select(records.stream(), ignored -> true, query);
-            addRead("readVertices", List.of(ids, query), actual, model -> {
-                Results.checkEqual(select(ids.stream().map(model::findVertex), query::matches, query), actual);
-            });
+            Function<List<ElementId>, Consumer<GraphModel>> createCheck = checkedIds -> model -> Results.checkEqual(
+                    select(checkedIds.stream().map(model::findVertex), query::matches, query), actual);
+            attempt.addStep(new Step(
+                    () -> "readVertices %s %s %s -> %s".formatted(ids, query, isolation, actual),
+                    createCheck.apply(ids),
+                    createCheck.apply(
+                            isolation == Isolation.SERIALIZABLE
+                                    ? ids
+                                    : actual.stream().map(VertexRecord::id).toList())));
             return actual;
         });
     }
@@ -74,14 +87,22 @@ public final class RecordedTransaction {
 
     /** Reads whole edges; the output of {@code query} must be {@code EDGES}. */
     public CompletableFuture<List<EdgeRecord>> readEdges(ElementId vertex, AdjacencyQuery query) {
-        return recordRead(reader -> reader.readEdges(List.of(vertex), query))
+        return readEdges(vertex, query, Isolation.SERIALIZABLE);
+    }
+
+    /** Under {@link Isolation#SNAPSHOT}, the result need not hold at the commit. */
+    public CompletableFuture<List<EdgeRecord>> readEdges(ElementId vertex, AdjacencyQuery query, Isolation isolation) {
+        return recordRead(isolation, reader -> reader.readEdges(List.of(vertex), query))
                 .thenCompose(pages -> pages.getFirst().collectItems(query.limit()))
                 .thenApply(actual -> {
                     Comparator<EdgeRecord> order = Results.createOrder(
                             query.order(), (edge, key) -> edge.properties().get(key));
-                    addRead("readEdges", List.of(vertex, query), actual, model -> {
-                        Results.checkSelection(selectEdges(model, vertex, query), actual, query.limit(), order);
-                    });
+                    Consumer<GraphModel> check = model ->
+                            Results.checkSelection(selectEdges(model, vertex, query), actual, query.limit(), order);
+                    attempt.addStep(new Step(
+                            () -> "readEdges %s %s %s -> %s".formatted(vertex, query, isolation, actual),
+                            check,
+                            isolation == Isolation.SERIALIZABLE ? check : _ -> {}));
                     return actual;
                 });
     }
@@ -265,6 +286,13 @@ public final class RecordedTransaction {
 
     private <T> CompletableFuture<T> recordRead(Function<GraphReader, CompletableFuture<T>> operation) {
         return thinkTime.get().thenCompose(ignored -> operation.apply(transaction.getReader()));
+    }
+
+    /** No other read of the transaction may overlap this one. */
+    private <T> CompletableFuture<T> recordRead(
+            Isolation isolation, Function<GraphReader, CompletableFuture<T>> operation) {
+        transaction.setIsolation(isolation);
+        return recordRead(operation).whenComplete((_, _) -> transaction.setIsolation(Isolation.SERIALIZABLE));
     }
 
     private void addRead(String name, Object arguments, Object result, Consumer<GraphModel> check) {

@@ -1,5 +1,6 @@
 package io.stratagraph.verification.simulator.workload;
 
+import io.stratagraph.front.transaction.Isolation;
 import io.stratagraph.model.ElementId;
 import io.stratagraph.model.graph.PropertyValue;
 import io.stratagraph.model.graph.VertexRecord;
@@ -103,6 +104,10 @@ public final class Accounts {
 
     int drawLimit() {
         return random.nextBoolean() ? Integer.MAX_VALUE : random.nextInt(1, 4);
+    }
+
+    Isolation drawIsolation() {
+        return random.nextInt(4) == 0 ? Isolation.SNAPSHOT : Isolation.SERIALIZABLE;
     }
 
     long allocateSerialNumber() {

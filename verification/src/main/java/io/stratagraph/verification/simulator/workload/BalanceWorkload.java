@@ -1,5 +1,6 @@
 package io.stratagraph.verification.simulator.workload;
 
+import io.stratagraph.front.transaction.Isolation;
 import io.stratagraph.model.ElementId;
 import io.stratagraph.model.graph.VertexRecord;
 import io.stratagraph.model.query.VertexQuery;
@@ -20,11 +21,14 @@ record BalanceWorkload(Accounts accounts) implements Workload {
 
     private Operation incrementBalance() {
         List<ElementId> ids = accounts.drawDistinctIds(accounts.getRandom().nextInt(1, 4));
+        Isolation isolation = accounts.drawIsolation();
         return Operation.write(
                 "increment",
-                transaction -> transaction.readVertices(ids, BALANCES).thenAccept(found -> {
-                    found.forEach(account -> setBalance(transaction, account.id(), getBalance(account) + 1));
-                }));
+                transaction -> transaction
+                        .readVertices(ids, BALANCES, isolation)
+                        .thenAccept(found -> {
+                            found.forEach(account -> setBalance(transaction, account.id(), getBalance(account) + 1));
+                        }));
     }
 
     /** Writes to one account what it read from others, whose partitions may then hold only read locks. */

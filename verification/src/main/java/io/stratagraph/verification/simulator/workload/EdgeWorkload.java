@@ -1,5 +1,6 @@
 package io.stratagraph.verification.simulator.workload;
 
+import io.stratagraph.front.transaction.Isolation;
 import io.stratagraph.model.ElementId;
 import io.stratagraph.model.graph.Direction;
 import io.stratagraph.model.graph.EdgeKey;
@@ -28,6 +29,7 @@ record EdgeWorkload(Accounts accounts) implements Workload {
                 this::addEdge,
                 this::addEdge,
                 this::mergeEdge,
+                this::checkAndAddEdge,
                 this::changeEdge,
                 this::changeById,
                 this::readAdjacency,
@@ -80,6 +82,32 @@ record EdgeWorkload(Accounts accounts) implements Workload {
                                     }
                                 }))
                 .withPrecondition(transaction -> canAdd(transaction, key));
+    }
+
+    /** Reads a window or the first edges of the list that it then extends. */
+    private Operation checkAndAddEdge() {
+        RandomGenerator random = accounts.getRandom();
+        EdgeRecord edge = drawEdge();
+        List<Operator> operators = List.of(Operator.EQ, Operator.LT, Operator.LTE, Operator.GT, Operator.GTE);
+        AdjacencyQuery query = new AdjacencyQuery(
+                Direction.IN,
+                random.nextBoolean() ? List.of() : List.of(edge.key().label()),
+                null,
+                Stream.generate(() -> PropertyFilter.of(
+                                Accounts.CREATED_AT, accounts.drawFrom(operators), accounts.drawScore()))
+                        .limit(random.nextInt(3))
+                        .toList(),
+                new PropertyOrder(Accounts.CREATED_AT, random.nextBoolean()),
+                accounts.drawLimit(),
+                AdjacencyQuery.Output.EDGES,
+                null);
+        Isolation isolation = accounts.drawIsolation();
+        return Operation.write(
+                        "checkAndAddEdge",
+                        transaction -> transaction
+                                .readEdges(edge.key().inVertex(), query, isolation)
+                                .thenRun(() -> transaction.addEdge(edge)))
+                .withPrecondition(transaction -> canAdd(transaction, edge.key()));
     }
 
     private static CompletableFuture<Boolean> canAdd(RecordedTransaction transaction, EdgeKey key) {

@@ -1,0 +1,136 @@
+package io.stratagraph.verification.transaction;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.stratagraph.front.transaction.GraphTransaction;
+import io.stratagraph.front.transaction.Isolation;
+import io.stratagraph.model.ElementId;
+import io.stratagraph.model.ErrorCode;
+import io.stratagraph.model.StratagraphException;
+import io.stratagraph.model.graph.Direction;
+import io.stratagraph.model.graph.EdgeKey;
+import io.stratagraph.model.graph.EdgeRecord;
+import io.stratagraph.model.query.AdjacencyQuery;
+import io.stratagraph.model.query.Operator;
+import io.stratagraph.model.query.PropertyFilter;
+import io.stratagraph.model.query.PropertyOrder;
+import io.stratagraph.runtime.Futures;
+import io.stratagraph.verification.index.Front;
+import io.stratagraph.verification.index.IndexCluster;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+/** Closed-loop clients send 500 payments to one seller, and first read some of its payments. */
+class CheckThenWriteTest {
+    private static final ElementId SELLER = ElementId.of(0);
+    private static final int CLIENT_COUNT = 16;
+    private static final Duration TIMEOUT = Duration.ofSeconds(2);
+    private static final AdjacencyQuery NEWEST = createQuery(List.of());
+    private static final AdjacencyQuery PAST = createQuery(List.of(PropertyFilter.of("sequence", Operator.LT, 0L)));
+
+    private final IndexCluster cluster = new IndexCluster(1, 3, 1);
+    private final List<Front> lanes =
+            Stream.generate(() -> cluster.addFront(false)).limit(2).toList();
+    private final List<ErrorCode> errors = new ArrayList<>();
+    private long attemptCount;
+    private boolean isStopped;
+
+    CheckThenWriteTest() {
+        lanes.getFirst().addVertices(CLIENT_COUNT + 1, _ -> 0L);
+    }
+
+    @Test
+    void checksOfAPastWindowDoNotConflict() {
+        assertThat(runClients(PAST, Isolation.SERIALIZABLE, () -> TIMEOUT)).hasSize((int) attemptCount);
+    }
+
+    @Test
+    void checksUnderSnapshotIsolationDoNotConflict() {
+        assertThat(runClients(NEWEST, Isolation.SNAPSHOT, () -> TIMEOUT)).hasSize((int) attemptCount);
+    }
+
+    @Test
+    void checksOfTheNewestEdgesAreQueuedAndEachSeesItsPredecessor() {
+        List<Long> sequences = runClients(NEWEST, Isolation.SERIALIZABLE, () -> TIMEOUT);
+
+        assertThat(errors).isEmpty();
+        assertThat(sequences).doesNotHaveDuplicates();
+        // One attempt finds the queue, and one runs in a batch.
+        assertThat(attemptCount).isLessThan(3L * sequences.size());
+    }
+
+    @Test
+    void requestsThatWaitedUntilNearTheirDeadlineAreRefusedInsteadOfPrepared() {
+        List<Long> sequences = runClients(
+                NEWEST,
+                Isolation.SERIALIZABLE,
+                () -> attemptCount < 10 * CLIENT_COUNT
+                        ? TIMEOUT
+                        : Duration.ofMillis(cluster.simulation.getRandom().nextInt(1, 100)));
+
+        assertThat(sequences).doesNotHaveDuplicates();
+        assertThat(errors).containsOnly(ErrorCode.RETRYABLE);
+    }
+
+    /** Returns the sequence numbers of the committed payments. */
+    private List<Long> runClients(AdjacencyQuery check, Isolation isolation, Supplier<Duration> timeouts) {
+        List<Long> sequences = new ArrayList<>();
+        List<CompletableFuture<Void>> clients = IntStream.rangeClosed(1, CLIENT_COUNT)
+                .mapToObj(buyer -> repeatUntilStopped(() -> lanes.get(buyer % lanes.size())
+                        .startTransaction(timeouts.get(), transaction -> {
+                            transaction.setIsolation(isolation);
+                            return checkAndPay(transaction, check, ElementId.of(buyer));
+                        })
+                        .thenAccept(sequences::add)))
+                .toList();
+        cluster.simulation.runUntil(() -> sequences.size() + errors.size() >= 500);
+        isStopped = true;
+        clients.forEach(cluster.simulation::await);
+        return sequences;
+    }
+
+    private CompletableFuture<Void> repeatUntilStopped(Supplier<CompletableFuture<Void>> request) {
+        return isStopped
+                ? CompletableFuture.completedFuture(null)
+                : request.get()
+                        .exceptionally(error -> {
+                            errors.add(((StratagraphException) Futures.unwrap(error)).getCode());
+                            return null;
+                        })
+                        .thenCompose(_ -> repeatUntilStopped(request));
+    }
+
+    private CompletableFuture<Long> checkAndPay(GraphTransaction transaction, AdjacencyQuery check, ElementId buyer) {
+        EdgeKey key = new EdgeKey(buyer, "paid", SELLER, ElementId.of(++attemptCount), false);
+        return transaction
+                .getReader()
+                .readEdges(List.of(SELLER), check)
+                .thenCompose(pages -> pages.getFirst().collectItems(1))
+                .thenApply(newest -> {
+                    long sequence = newest.isEmpty()
+                            ? 1
+                            : (Long) newest.getFirst().properties().get("sequence") + 1;
+                    transaction.addEdge(new EdgeRecord(key, Map.of("sequence", sequence)));
+                    return sequence;
+                });
+    }
+
+    private static AdjacencyQuery createQuery(List<PropertyFilter> filters) {
+        return new AdjacencyQuery(
+                Direction.IN,
+                List.of("paid"),
+                null,
+                filters,
+                new PropertyOrder("sequence", true),
+                10,
+                AdjacencyQuery.Output.EDGES,
+                null);
+    }
+}
