@@ -46,6 +46,9 @@ public interface RaftGroup {
     /** Returns false while the replica is recovering: its disk may be old, so it counts toward no majority. */
     boolean isActive();
 
+    /** Returns whether the replica is active and, since this process started, has led or has caught up with a leader. */
+    boolean hasRejoined();
+
     /** Returns the random id that distinguishes this replica from those of other processes of the node. */
     long getIncarnation();
 

@@ -145,24 +145,33 @@ class RandomFaultsTest {
                 default ->
                     cluster.members.stream()
                             .filter(ignored -> random.nextInt(4) > 0)
-                            .forEach(other -> other.node.crash());
+                            .forEach(this::stopMember);
             }
         }
 
         private void loseData(Member member) {
             damagedMembers.removeIf(damaged -> damaged.node.isRunning()
-                    && damaged.host.getGroups().stream().allMatch(RaftGroup::isActive));
+                    && damaged.host.getGroups().stream().allMatch(RaftGroup::hasRejoined));
             if (!damagedMembers.contains(member) && damagedMembers.size() < cluster.voterCount / 2) {
                 damagedMembers.add(member);
             }
             if (damagedMembers.contains(member)) {
-                member.node.crash();
+                stopMember(member);
                 DiskImage oldDisk = oldDisks.get(member.getName());
                 if (oldDisk != null && random.nextInt(3) > 0) {
                     member.node.restoreDisk(oldDisk);
                 } else {
                     member.node.wipeDisk();
                 }
+            }
+        }
+
+        /** A kill keeps the restart records, and a crash does not. */
+        private void stopMember(Member member) {
+            if (random.nextBoolean()) {
+                member.node.kill();
+            } else {
+                member.node.crash();
             }
         }
 

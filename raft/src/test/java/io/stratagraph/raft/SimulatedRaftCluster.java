@@ -1,5 +1,6 @@
 package io.stratagraph.raft;
 
+import io.stratagraph.model.ClusterId;
 import io.stratagraph.raft.HashChainStateMachine.History;
 import io.stratagraph.raft.host.DefaultRaftHost;
 import io.stratagraph.runtime.KeyValueStore;
@@ -38,6 +39,7 @@ final class SimulatedRaftCluster {
 
         void start() {
             runtime = node.start();
+            runtime.getRpc().getMembership().joinCluster(new ClusterId(1));
             store = runtime.openStore("state");
             host = new DefaultRaftHost(
                     runtime, getName(), node.getAddress(), SimulatedRaftCluster.this::resolveAddress, options);

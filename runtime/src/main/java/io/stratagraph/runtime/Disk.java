@@ -1,6 +1,7 @@
 package io.stratagraph.runtime;
 
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 
 /**
@@ -18,6 +19,9 @@ public interface Disk {
 
     /** Returns how many more bytes the file system can store. */
     long getFreeBytes();
+
+    /** Opens the store {@code name} of this machine, which is no part of the directory. Empty if the machine offers none. */
+    Optional<BootStore> openBootStore(String name);
 
     /**
      * Atomically renames {@code source}, replacing {@code target}. The change is visible at once and durable when the

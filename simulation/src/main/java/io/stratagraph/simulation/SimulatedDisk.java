@@ -1,5 +1,6 @@
 package io.stratagraph.simulation;
 
+import io.stratagraph.runtime.BootStore;
 import io.stratagraph.runtime.Disk;
 import io.stratagraph.runtime.DiskFile;
 import java.io.IOException;
@@ -8,6 +9,8 @@ import java.nio.file.NoSuchFileException;
 import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
 import java.util.SortedMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
@@ -38,6 +41,11 @@ final class SimulatedDisk implements Disk {
     @Override
     public long getFreeBytes() {
         return Long.MAX_VALUE;
+    }
+
+    @Override
+    public Optional<BootStore> openBootStore(String name) {
+        return Optional.of(new SimulatedBootStore(node.getBootValues(name), loop));
     }
 
     @Override
@@ -75,6 +83,20 @@ final class SimulatedDisk implements Disk {
         });
         loop.post(node.drawSyncNanos(), () -> pendingSyncs.remove().run());
         return future;
+    }
+
+    private record SimulatedBootStore(Map<Integer, byte[]> values, SimulatedLoop loop) implements BootStore {
+        @Override
+        public byte[] read(int slot) {
+            return values.getOrDefault(slot, new byte[0]).clone();
+        }
+
+        @Override
+        public void write(int slot, byte[] value) {
+            if (!loop.isStopped()) {
+                values.put(slot, value.clone());
+            }
+        }
     }
 
     private record PendingWrite(long position, int length) {}

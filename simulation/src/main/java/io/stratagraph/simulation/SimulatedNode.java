@@ -5,7 +5,9 @@ import io.stratagraph.runtime.NodeRuntime;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.SplittableRandom;
 import org.jspecify.annotations.Nullable;
@@ -24,6 +26,7 @@ public final class SimulatedNode {
     private final Simulation simulation;
     private final NodeAddress address;
     private final SplittableRandom random;
+    private final Map<String, Map<Integer, byte[]>> bootValues = new HashMap<>();
     private SimulatedVolume volume = new SimulatedVolume();
     private @Nullable SimulatedProcess process;
     private @Nullable String failureMessage;
@@ -67,7 +70,7 @@ public final class SimulatedNode {
         return process != null;
     }
 
-    /** Acts like {@code kill -9}: connections close and stores lose unflushed batches, but the page cache survives. */
+    /** Acts like {@code kill -9}: connections close and stores lose unflushed batches, but the page cache and boot stores survive. */
     public void kill() {
         if (process != null) {
             process.stop(true);
@@ -83,6 +86,7 @@ public final class SimulatedNode {
             process = null;
         }
         isPoweredOn = false;
+        bootValues.clear();
         volume.loseUnflushedBatches(random);
         volume.loseUnsyncedWrites(random);
     }
@@ -237,6 +241,10 @@ public final class SimulatedNode {
     @Nullable
     SimulatedProcess getProcess() {
         return process;
+    }
+
+    Map<Integer, byte[]> getBootValues(String storeName) {
+        return bootValues.computeIfAbsent(storeName, _ -> new HashMap<>());
     }
 
     SimulatedVolume getVolume() {

@@ -25,6 +25,7 @@ import org.slf4j.LoggerFactory;
  * incarnation and that is either committed by active replicas (rejoin) or stored by all voters of the unanimous election
  * that it follows. It is recovering again once a later entry lists another incarnation of its node, and its messages do
  * not count as active for any replica whose log has such an entry. A replaced process that still runs is thus harmless.
+ * Only a {@link RestartRecord} that the disk matches lets a new process continue an active incarnation.
  *
  * <p>When the operator accepts data loss, the group continues in a higher epoch (see {@link Terms}) with the log of one
  * survivor. A replica whose committed entries are not a prefix of that log discards its log and its state.
@@ -58,6 +59,9 @@ public final class Replica {
     private long activationIndex;
 
     private boolean isActivationSyncing;
+
+    /** Set from a resume until this replica leads, or has stored what its leader has committed. */
+    private boolean isResuming;
 
     /** Invariant: {@code baseIndex <= commitIndex <= lastIndex}. */
     private long commitIndex;
@@ -93,6 +97,23 @@ public final class Replica {
         this.elector = new Elector(this, log, effects, waivers);
     }
 
+    /** Continues the active incarnation of an earlier process as a follower, if the log is current. Precedes every event. */
+    public void tryResume(RestartRecord record) {
+        if (record.canResumeWith(name, log)) {
+            incarnation = record.incarnation();
+            isResuming = true;
+            setActivationIndex(record.activationIndex(), "its disk matches the restart record");
+        } else {
+            LOG.warn(
+                    "The replica of group {} on {} is recovering: its log with term={} and lastIndex={} does not match {}",
+                    groupId,
+                    name,
+                    getTerm(),
+                    log.getLastIndex(),
+                    record);
+        }
+    }
+
     public void receive(String sender, Message message) {
         boolean isAddressed = message.toIncarnation() == incarnation;
 
@@ -108,6 +129,7 @@ public final class Replica {
                 }
                 if (current != null && verifyHistory(append)) {
                     current.onAppend(append, isAddressed);
+                    isResuming = isResuming && !(current.hasAcceptedEntries() && commitIndex >= append.commitIndex());
                 } else {
                     sendResponse(sender, message, new AppendRejected(append.previousIndex(), LogPosition.ZERO, 0));
                 }
@@ -260,6 +282,10 @@ public final class Replica {
         return activationIndex > 0;
     }
 
+    public boolean hasRejoined() {
+        return isActive() && !isResuming;
+    }
+
     public long getActivationIndex() {
         return activationIndex;
     }
@@ -353,7 +379,7 @@ public final class Replica {
             });
             return false;
         }
-        activationIndex = index;
+        setActivationIndex(index, "the entry that lists it is in force");
         return true;
     }
 
@@ -381,7 +407,9 @@ public final class Replica {
     boolean observeTerm(long term) {
         if (term > getTerm()) {
             log.saveHardState(log.getHardState().withTerm(term));
-            activationIndex = log.getHardState().isIntact() ? activationIndex : 0;
+            if (!log.getHardState().isIntact()) {
+                setActivationIndex(0, "a new epoch has begun");
+            }
             follower = null;
             stepDown("term=" + term + " has begun");
         }
@@ -400,6 +428,7 @@ public final class Replica {
 
     void becomeLeader(Election election) {
         history.markVerified();
+        isResuming = false;
         log.saveHardState(log.getHardState().withIntact(true));
         leader = new Leader(this, log, effects, election);
         leader.start();
@@ -449,7 +478,7 @@ public final class Replica {
             incarnation++;
             follower = null;
         }
-        activationIndex = 0;
+        setActivationIndex(0, "it discards its history");
         log.saveHardState(log.getHardState().withIntact(false));
         commitIndex = 0;
         log.reset(LogBase.EMPTY);
@@ -464,13 +493,27 @@ public final class Replica {
         log.runAfterSync(() -> effects.discardState(() -> isDiscardingState = false));
     }
 
+    private void setActivationIndex(long index, String cause) {
+        if (index != activationIndex) {
+            LOG.info(
+                    "The replica of group {} on {} is {} in term={}: {}",
+                    groupId,
+                    name,
+                    index > 0 ? "active" : "recovering",
+                    getTerm(),
+                    cause);
+            activationIndex = index;
+            effects.onActivationChanged(index);
+        }
+    }
+
     private void reloadMembers() {
         LogBase prefix = log.describePrefix(log.getLastIndex());
         configurationIndex = prefix.configurationIndex();
         configuration = configurationIndex == 0 ? initialConfiguration : prefix.configuration();
         incarnations = prefix.incarnations();
         if (!countsAsActive(name, incarnation, activationIndex)) {
-            activationIndex = 0;
+            setActivationIndex(0, "an entry lists another incarnation");
         }
     }
 }

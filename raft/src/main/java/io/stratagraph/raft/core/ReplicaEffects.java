@@ -7,6 +7,9 @@ public interface ReplicaEffects {
     /** Asks for a call of {@link Replica#flush} soon, and for committed entries to be applied. */
     void requestFlush();
 
+    /** Reports that the replica has become active by the entry at {@code activationIndex}, or recovering if that is 0. */
+    void onActivationChanged(long activationIndex);
+
     /** Streams the applied state to {@code nodeName}, and then calls {@link Leader#onSnapshotEnded} on {@code leader}. */
     void sendSnapshot(Leader leader, String nodeName);
 

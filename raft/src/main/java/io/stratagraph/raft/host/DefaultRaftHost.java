@@ -49,6 +49,7 @@ public final class DefaultRaftHost implements RaftHost {
     private final StallMonitor stallMonitor;
     private final SyncPacer syncPacer;
     private final RaftMetrics metrics;
+    private final RestartRecords restartRecords;
     private final TreeMap<Integer, HostedGroup> groups = new TreeMap<>();
     private final ArrayDeque<HostedGroup> groupsToFlush = new ArrayDeque<>();
     private final WriteAheadLog writeAheadLog;
@@ -78,6 +79,7 @@ public final class DefaultRaftHost implements RaftHost {
         this.options = options;
         Rpc rpc = runtime.getRpc();
         this.transport = new PeerTransport(rpc, nodeName, address, addressResolver);
+        this.restartRecords = new RestartRecords(runtime, nodeName);
         this.stallMonitor = new StallMonitor(loop.getNanos());
         this.syncPacer = new SyncPacer(loop, rpc::getSendIntervalNanos, this::scheduleFlush);
         this.metrics = new RaftMetrics(runtime.getMeterRegistry(), runtime.getLoopIndex());
@@ -135,6 +137,7 @@ public final class DefaultRaftHost implements RaftHost {
         if (group != null) {
             group.close();
         }
+        restartRecords.writeRecord(groupId, null);
         GroupLog log = writeAheadLog.getGroupLog(groupId);
         log.discard(group == null ? log.getBaseIndex() : group.getReplica().getCommitIndex());
     }
@@ -183,6 +186,10 @@ public final class DefaultRaftHost implements RaftHost {
 
     int getOverloadTicks(int peerStallTicks) {
         return OVERLOAD_TICKS_PER_STALL_TICK * Math.max(stallMonitor.getStallTicks(), peerStallTicks);
+    }
+
+    RestartRecords getRestartRecords() {
+        return restartRecords;
     }
 
     RaftMetrics getMetrics() {

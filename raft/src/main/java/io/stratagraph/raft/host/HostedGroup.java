@@ -14,6 +14,8 @@ import io.stratagraph.raft.core.LogEntry;
 import io.stratagraph.raft.core.Message;
 import io.stratagraph.raft.core.Replica;
 import io.stratagraph.raft.core.ReplicaEffects;
+import io.stratagraph.raft.core.RestartRecord;
+import io.stratagraph.raft.core.SyncedState;
 import io.stratagraph.raft.core.Terms;
 import io.stratagraph.raft.host.RaftMethods.SnapshotFragment;
 import io.stratagraph.raft.host.RaftMethods.SnapshotOffer;
@@ -82,7 +84,10 @@ final class HostedGroup implements RaftGroup, ReplicaEffects {
                 log,
                 this);
         this.snapshotReceiver = new SnapshotReceiver(replica, stateMachine);
+        host.getRestartRecords().readRecord(getGroupId()).ifPresent(replica::tryResume);
+        updateRestartRecord(replica.getActivationIndex());
         log.setSyncListener(() -> {
+            updateRestartRecord(getActivationIndex());
             advanceCommitIndex();
             requestFlush();
         });
@@ -132,6 +137,11 @@ final class HostedGroup implements RaftGroup, ReplicaEffects {
     @Override
     public boolean isActive() {
         return getActivationIndex() > 0;
+    }
+
+    @Override
+    public boolean hasRejoined() {
+        return !isClosed && replica.hasRejoined();
     }
 
     @Override
@@ -228,6 +238,11 @@ final class HostedGroup implements RaftGroup, ReplicaEffects {
             isApplyQueued = true;
             host.enqueueApplyTask(this::runApplyTask);
         }
+    }
+
+    @Override
+    public void onActivationChanged(long activationIndex) {
+        updateRestartRecord(activationIndex);
     }
 
     @Override
@@ -370,6 +385,17 @@ final class HostedGroup implements RaftGroup, ReplicaEffects {
         snapshotReceiver.close();
         replica.close();
         endOutdatedLeadership();
+    }
+
+    /** Until this process's first sync, the record from which an active replica has resumed stays in force. */
+    private void updateRestartRecord(long activationIndex) {
+        SyncedState synced = log.getSyncedState();
+        if (activationIndex == 0) {
+            host.getRestartRecords().writeRecord(getGroupId(), null);
+        } else if (synced != null) {
+            host.getRestartRecords()
+                    .writeRecord(getGroupId(), new RestartRecord(getIncarnation(), activationIndex, synced));
+        }
     }
 
     private boolean isCurrent(Leader leader) {

@@ -5,9 +5,11 @@ import io.stratagraph.raft.core.LogBase;
 import io.stratagraph.raft.core.LogEntry;
 import io.stratagraph.raft.core.LogPosition;
 import io.stratagraph.raft.core.ReplicaLog;
+import io.stratagraph.raft.core.SyncedState;
 import io.stratagraph.raft.wal.Records.GroupState;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** One group's view of the shared {@link WriteAheadLog}. Every entry that is not yet durable is cached. */
 public final class GroupLog implements ReplicaLog {
@@ -29,6 +31,9 @@ public final class GroupLog implements ReplicaLog {
 
     private long syncingIndex;
 
+    private @Nullable SyncedState syncingState;
+    private @Nullable SyncedState syncedState;
+
     /** Whether the next frame holds a change of this group. */
     boolean isDirty;
 
@@ -41,7 +46,12 @@ public final class GroupLog implements ReplicaLog {
         return groupId;
     }
 
-    /** Sets the task that runs whenever changes of this group have become durable. */
+    /** Returns what the last completed sync has made durable, or null before this process's first one. */
+    public @Nullable SyncedState getSyncedState() {
+        return syncedState;
+    }
+
+    /** Sets the task that runs whenever changes of this group have become durable, before any other use of that fact. */
     public void setSyncListener(Runnable listener) {
         syncListener = listener;
     }
@@ -174,10 +184,12 @@ public final class GroupLog implements ReplicaLog {
     void onSyncStarted() {
         isDirty = false;
         syncingIndex = getLastIndex();
+        syncingState = new SyncedState(hardState, getLastPosition());
     }
 
     void onSyncCompleted() {
         durableIndex = syncingIndex;
+        syncedState = syncingState;
         syncListener.run();
     }
 

@@ -1,5 +1,6 @@
 package io.stratagraph.raft.wal;
 
+import io.stratagraph.runtime.BootStore;
 import io.stratagraph.runtime.Disk;
 import io.stratagraph.runtime.DiskFile;
 import java.util.List;
@@ -43,6 +44,11 @@ record LogFiles(Disk disk, int generation, int logIndex) implements Disk {
     @Override
     public long getFreeBytes() {
         return disk.getFreeBytes();
+    }
+
+    @Override
+    public Optional<BootStore> openBootStore(String name) {
+        return disk.openBootStore(name);
     }
 
     @Override

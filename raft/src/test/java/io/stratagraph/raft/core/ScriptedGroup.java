@@ -179,6 +179,9 @@ final class ScriptedGroup {
         public void requestFlush() {}
 
         @Override
+        public void onActivationChanged(long activationIndex) {}
+
+        @Override
         public void sendSnapshot(Leader leader, String nodeName) {
             throw new UnsupportedOperationException("ScriptedGroup has no snapshots");
         }

@@ -2,6 +2,7 @@ package io.stratagraph.runtime.disk;
 
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
+import io.stratagraph.runtime.BootStore;
 import io.stratagraph.runtime.Disk;
 import io.stratagraph.runtime.KeyValueStore;
 import java.io.File;
@@ -16,6 +17,7 @@ import java.nio.file.attribute.PosixFilePermission;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 
 /**
@@ -31,6 +33,7 @@ public final class DataDirectory implements AutoCloseable {
     private final FileChannel lockFile;
 
     private final Map<String, RocksStore> stores = new HashMap<>();
+    private final Map<String, Optional<TmpfsBootStore>> bootStores = new HashMap<>();
 
     /** Creates and locks {@code root}. Throws {@link UncheckedIOException} if it is unusable or in use. */
     public DataDirectory(Path root, MeterRegistry registry) {
@@ -62,7 +65,16 @@ public final class DataDirectory implements AutoCloseable {
 
     /** Returns the files as the loop of {@code context} uses them. */
     public Disk openDisk(DiskContext context) {
-        return new FileDisk(root.resolve("files"), context);
+        return new FileDisk(root.resolve("files"), context, name -> openBootStore(name, context));
+    }
+
+    private synchronized Optional<BootStore> openBootStore(String name, DiskContext context) {
+        return bootStores
+                .computeIfAbsent(
+                        name,
+                        _ -> TmpfsBootStore.open(
+                                TmpfsBootStore.DEFAULT_DIRECTORY, name, root.resolve("files"), context))
+                .map(BootStore.class::cast);
     }
 
     public synchronized KeyValueStore openStore(
@@ -94,6 +106,11 @@ public final class DataDirectory implements AutoCloseable {
     public synchronized void close() throws IOException {
         stores.values().forEach(RocksStore::release);
         stores.clear();
+        for (Optional<TmpfsBootStore> bootStore : bootStores.values()) {
+            if (bootStore.isPresent()) {
+                bootStore.get().close();
+            }
+        }
         lockFile.close();
     }
 

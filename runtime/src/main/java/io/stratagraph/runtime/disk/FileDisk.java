@@ -1,5 +1,6 @@
 package io.stratagraph.runtime.disk;
 
+import io.stratagraph.runtime.BootStore;
 import io.stratagraph.runtime.Disk;
 import io.stratagraph.runtime.DiskFile;
 import java.io.IOException;
@@ -9,7 +10,9 @@ import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 
@@ -24,8 +27,10 @@ public final class FileDisk implements Disk {
 
     private final Path directory;
     private final DiskContext context;
+    private final Function<String, Optional<BootStore>> bootStores;
 
-    public FileDisk(Path directory, DiskContext context) {
+    FileDisk(Path directory, DiskContext context, Function<String, Optional<BootStore>> bootStores) {
+        this.bootStores = bootStores;
         this.directory = directory;
         this.context = context;
     }
@@ -56,6 +61,11 @@ public final class FileDisk implements Disk {
     @Override
     public long getFreeBytes() {
         return directory.toFile().getUsableSpace();
+    }
+
+    @Override
+    public Optional<BootStore> openBootStore(String name) {
+        return bootStores.apply(name);
     }
 
     @Override

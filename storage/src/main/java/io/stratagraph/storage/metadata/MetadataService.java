@@ -102,7 +102,7 @@ public final class MetadataService {
 
     /** Returns false while this node's metadata replica, if it has one, is recovering. */
     public boolean isReady() {
-        return replica == null || replica.getGroup().isActive();
+        return replica == null || replica.getGroup().hasRejoined();
     }
 
     private void registerHandlers(Rpc rpc) {

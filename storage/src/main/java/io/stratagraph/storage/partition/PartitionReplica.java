@@ -82,7 +82,7 @@ final class PartitionReplica implements StateMachine {
 
     /** Returns whether the replica is active, and its partition is not known to wait for a recovery epoch. */
     boolean isReady() {
-        return group.isActive()
+        return group.hasRejoined()
                 && (loaded == null || loaded.state.getEpochState().getStatus() == RecoveryMethods.Status.SERVING);
     }
 

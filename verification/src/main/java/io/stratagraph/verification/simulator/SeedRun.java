@@ -8,6 +8,7 @@ import io.stratagraph.verification.simulator.cluster.FrontProcess;
 import io.stratagraph.verification.simulator.cluster.SimulatedCluster;
 import io.stratagraph.verification.simulator.cluster.SimulatedLayout;
 import io.stratagraph.verification.simulator.fault.FaultInjector;
+import io.stratagraph.verification.simulator.fault.PermanentOutage;
 import io.stratagraph.verification.simulator.history.Baseline;
 import io.stratagraph.verification.simulator.history.CommitObserver;
 import io.stratagraph.verification.simulator.history.History;
@@ -52,6 +53,7 @@ public final class SeedRun {
     private static final long BURST_NANOS = TimeUnit.MILLISECONDS.toNanos(8);
     private static final long INSPECTION_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
     private static final int MIN_PROGRESS_REQUEST_COUNT = 10;
+    private static final Duration FAILOVER_TIMEOUT = Duration.ofSeconds(5);
     private static final Duration RECOVERY_TIMEOUT = Duration.ofSeconds(15);
 
     private final Simulation simulation;
@@ -116,6 +118,11 @@ public final class SeedRun {
         indexChecker.waitUntilExact();
         cluster.waitUntilReady(RECOVERY_TIMEOUT);
         waitForSchema();
+        if (!losesMajority && random.nextInt(4) == 0) {
+            log.accept("phase: permanent outage");
+            new PermanentOutage(cluster, this::sendRandomRequest, log).run(this::waitUntilServing);
+        }
+
         log.accept("phase: progress");
         for (int count = 0;
                 count < MIN_PROGRESS_REQUEST_COUNT || history.getSuccessCount() < MIN_SUCCESS_COUNT;
@@ -160,6 +167,12 @@ public final class SeedRun {
                         .filter(node -> !node.isReady())
                         .toList());
         return faults;
+    }
+
+    private void waitUntilServing() {
+        simulation.runFor(FAILOVER_TIMEOUT);
+        cluster.waitUntilEmpty("these requests have not ended", RECOVERY_TIMEOUT, clients::getRunningRequests);
+        executeOperation(workload.createAccounts());
     }
 
     private void inspectReplicas() {

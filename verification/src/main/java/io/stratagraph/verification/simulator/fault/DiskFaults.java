@@ -63,7 +63,12 @@ final class DiskFaults {
         if (!budget.canLose(victim)) {
             return null;
         }
-        victim.getMachine().crash();
+        // After a kill, the restart record meets a disk that is not its own.
+        if (random.nextBoolean()) {
+            victim.getMachine().kill();
+        } else {
+            victim.getMachine().crash();
+        }
         budget.recordLoss(victim);
         replacement.accept(victim.getMachine());
         return victim::start;

@@ -19,6 +19,8 @@ record ProcessFaults(SimulatedCluster cluster, RandomGenerator random) {
         return Map.of(
                 "kill",
                 victim -> stopNodes(List.of(victim), SimulatedNode::kill),
+                "kill of several nodes",
+                victim -> stopNodes(drawGroup(victim), SimulatedNode::kill),
                 "power loss",
                 victim -> stopNodes(List.of(victim), SimulatedNode::crash),
                 "power loss of several nodes",

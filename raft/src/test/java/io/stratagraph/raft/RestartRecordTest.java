@@ -1,0 +1,116 @@
+package io.stratagraph.raft;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.stratagraph.raft.SimulatedRaftCluster.Member;
+import io.stratagraph.simulation.SimulatedNode.DiskImage;
+import io.stratagraph.simulation.Simulation;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** A process that restarts without a reboot continues its incarnation, if and only if its disk is current. */
+class RestartRecordTest {
+    private final SimulatedRaftCluster cluster = new SimulatedRaftCluster(1, 3, 3, 1, RaftOptions.MINIMAL);
+    private final Simulation simulation = cluster.simulation;
+    private final Member leader = cluster.members.get(0);
+    private final Member follower = cluster.members.get(1);
+    private final Member third = cluster.members.get(2);
+
+    RestartRecordTest() {
+        cluster.waitUntilConverged(0);
+    }
+
+    @Test
+    void followerAndLeaderResumeWhileTheThirdReplicaIsDown() {
+        third.node.crash();
+        for (Member member : List.of(follower, leader, follower)) {
+            cluster.replicateCommands(0, 100, 1000);
+            long incarnation = member.getGroup(0).getIncarnation();
+
+            member.node.kill();
+            member.start();
+
+            assertThat(member.getGroup(0).getIncarnation()).isEqualTo(incarnation);
+            assertThat(member.getGroup(0).isLeader()).isFalse();
+            assertThat(member.getGroup(0).hasRejoined()).isFalse();
+            simulation.runFor(Duration.ofSeconds(1));
+            assertThat(cluster.findLeader(0)).isPresent();
+            assertThat(member.getGroup(0).hasRejoined()).isTrue();
+        }
+    }
+
+    @Test
+    void restartOfAllProcessesNeedsNoUnanimousElection() {
+        cluster.histories.getFirst().reportedEpochs.clear();
+        cluster.members.forEach(member -> member.stateMachines[0].requestCheckpoint());
+        simulation.runFor(Duration.ofSeconds(1));
+
+        cluster.members.forEach(member -> member.node.kill());
+        cluster.members.forEach(Member::start);
+        cluster.waitUntilConverged(0);
+
+        assertThat(cluster.histories.getFirst().reportedEpochs).isEmpty();
+    }
+
+    @Test
+    void rebootWaitsForTheThirdReplica() {
+        third.node.crash();
+        follower.node.crash();
+        follower.start();
+
+        requireNoLeader();
+    }
+
+    @Test
+    void diskWithoutTheLastAcknowledgedEntryElectsNobody() {
+        simulation.getNetwork().isolate(third.node);
+        DiskImage oldDisk = follower.node.captureDisk();
+        cluster.replicateCommands(0, 1, 10);
+
+        leader.node.crash();
+        restartWithDisk(follower, oldDisk);
+        simulation.getNetwork().heal();
+
+        requireNoLeader();
+    }
+
+    @Test
+    void diskWithoutTheLastVoteDoesNotResume() {
+        simulation.getNetwork().isolate(third.node);
+        DiskImage oldDisk = leader.node.captureDisk();
+        leader.getGroup(0).transferLeadership(follower.getName());
+        simulation.runUntil(() -> follower.getGroup(0).isLeader());
+
+        restartWithDisk(leader, oldDisk);
+
+        assertThat(leader.getGroup(0).isActive()).isFalse();
+    }
+
+    @Test
+    void replicaThatIsKilledWhileRecoveringStaysRecovering() {
+        third.node.crash();
+        follower.node.kill();
+        follower.node.wipeDisk();
+        follower.start();
+        simulation.runUntil(() -> follower.getGroup(0).getStatus().lastIndex() > 0);
+        simulation.runFor(Duration.ofMillis(50));
+
+        follower.node.kill();
+        follower.start();
+
+        requireNoLeader();
+    }
+
+    private static void restartWithDisk(Member member, DiskImage disk) {
+        member.node.kill();
+        member.node.restoreDisk(disk);
+        member.start();
+    }
+
+    private void requireNoLeader() {
+        simulation.runFor(Duration.ofSeconds(10));
+        assertThat(follower.getGroup(0).isActive()).isFalse();
+        assertThat(cluster.findLeader(0)).isEmpty();
+    }
+}
