@@ -30,6 +30,9 @@ final class ReadCall {
     /** Bounds the time for which a call occupies a storage node's loop. A larger part has a call to itself. */
     static final int FULL_COST = 256;
 
+    /** A cancellation saves little on a short read, while visiting every part of a backlog at each tick would sustain it. */
+    private static final long CHECK_PERIOD_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
+
     final long createdNanos;
     private final ReadQueue queue;
     private final long epoch;
@@ -41,6 +44,10 @@ final class ReadCall {
     private int openPartCount;
     private int cost;
     private long deadlineNanos;
+
+    /** At most the earliest deadline of an open part. */
+    private long nextCheckNanos;
+
     private byte[] reads = {};
     private @Nullable ReadRequest scan;
     private @Nullable ReplicaMonitor replica;
@@ -54,6 +61,7 @@ final class ReadCall {
         this.epoch = epoch;
         this.firstContext = firstContext;
         this.createdNanos = nowNanos;
+        this.nextCheckNanos = nowNanos + CHECK_PERIOD_NANOS;
         this.deadlineNanos = firstContext.getDeadlineNanos();
     }
 
@@ -73,6 +81,7 @@ final class ReadCall {
         parts.add(part);
         openPartCount++;
         cost += part.getCost();
+        checkByDeadline(part);
         deadlineNanos += Math.max(0, part.getContext().getDeadlineNanos() - deadlineNanos);
     }
 
@@ -102,8 +111,15 @@ final class ReadCall {
         });
     }
 
+    /** Returns whether a deadline has passed, or the parts have not been checked for cancellation for a while. */
+    boolean isCheckDue(long nowNanos) {
+        return nowNanos - nextCheckNanos >= 0 || (queue.isBackground() && firstContext.getCancellation() != null);
+    }
+
     /** Removes the parts that are done or for which {@code errorFinder} returns an error, and adds their failures to {@code failures}. */
-    void removeEndedParts(Function<ReadPart, @Nullable StratagraphException> errorFinder, List<Runnable> failures) {
+    void removeEndedParts(
+            Function<ReadPart, @Nullable StratagraphException> errorFinder, List<Runnable> failures, long nowNanos) {
+        nextCheckNanos = nowNanos + CHECK_PERIOD_NANOS;
         for (int index = 0; index < parts.size(); index++) {
             ReadPart part = parts.get(index);
             if (part == null) {
@@ -115,6 +131,8 @@ final class ReadCall {
             }
             if (error != null || part.getRead().isDone()) {
                 removePart(index);
+            } else {
+                checkByDeadline(part);
             }
         }
     }
@@ -182,6 +200,10 @@ final class ReadCall {
             results.redirectedParts.forEach(part -> queue.resend(part, attemptNumber, nowNanos));
         }
         results.lastParts.forEach(ReadPart::continueRead);
+    }
+
+    private void checkByDeadline(ReadPart part) {
+        nextCheckNanos += Math.min(0, part.getContext().getDeadlineNanos() - nextCheckNanos);
     }
 
     private void leaveWindow() {

@@ -113,12 +113,11 @@ final class ReadQueue {
         sentCalls.remove(call);
     }
 
-    /** Returns the replica's standing queue delay, plus the wait for room in the window if it is overloaded. */
+    /** Returns the replica's standing queue delay, plus the wait for room in a full window. */
     long getQueueDelayNanos(long nowNanos) {
+        boolean isWindowFull = !outage.isActive() && !unsentCalls.isEmpty() && !canSend();
         return window.getStandingDelayNanos(nowNanos)
-                + (window.isCongested(nowNanos) && !outage.isActive() && !unsentCalls.isEmpty()
-                        ? nowNanos - unsentCalls.getFirst().createdNanos
-                        : 0);
+                + (isWindowFull ? nowNanos - unsentCalls.getFirst().createdNanos : 0);
     }
 
     /** Ends the parts and calls that must not wait any longer, and returns whether the queue needs another tick. */
@@ -133,16 +132,17 @@ final class ReadQueue {
         // Both kinds of action can add calls to the queues, so they run after the iteration.
         List<Runnable> actions = new ArrayList<>();
         for (ReadCall call : unsentCalls) {
-            if (nowNanos - call.createdNanos >= ReadBatcher.TICK_NANOS) {
-                call.removeEndedParts(part -> findUnsentError(call, part, nowNanos), actions);
+            if (!call.equals(unsealedCall)
+                    && (call.isCheckDue(nowNanos) || outage.isProlonged(nowNanos) || isShed(call, nowNanos))) {
+                call.removeEndedParts(part -> findUnsentError(call, part, nowNanos), actions, nowNanos);
             }
         }
         unsentCalls.removeIf(call -> call.getOpenPartCount() == 0);
         for (ReadCall call : sentCalls) {
-            if (nowNanos - call.createdNanos >= ReadBatcher.TICK_NANOS) {
-                call.removeEndedParts(part -> findRequestError(part, nowNanos), actions);
-                actions.add(call::cancelIfObsolete);
+            if (call.isCheckDue(nowNanos)) {
+                call.removeEndedParts(part -> findRequestError(part, nowNanos), actions, nowNanos);
             }
+            actions.add(call::cancelIfObsolete);
         }
         actions.forEach(Runnable::run);
         return true;
@@ -168,11 +168,15 @@ final class ReadQueue {
                     ? outage.refuseRead()
                     : findRequestError(part, nowNanos);
         }
-        if (!isBackground && nowNanos - call.createdNanos > MAX_CONGESTED_WAIT_NANOS && window.isCongested(nowNanos)) {
+        if (isShed(call, nowNanos)) {
             return StratagraphException.retryable("Partition=%d is overloaded: a read waited for waitMillis=%d"
                     .formatted(partition, TimeUnit.NANOSECONDS.toMillis(nowNanos - call.createdNanos)));
         }
         return findRequestError(part, nowNanos);
+    }
+
+    private boolean isShed(ReadCall call, long nowNanos) {
+        return !isBackground && nowNanos - call.createdNanos > MAX_CONGESTED_WAIT_NANOS && window.isCongested(nowNanos);
     }
 
     private boolean admitDuringOutage(long nowNanos) {

@@ -11,6 +11,8 @@ import io.stratagraph.model.graph.VertexRecord;
 import io.stratagraph.model.query.VertexQuery;
 import io.stratagraph.protocol.cluster.RoutingMethods;
 import io.stratagraph.protocol.storage.ReadBatch;
+import io.stratagraph.protocol.storage.ReadBatchResponse;
+import io.stratagraph.protocol.storage.ReadResult;
 import io.stratagraph.protocol.storage.StorageMethods;
 import io.stratagraph.protocol.transaction.TransactionMethods;
 import io.stratagraph.runtime.Cancellable;
@@ -25,6 +27,7 @@ import io.stratagraph.verification.simulator.cluster.SimulatedCluster;
 import io.stratagraph.verification.simulator.cluster.SimulatedLayout;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -182,6 +185,59 @@ class ReadRoutingTest {
         readFor(Duration.ofSeconds(3));
 
         assertThat(readFor(Duration.ofSeconds(1))).containsOnly(slowNode);
+    }
+
+    @Test
+    void reportsTheWaitForFullWindowsAsQueueDelay() {
+        Cancellable hold = simulation.getNetwork().addInterceptor(this::isReadRequest);
+        List<ElementId> frontier =
+                LongStream.range(0, 400).mapToObj(ElementId::of).toList();
+        List<CompletableFuture<List<VertexRecord>>> reads = Stream.generate(
+                        () -> startRead(createContext(TIMEOUT), frontier))
+                .limit(100)
+                .toList();
+
+        simulation.runFor(Duration.ofMillis(200));
+
+        assertThat(readRequests).hasSizeLessThan(100);
+        assertThat(Duration.ofNanos(front.transactions().getReadLoad().getQueueDelayNanos()))
+                .isGreaterThan(Duration.ofMillis(150));
+        hold.cancel();
+        List.copyOf(readRequests).forEach(SimulatedMessage::deliver);
+        reads.forEach(read -> assertThat(simulation.await(read)).hasSameSizeAs(frontier));
+        simulation.runFor(Duration.ofSeconds(1));
+        assertThat(front.transactions().getReadLoad().getQueueDelayNanos()).isZero();
+    }
+
+    @Test
+    void cancelledFrontierSendsNoFurtherRequest() {
+        RequestContext context = createContext(TIMEOUT);
+        CompletableFuture<?> read = startRead(context, findIds(0, 20_000));
+        simulation.runUntil(() -> readRequests.size() == 3);
+
+        context.cancel(StratagraphException.retryable("cancelled"));
+        simulation.runFor(Duration.ofMillis(100));
+
+        assertThat(read.exceptionNow()).hasMessageContaining("cancelled");
+        assertThat(readRequests).hasSize(3);
+    }
+
+    @Test
+    void readsLargeVerticesInResponsesOfBoundedSize() {
+        String value = "x".repeat(100_000);
+        List<ElementId> largeIds = findIds(0, 13).subList(1, 13);
+        largeIds.forEach(id -> addVertex(id, value));
+        List<Integer> responseSizes = new ArrayList<>();
+        simulation.getNetwork().addInterceptor(message -> {
+            if (message.decodeBody().orElse(null) instanceof ReadBatchResponse response) {
+                responseSizes.add(response.results().length);
+            }
+            return false;
+        });
+
+        assertThat(readValues(largeIds)).hasSameSizeAs(largeIds).containsOnly(value);
+
+        assertThat(Collections.max(responseSizes)).isLessThan(2 * ReadResult.Answers.FULL_BYTES);
     }
 
     @Test
