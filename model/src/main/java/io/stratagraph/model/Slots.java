@@ -10,7 +10,7 @@ public final class Slots {
 
     private Slots() {}
 
-    /** Returns the partition that owns {@code slot}; each partition is one contiguous slot range. */
+    /** Returns the partition that owns {@code slot} under an even division. Requests are routed by a {@link SlotTable}. */
     public static int getPartition(int slot, int partitionCount) {
         return (int) (((long) slot * partitionCount) >>> SLOT_BITS);
     }

@@ -1,7 +1,7 @@
 package io.stratagraph.front.read;
 
 import io.stratagraph.model.ElementId;
-import io.stratagraph.model.Slots;
+import io.stratagraph.model.SlotTable;
 import io.stratagraph.model.codec.ByteReader;
 import io.stratagraph.model.codec.MalformedDataException;
 import io.stratagraph.model.graph.ClaimKey;
@@ -87,11 +87,10 @@ public final class FrontierRead<K, V extends @Nullable Object> extends Completab
     }
 
     /** Sends the first round. There must be at least one key. */
-    public void start(int partitionCount) {
+    public void start(SlotTable slots) {
         for (int index = 0; index < routes.length; index++) {
-            K key = keys.get(index);
-            int slot = key instanceof ElementId id ? id.getSlot() : ((ClaimKey) key).getSlot();
-            routes[index] = (long) Slots.getPartition(slot, partitionCount) << Integer.SIZE | index;
+            int slot = ReadOperation.getSlot(keys.get(index));
+            routes[index] = (long) slots.getPartition(slot) << Integer.SIZE | index;
         }
         Arrays.sort(routes);
         for (int start = 0, end = 0; start < routes.length; start = end) {

@@ -39,7 +39,6 @@ public final class ReadBatcher implements ReadLoad {
     private boolean isTickScheduled;
     private long queueDelayNanos;
     private int waitingReadCount;
-    private long congestedTickCount;
 
     public ReadBatcher(NodeRuntime runtime, ClusterView view, ReadPolicy policy) {
         this.runtime = runtime;
@@ -65,10 +64,6 @@ public final class ReadBatcher implements ReadLoad {
     @Override
     public int getWaitingReadCount() {
         return waitingReadCount;
-    }
-
-    public long getCongestedTickCount() {
-        return congestedTickCount;
     }
 
     /** Sends {@code part} with the next frame for its replica. */
@@ -122,7 +117,6 @@ public final class ReadBatcher implements ReadLoad {
     private void tick() {
         isTickScheduled = false;
         long nowNanos = runtime.getLoop().getNanos();
-        congestedTickCount += queueDelayNanos > ReadWindow.TARGET_DELAY_NANOS ? 1 : 0;
         long[] delaysNanos = new long[(queues.size() + 1) / 2];
         waitingReadCount = 0;
         // A failed read may start another, which may add a queue.

@@ -3,6 +3,7 @@ package io.stratagraph.front.transaction;
 import io.stratagraph.front.read.FrontierRead;
 import io.stratagraph.front.read.ReadBatcher;
 import io.stratagraph.model.ElementId;
+import io.stratagraph.model.SlotTable;
 import io.stratagraph.model.StratagraphException;
 import io.stratagraph.model.codec.ByteReader;
 import io.stratagraph.model.graph.ClaimKey;
@@ -44,7 +45,7 @@ final class Snapshot {
     private final ReadBatcher batcher;
     private final long timestamp;
     private final Schema schema;
-    private final int partitionCount;
+    private final SlotTable slots;
     private final ReadCounters counters;
     private RequestContext context;
 
@@ -57,7 +58,7 @@ final class Snapshot {
         this.batcher = batcher;
         this.timestamp = timestamp;
         this.schema = view.getMap().schema();
-        this.partitionCount = view.getMap().getPartitionCount();
+        this.slots = view.getMap().slots();
         this.context = context;
         this.counters = counters;
     }
@@ -71,7 +72,7 @@ final class Snapshot {
     }
 
     int getPartitionCount() {
-        return partitionCount;
+        return slots.getPartitionCount();
     }
 
     ReadCounters getCounters() {
@@ -126,7 +127,10 @@ final class Snapshot {
         StratagraphException cancellation = context.getCancellation();
         return cancellation != null
                 ? CompletableFuture.failedFuture(cancellation)
-                : batcher.readScanPage(new ReadRequest(partition, view.getEpoch(timestamp), timestamp, scan), context);
+                : batcher.readScanPage(
+                        new ReadRequest(
+                                partition, view.getEpoch(timestamp), timestamp, scan, slots.getRange(partition)),
+                        context);
     }
 
     private boolean hasEdgeOrder(List<String> labels) {
@@ -198,7 +202,7 @@ final class Snapshot {
         counters.keyReadCount += keys.size();
         FrontierRead<K, V> read =
                 new FrontierRead<>(batcher, keys, timestamp, context, operation, valueDecoder, postponedValueFactory);
-        read.start(partitionCount);
+        read.start(slots);
         return read;
     }
 }

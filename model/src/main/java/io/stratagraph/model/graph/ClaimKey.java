@@ -117,6 +117,10 @@ public final class ClaimKey {
         return bytes[0] == EDGE_ID;
     }
 
+    public long getHash() {
+        return hash;
+    }
+
     public int getSlot() {
         return Slots.getSlot(hash);
     }

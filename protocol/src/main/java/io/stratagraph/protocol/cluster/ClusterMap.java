@@ -2,7 +2,7 @@ package io.stratagraph.protocol.cluster;
 
 import io.stratagraph.model.ClusterId;
 import io.stratagraph.model.FeatureVersion;
-import io.stratagraph.model.Slots;
+import io.stratagraph.model.SlotTable;
 import io.stratagraph.model.schema.Schema;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -21,6 +21,7 @@ import org.jspecify.annotations.Nullable;
  * @param indexReplicaCount the least intended number of replicas per index shard
  * @param metadata the placement of the metadata partition
  * @param partitions indexed by partition id; empty until the first placement
+ * @param slots has a range for each of {@code partitions}
  * @param shards indexed by shard id
  */
 public record ClusterMap(
@@ -34,6 +35,7 @@ public record ClusterMap(
         List<Decommission> decommissions,
         PartitionPlacement metadata,
         List<PartitionPlacement> partitions,
+        SlotTable slots,
         List<ShardPlacement> shards,
         Schema schema) {
     public static final int METADATA_PARTITION = -1;
@@ -49,6 +51,7 @@ public record ClusterMap(
             List.of(),
             new PartitionPlacement(METADATA_PARTITION, List.of(), List.of(), List.of()),
             List.of(),
+            SlotTable.EMPTY,
             List.of(),
             Schema.EMPTY);
 
@@ -61,7 +64,7 @@ public record ClusterMap(
     }
 
     public int getPartitionOfSlot(int slot) {
-        return Slots.getPartition(slot, partitions.size());
+        return slots.getPartition(slot);
     }
 
     public @Nullable NodeInfo findNode(String name) {
@@ -103,6 +106,10 @@ public record ClusterMap(
 
     public ClusterMap withSchema(Schema newSchema) {
         return copy(fields -> fields.schema = newSchema);
+    }
+
+    public ClusterMap withSlots(SlotTable newSlots) {
+        return copy(fields -> fields.slots = newSlots);
     }
 
     public ClusterMap withClusterId(ClusterId newClusterId) {
@@ -181,6 +188,7 @@ public record ClusterMap(
         List<Decommission> decommissions;
         PartitionPlacement metadata;
         List<PartitionPlacement> partitions;
+        SlotTable slots;
         List<ShardPlacement> shards;
         Schema schema;
 
@@ -195,6 +203,7 @@ public record ClusterMap(
             decommissions = map.decommissions;
             metadata = map.metadata;
             partitions = map.partitions;
+            slots = map.slots;
             shards = map.shards;
             schema = map.schema;
         }
@@ -211,6 +220,7 @@ public record ClusterMap(
                     decommissions,
                     metadata,
                     partitions,
+                    slots,
                     shards,
                     schema);
         }

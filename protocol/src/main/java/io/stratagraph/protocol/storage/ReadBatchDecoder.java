@@ -1,6 +1,8 @@
 package io.stratagraph.protocol.storage;
 
 import io.stratagraph.model.ElementId;
+import io.stratagraph.model.SlotRange;
+import io.stratagraph.model.Slots;
 import io.stratagraph.model.codec.ByteReader;
 import io.stratagraph.model.codec.Codec;
 import io.stratagraph.model.codec.MalformedDataException;
@@ -35,6 +37,8 @@ public final class ReadBatchDecoder<T> {
     private int[] keyOffsets = new int[INITIAL_CAPACITY];
     private int[] keyLengths = new int[INITIAL_CAPACITY];
     private int[] keyHashes = new int[INITIAL_CAPACITY];
+    private int lowestSlot;
+    private int highestSlot;
 
     public ReadBatchDecoder(Function<ReadOperation, T> compiler) {
         this.compiler = compiler;
@@ -43,6 +47,8 @@ public final class ReadBatchDecoder<T> {
     /** Replaces the current batch by the one with {@code reads}. */
     public void decodeReads(byte[] reads) {
         bytes = reads;
+        lowestSlot = Slots.SLOT_COUNT;
+        highestSlot = -1;
         templates.clear();
         int key = 0;
         for (ByteReader reader = new ByteReader(reads); reader.hasRemaining(); ) {
@@ -56,8 +62,10 @@ public final class ReadBatchDecoder<T> {
             boolean hasClaims = template.operation instanceof ReadOperation.Claims;
             for (; key < endKey; key++) {
                 keyOffsets[key] = reader.getPosition();
-                keyHashes[key] =
-                        hasClaims ? ClaimKey.CODEC.decode(reader).hashCode() : (int) ElementId.readHash(reader);
+                long hash = hasClaims ? ClaimKey.CODEC.decode(reader).getHash() : ElementId.readHash(reader);
+                keyHashes[key] = (int) hash;
+                lowestSlot = Math.min(lowestSlot, Slots.getSlot(hash));
+                highestSlot = Math.max(highestSlot, Slots.getSlot(hash));
                 keyLengths[key] = reader.getPosition() - keyOffsets[key];
             }
         }
@@ -66,6 +74,11 @@ public final class ReadBatchDecoder<T> {
     /** Compiles every template again when it is next used. */
     public void forgetTemplates() {
         templatesByChecksum.clear();
+    }
+
+    /** Returns whether all keys are in {@code ownedSlots}. */
+    public boolean isServedBy(SlotRange ownedSlots) {
+        return lowestSlot >= ownedSlots.start() && highestSlot < ownedSlots.end();
     }
 
     public int getReadCount() {

@@ -15,6 +15,11 @@ public sealed interface ReadOperation
                 ReadOperation.Claims,
                 ReadOperation.VertexScan,
                 ReadOperation.EdgeScan {
+    /** Returns the slot of an id or a claim key. */
+    static int getSlot(Object key) {
+        return key instanceof ElementId id ? id.getSlot() : ((ClaimKey) key).getSlot();
+    }
+
     /** Returns the ids or claim keys to read; a scan has none. */
     default List<?> getKeys() {
         return switch (this) {

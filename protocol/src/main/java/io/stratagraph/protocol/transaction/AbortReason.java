@@ -15,5 +15,7 @@ public enum AbortReason {
     /** A participant has no leader, or the transaction was fenced because a prepare did not arrive in time. */
     UNAVAILABLE,
     /** It makes a vertex too large, or a participant lacks the memory to apply it even when idle. */
-    TOO_LARGE
+    TOO_LARGE,
+    /** A participant does not own the slot of one of its keys. */
+    WRONG_PARTITION
 }

@@ -2,6 +2,7 @@ package io.stratagraph.storage.metadata;
 
 import io.stratagraph.model.ClusterId;
 import io.stratagraph.model.FeatureVersion;
+import io.stratagraph.model.SlotTable;
 import io.stratagraph.model.schema.Schema;
 import io.stratagraph.protocol.cluster.ClusterMap;
 import io.stratagraph.protocol.cluster.Decommission;
@@ -46,6 +47,7 @@ record ClusterMapFormat1(
                 decommissions,
                 metadata.toPlacement(),
                 partitions.stream().map(Partition::toPlacement).toList(),
+                SlotTable.divideEvenly(partitions.size()),
                 shards.stream().map(Shard::toPlacement).toList(),
                 schema);
     }

@@ -32,7 +32,7 @@ final class ReadServer {
                 StorageMethods.READ,
                 (peer, request) -> serveReads(request.partition(), request.epoch(), reads -> {
                     host.countRequests(request.partition(), 1);
-                    return reads.read(request.operation(), request.readTimestamp(), peer.getContext());
+                    return reads.read(request, peer.getContext());
                 }));
         rpc.register(
                 StorageMethods.READ_BATCH,

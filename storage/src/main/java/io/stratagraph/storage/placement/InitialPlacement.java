@@ -1,5 +1,6 @@
 package io.stratagraph.storage.placement;
 
+import io.stratagraph.model.SlotTable;
 import io.stratagraph.protocol.cluster.ClusterMap;
 import io.stratagraph.protocol.cluster.ClusterShape;
 import io.stratagraph.protocol.cluster.NodeConfig;
@@ -48,6 +49,7 @@ public final class InitialPlacement {
                         List.of()))
                 .toList();
         return map.withReplicaCounts(shape.replicaCount(), shape.indexReplicaCount())
+                .withSlots(SlotTable.divideEvenly(partitions.size()))
                 .withPlacements(
                         new PartitionPlacement(
                                 ClusterMap.METADATA_PARTITION,

@@ -187,7 +187,12 @@ final class StorageClient {
     /** Sends the prepare for the partition of {@code mutation}, as a coordinator of {@code participants} would. */
     CompletableFuture<TransactionStatus> startPrepare(
             TransactionKey key, int[] participants, List<ReadCondition> conditions, Mutation mutation) {
-        int partition = view.getMap().getPartitionOfSlot(mutation.getSlot());
+        return startPrepare(
+                view.getMap().getPartitionOfSlot(mutation.getSlot()), key, participants, conditions, mutation);
+    }
+
+    CompletableFuture<TransactionStatus> startPrepare(
+            int partition, TransactionKey key, int[] participants, List<ReadCondition> conditions, Mutation mutation) {
         PrepareRecord record = new PrepareRecord(
                 key,
                 key.attemptTimestamp(),

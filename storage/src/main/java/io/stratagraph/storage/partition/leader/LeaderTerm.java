@@ -1,6 +1,7 @@
 package io.stratagraph.storage.partition.leader;
 
 import io.stratagraph.model.FeatureVersion;
+import io.stratagraph.model.SlotRange;
 import io.stratagraph.model.schema.Schema;
 import io.stratagraph.protocol.cluster.ClusterMap;
 import io.stratagraph.protocol.index.IntentBatch;
@@ -40,6 +41,7 @@ public final class LeaderTerm {
     private @Nullable Cancellable pollTimer;
     private long proposedSchemaVersion;
     private FeatureVersion proposedFeatureVersion;
+    private SlotRange proposedSlots;
     private boolean isEnded;
 
     LeaderTerm(PartitionContext context, PartitionState state, RaftGroup group, Runnable pollListener) {
@@ -52,6 +54,7 @@ public final class LeaderTerm {
         this.batcher = new CommandBatcher(context, group, quota);
         this.clock = new LeaderClock(context, batcher, state.getLeaseTimestamp());
         this.proposedSchemaVersion = state.getSchema().version();
+        this.proposedSlots = state.getStoredSlots();
         this.proposedFeatureVersion = state.getFeatureVersion();
     }
 
@@ -77,7 +80,7 @@ public final class LeaderTerm {
         return proposedSchemaVersion;
     }
 
-    /** Logs the feature version and then the schema of {@code map}, each if it is newer. */
+    /** Logs the feature version, the slot range and then the schema of {@code map}, each if it is newer. */
     public void proposeMapChanges(ClusterMap map) {
         if (!state.getEpochState().servesEpoch(map.recovery().epoch())) {
             // The map of another epoch may have a schema that the metadata partition has lost.
@@ -86,6 +89,11 @@ public final class LeaderTerm {
         if (!proposedFeatureVersion.includes(map.featureVersion())) {
             proposedFeatureVersion = map.featureVersion();
             batcher.append(new Command.RaiseFeatureVersion(proposedFeatureVersion));
+        }
+        SlotRange slots = map.isPlaced() ? map.slots().getRange(state.getPartition()) : proposedSlots;
+        if (proposedSlots.equals(SlotRange.ALL) && slots.isNarrowerThan(proposedSlots)) {
+            proposedSlots = slots;
+            batcher.append(new Command.NarrowSlots(slots));
         }
         Schema schema = map.schema();
         if (schema.version() > proposedSchemaVersion) {

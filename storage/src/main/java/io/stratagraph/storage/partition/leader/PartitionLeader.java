@@ -71,7 +71,10 @@ public final class PartitionLeader {
                 case Command.ExtendLease lease -> term.clock.onLeaseApplied(lease.timestamp());
                 case Command.RaiseWatermark watermark -> continueClaimExpiry(watermark);
                 case Command.AdvanceRecovery _ -> followMap();
-                case Command.SetSchema _, Command.TrimIntents _, Command.RaiseFeatureVersion _ -> {}
+                case Command.SetSchema _,
+                        Command.NarrowSlots _,
+                        Command.TrimIntents _,
+                        Command.RaiseFeatureVersion _ -> {}
             }
         }
     }

@@ -1,9 +1,11 @@
 package io.stratagraph.storage.partition.leader;
 
 import io.stratagraph.model.ElementId;
+import io.stratagraph.model.SlotRange;
 import io.stratagraph.model.StratagraphException;
 import io.stratagraph.model.graph.ClaimKey;
 import io.stratagraph.model.graph.ReadCondition;
+import io.stratagraph.protocol.storage.ReadOperation;
 import io.stratagraph.protocol.transaction.AbortReason;
 import io.stratagraph.protocol.transaction.PrepareRecord;
 import io.stratagraph.protocol.transaction.TransactionKey;
@@ -138,6 +140,16 @@ public final class PrepareService {
         return vote;
     }
 
+    private boolean ownsKeys(List<Footprint> footprints) {
+        SlotRange ownedSlots = term.state.getOwnedSlots();
+        for (Footprint footprint : footprints) {
+            if (!ownedSlots.containsSlot(ReadOperation.getSlot(footprint.key))) {
+                return false;
+            }
+        }
+        return true;
+    }
+
     private boolean isOverloaded(PrepareRecord record) {
         return openVotes.size() >= MAX_OPEN_VOTE_COUNT
                 || term.locks.getAll().size() >= MAX_OPEN_VOTE_COUNT
@@ -212,6 +224,10 @@ public final class PrepareService {
             }
             PrepareLoader.Contents contents = Objects.requireNonNull(loadedContents);
             List<Footprint> footprints = contents.footprints();
+            if (!ownsKeys(footprints)) {
+                reject(record.key(), vote, AbortReason.WRONG_PARTITION, term.state.describeForeignSlots());
+                return;
+            }
             Footprint conflict = term.locks.findConflict(footprints);
             if (conflict == null) {
                 conflict = term.locks.findSizeConflict(footprints, this::getFreeBytes);

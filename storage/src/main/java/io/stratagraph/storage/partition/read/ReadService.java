@@ -7,6 +7,7 @@ import io.stratagraph.protocol.cluster.PartitionRouter;
 import io.stratagraph.protocol.storage.ReadBatchDecoder;
 import io.stratagraph.protocol.storage.ReadBatchResponse;
 import io.stratagraph.protocol.storage.ReadOperation;
+import io.stratagraph.protocol.storage.ReadRequest;
 import io.stratagraph.protocol.storage.ReadResult;
 import io.stratagraph.protocol.storage.StorageMethods;
 import io.stratagraph.runtime.EventLoop;
@@ -54,10 +55,13 @@ public final class ReadService {
     }
 
     /** Serves {@link StorageMethods#READ}. */
-    public CompletableFuture<ReadBatchResponse> read(
-            ReadOperation operation, long readTimestamp, RequestContext context) {
+    public CompletableFuture<ReadBatchResponse> read(ReadRequest request, RequestContext context) {
+        if (!request.isServedBy(state.getOwnedSlots())) {
+            return refuseForeignSlots();
+        }
+        ReadOperation operation = request.operation();
         countReads(1, Math.max(1, operation.getKeys().size()));
-        return waitAndRead(operation, readTimestamp, context).thenApply(result -> {
+        return waitAndRead(operation, request.readTimestamp(), context).thenApply(result -> {
             ByteWriter results = new ByteWriter();
             ReadBatchResponse.writeResult(results, 0, result);
             return createResponse(results);
@@ -68,6 +72,9 @@ public final class ReadService {
     public CompletableFuture<ReadBatchResponse> readBatch(RpcPeer peer, byte[] reads, IntConsumer readCounter) {
         BatchReader reader = state.getGraph().getBatchReader();
         ReadBatchDecoder<?> batch = reader.openBatch(reads);
+        if (!batch.isServedBy(state.getOwnedSlots())) {
+            return refuseForeignSlots();
+        }
         int readCount = batch.getReadCount();
         readCounter.accept(readCount);
         countReads(readCount, batch.getFirstKey(readCount));
@@ -87,6 +94,16 @@ public final class ReadService {
         return waitUntilStable(
                 readTimestamp,
                 () -> transactionId == null ? null : gate.getLocks().find(transactionId));
+    }
+
+    /** The sender retries with a new snapshot, which comes with the current cluster map. */
+    private CompletableFuture<ReadBatchResponse> refuseForeignSlots() {
+        metrics.refusedReads.increment();
+        ReadResult refusal = new ReadResult.Refused(
+                ErrorCode.RETRYABLE, "Partition=%d %s".formatted(state.getPartition(), state.describeForeignSlots()));
+        ByteWriter results = new ByteWriter();
+        ReadBatchResponse.writeResult(results, ReadBatchResponse.ALL_READS, refusal);
+        return CompletableFuture.completedFuture(createResponse(results));
     }
 
     private void countReads(int readCount, int keyCount) {

@@ -1,6 +1,7 @@
 package io.stratagraph.storage.partition.state;
 
 import io.stratagraph.model.FeatureVersion;
+import io.stratagraph.model.SlotRange;
 import io.stratagraph.model.codec.ByteReader;
 import io.stratagraph.model.codec.ByteWriter;
 import io.stratagraph.model.codec.Codec;
@@ -22,7 +23,8 @@ public sealed interface Command
                 Command.SetSchema,
                 Command.TrimIntents,
                 Command.RaiseFeatureVersion,
-                Command.AdvanceRecovery {
+                Command.AdvanceRecovery,
+                Command.NarrowSlots {
     int FORMAT_VERSION = 1;
 
     /** Creates a prepare record, or commits a transaction with a single participant, unless it has a record. */
@@ -62,6 +64,9 @@ public sealed interface Command
 
     /** Changes the recovery epoch or the status in it, unless the {@link EpochState} refuses {@code step}. */
     record AdvanceRecovery(RecoveryMethods.Step step) implements Command {}
+
+    /** Makes {@code slots} the range of the partition, if it is narrower than the current one. */
+    record NarrowSlots(SlotRange slots) implements Command {}
 
     /** The encoding of log entries. */
     final class Entries {

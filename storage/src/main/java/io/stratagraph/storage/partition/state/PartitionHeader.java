@@ -1,6 +1,7 @@
 package io.stratagraph.storage.partition.state;
 
 import io.stratagraph.model.FeatureVersion;
+import io.stratagraph.model.SlotRange;
 import io.stratagraph.model.codec.Codec;
 import io.stratagraph.model.codec.typed.Codecs;
 import io.stratagraph.model.schema.Schema;
@@ -20,7 +21,8 @@ record PartitionHeader(
         long intentLogEnd,
         Schema schema,
         FeatureVersion featureVersion,
-        EpochState.Stored epochState) {
+        EpochState.Stored epochState,
+        SlotRange slots) {
 
     private static final Codec<PartitionHeader> VERSIONED_CODEC = Codecs.forType(PartitionHeader.class)
             .withEarlierFormats(
@@ -49,7 +51,8 @@ record PartitionHeader(
                     intentLogEnd,
                     schema,
                     FeatureVersion.INITIAL,
-                    EpochState.Stored.INITIAL);
+                    EpochState.Stored.INITIAL,
+                    SlotRange.ALL);
         }
     }
 
@@ -57,7 +60,17 @@ record PartitionHeader(
         byte[] stored = store.get(keys.getPrefix(Section.HEADER));
         if (stored == null) {
             return new PartitionHeader(
-                    0, 0, 0, 0, 0, 0, 0, Schema.EMPTY, FeatureVersion.INITIAL, EpochState.Stored.INITIAL);
+                    0,
+                    0,
+                    0,
+                    0,
+                    0,
+                    0,
+                    0,
+                    Schema.EMPTY,
+                    FeatureVersion.INITIAL,
+                    EpochState.Stored.INITIAL,
+                    SlotRange.ALL);
         }
         return VERSIONED_CODEC.fromBytes(stored);
     }

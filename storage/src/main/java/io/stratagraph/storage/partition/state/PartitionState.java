@@ -1,9 +1,11 @@
 package io.stratagraph.storage.partition.state;
 
 import io.stratagraph.model.FeatureVersion;
+import io.stratagraph.model.SlotRange;
 import io.stratagraph.model.Version;
 import io.stratagraph.model.graph.IntentRecord;
 import io.stratagraph.model.schema.Schema;
+import io.stratagraph.protocol.cluster.ClusterView;
 import io.stratagraph.protocol.cluster.RecoveryMethods;
 import io.stratagraph.protocol.transaction.AbortReason;
 import io.stratagraph.protocol.transaction.PrepareRecord;
@@ -53,6 +55,11 @@ public final class PartitionState implements AutoCloseable {
     /** The rules by which the next command applies. */
     private FeatureVersion featureVersion;
 
+    /** {@link SlotRange#ALL} until the first leader with a cluster map has logged the range. */
+    private SlotRange storedSlots;
+
+    private final ClusterView view;
+
     /** Loads the state as of the last write-back. */
     public PartitionState(PartitionKeys keys, PartitionContext context) {
         PartitionHeader header = PartitionHeader.load(keys, context.store());
@@ -63,6 +70,8 @@ public final class PartitionState implements AutoCloseable {
         highestAttemptTimestamp = header.highestAttemptTimestamp();
         highestCommitTimestamp = header.highestCommitTimestamp();
         schema = header.schema();
+        storedSlots = header.slots();
+        view = context.view();
         featureVersion = header.featureVersion();
         epochState = new EpochState(header.epochState());
         prepared = new PreparedTable(keys, context.store());
@@ -100,6 +109,8 @@ public final class PartitionState implements AutoCloseable {
                 }
             }
             case Command.AdvanceRecovery advance -> applyRecoveryStep(advance.step());
+            case Command.NarrowSlots(SlotRange slots) ->
+                storedSlots = slots.isNarrowerThan(storedSlots) ? slots : storedSlots;
             case Command.TrimIntents trim -> intentLog.trim(trim.position());
             case Command.RaiseFeatureVersion raise -> {
                 if (!featureVersion.includes(raise.version())) {
@@ -222,7 +233,8 @@ public final class PartitionState implements AutoCloseable {
                         intentLog.getEnd(),
                         schema,
                         featureVersion,
-                        epochState.toStored())
+                        epochState.toStored(),
+                        storedSlots)
                 .writeTo(keys, batch);
         prepared.writeChanges(batch);
         outcomes.writeChanges(batch);
@@ -236,6 +248,22 @@ public final class PartitionState implements AutoCloseable {
 
     public int getPartition() {
         return keys.partition();
+    }
+
+    public SlotRange getStoredSlots() {
+        return storedSlots;
+    }
+
+    /** Returns the slots whose keys the partition serves: the stored ones, or those of the cluster map until they are stored. */
+    public SlotRange getOwnedSlots() {
+        return storedSlots.equals(SlotRange.ALL) && view.getMap().isPlaced()
+                ? view.getMap().slots().getRange(getPartition())
+                : storedSlots;
+    }
+
+    /** Returns why a request for other slots is refused. */
+    public String describeForeignSlots() {
+        return "has slots=%s, and the request was routed by another cluster map".formatted(getOwnedSlots());
     }
 
     public GraphStore getGraph() {
