@@ -37,6 +37,8 @@ final class SimulatedLoop implements EventLoop {
 
     private long trueBaseNanos;
     private double clockRate = 1;
+    private boolean isInBackground;
+    private long blockingReadCount;
 
     SimulatedLoop(Scheduler scheduler, SimulatedNode node, long clockOriginNanos, RandomGenerator random) {
         this.node = node;
@@ -97,13 +99,15 @@ final class SimulatedLoop implements EventLoop {
         CompletableFuture<T> future = new CompletableFuture<>();
         post(random.nextLong(MAX_BACKGROUND_NANOS), () -> {
             Runnable completion;
-            try {
+isInBackground = true;
+try {
                 T result = work.call();
                 completion = () -> future.complete(result);
             } catch (Exception e) {
                 completion = () -> future.completeExceptionally(e);
             }
-            post(random.nextLong(MAX_ITERATION_NANOS), completion);
+            isInBackground = false;
+post(random.nextLong(MAX_ITERATION_NANOS), completion);
         });
         return future;
     }
@@ -111,6 +115,15 @@ final class SimulatedLoop implements EventLoop {
     @Override
     public RandomGenerator getRandom() {
         return random;
+    }
+
+    /** Counts a read of a store, unless background work makes it. */
+    void recordStoreRead() {
+        blockingReadCount += isInBackground ? 0 : 1;
+    }
+
+    long getBlockingReadCount() {
+        return blockingReadCount;
     }
 
     /** Runs {@code task} on this loop after a delay in true time. */

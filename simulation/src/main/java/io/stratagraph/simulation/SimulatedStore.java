@@ -62,17 +62,20 @@ final class SimulatedStore implements KeyValueStore {
 
     @Override
     public byte @Nullable [] get(byte[] key) {
-        return history.getCurrent().get(key);
+        loop.recordStoreRead();
+return history.getCurrent().get(key);
     }
 
     @Override
     public KeyValueIterator scan(byte[] fromKey, byte[] toKey) {
-        return history.getCurrent().scan(fromKey, toKey);
+        loop.recordStoreRead();
+return history.getCurrent().scan(fromKey, toKey);
     }
 
     @Override
     public KeyValueIterator scanReverse(byte[] fromKey, byte[] toKey) {
-        return history.getCurrent().scanReverse(fromKey, toKey);
+        loop.recordStoreRead();
+return history.getCurrent().scanReverse(fromKey, toKey);
     }
 
     @Override

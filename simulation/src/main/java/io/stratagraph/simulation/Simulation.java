@@ -1,5 +1,6 @@
 package io.stratagraph.simulation;
 
+import io.stratagraph.runtime.NodeRuntime;
 import io.stratagraph.runtime.Cancellable;
 import io.stratagraph.runtime.Futures;
 import io.stratagraph.runtime.NodeAddress;
@@ -76,6 +77,11 @@ public final class Simulation {
 
     public long getEventCount() {
         return scheduler.getEventCount();
+    }
+
+    /** Returns how many look-ups and scans of a store have run on the loop of the simulated {@code runtime} itself. */
+    public static long getBlockingReadCount(NodeRuntime runtime) {
+        return ((SimulatedLoop) runtime.getLoop()).getBlockingReadCount();
     }
 
     /** Returns a hash of all event times and message bytes so far. Two runs of one seed have the same digest. */

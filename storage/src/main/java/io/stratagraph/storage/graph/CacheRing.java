@@ -103,6 +103,11 @@ final class CacheRing {
         return findSlot(namespace, mixHash(namespace, hash), key) >= 0;
     }
 
+    /** Returns whether a key with {@code hash} can be added without taking the index slot of another. */
+    boolean hasFreeSlot(int namespace, long hash) {
+        return getAddress(slots[chooseVictimSlot(mixHash(namespace, hash))]) < oldestAddress;
+    }
+
     /**
      * Replaces each of the first {@code count} {@link #mixHash}es by the address of the entry that it probably has, or by
      * {@link #ABSENT}, and brings those entries into the processor's cache. No branch depends on a load within its phase,

@@ -130,10 +130,12 @@ final class CacheWarmer {
                 .addScan(WorkClass.BACKGROUND, null, () -> readPage(pass.space, fromKey))
                 .exceptionally(failure -> new Page(List.of(), null))
                 .thenAccept(page -> {
-                    page.groups.stream()
+                    long refusedCount = page.groups.stream()
                             .takeWhile(_ -> budget.hasRoom(pass.maxFillPercent))
-                            .forEach(group -> store.offerLoadedGroup(group.kind, group.key, group.value, loadAddress));
-                    loadPages(pass, page.nextKey, scannedGroupCount + page.groups.size());
+                            .filter(group -> !store.offerLoadedGroup(group.kind, group.key, group.value, loadAddress)).count();
+// Small entries fill the index before the ring.
+boolean isIndexFull = refusedCount > page.groups.size() / 2;
+                    loadPages(pass, isIndexFull ? null : page.nextKey, scannedGroupCount + page.groups.size());
                 });
     }
 

@@ -52,6 +52,11 @@ final class GroupCache {
         cache.offer(getNamespace(key), getHash(kind, key), getOwner(key), value);
     }
 
+    /** See {@link CacheRing#hasFreeSlot}. */
+    boolean hasFreeSlot(GroupKind kind, Slice key) {
+        return mainRing.hasFreeSlot(getNamespace(key), getHash(kind, key));
+    }
+
     /** Keeps a row or claim current if it is cached. Writes never add a group, so a bulk load evicts nothing. */
     void updateValue(byte[] key, byte[] cachedForm) {
         replace(GroupKind.VALUE, Slice.of(key), Slice.of(cachedForm));

@@ -221,11 +221,16 @@ final class VersionedStore {
         }
     }
 
-    /** Caches {@code value}, which was read when {@link #getWrittenAddress} was {@code loadAddress} or higher, if it is current. */
-    void offerLoadedGroup(GroupKind kind, byte[] key, byte[] value, long loadAddress) {
-        if (log.isRetained(loadAddress) && !hasChangeFrom(loadAddress, KeyRange.ofPrefix(key))) {
+    /**
+     * Caches {@code value}, which was read when {@link #getWrittenAddress} was {@code loadAddress} or higher, if it is current.
+     * Returns false instead if it would take another entry's slot in the cache's index.
+     */
+    boolean offerLoadedGroup(GroupKind kind, byte[] key, byte[] value, long loadAddress) {
+        boolean hasSlot = cache.hasFreeSlot(kind, Slice.of(key));
+        if (hasSlot && log.isRetained(loadAddress) && !hasChangeFrom(loadAddress, KeyRange.ofPrefix(key))) {
             cacheGroup(kind, key, value);
         }
+        return hasSlot;
     }
 
     /** Returns whether a key of {@code range}, which is within one group, changed at or after the retained {@code address}. */

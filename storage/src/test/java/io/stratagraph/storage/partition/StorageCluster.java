@@ -77,6 +77,10 @@ final class StorageCluster {
         simulation.runUntil(() -> processes.values().stream().allMatch(process -> process.node.isReady()));
     }
 
+    void flushStore(SimulatedNode node) {
+        await(processes.get(node.getName()).runtime.openStore("state").flush());
+    }
+
     StorageClient addClient() {
         StorageClient client = new StorageClient(this, simulation.addNode("front" + ++clientCount), NodeRole.FRONT);
         client.getTimestamp();
@@ -140,6 +144,10 @@ final class StorageCluster {
                 .flatMap(process -> process.runtime.getMeterRegistry().find(name).meters().stream())
                 .mapToDouble(meter -> meter.measure().iterator().next().getValue())
                 .sum();
+    }
+
+    long sumBlockingReadCounts() {
+        return processes.values().stream().mapToLong(process -> Simulation.getBlockingReadCount(process.runtime)).sum();
     }
 
     /** Sums what the requests on the storage nodes have reserved. */
