@@ -1,5 +1,8 @@
 package io.stratagraph.storage.graph;
 
+import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
+import io.stratagraph.runtime.work.WorkClass;
 import io.micrometer.core.instrument.FunctionCounter;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
@@ -56,6 +59,11 @@ public final class GraphEngine {
         GraphStore store = new GraphStore(this, layout, new GroupCache(cache, layout, nextInstanceId++));
         openStores.add(store);
         return store;
+    }
+
+    /** Runs a short {@code read} of the state store off the loop, on the bounded threads that load cache misses. */
+    public <T> CompletableFuture<T> readStateStore(Callable<T> read) {
+        return diskReads.addScan(WorkClass.SHORT_READ, null, read);
     }
 
     /** Returns a sentence for the operator while edges are being moved to a new order, and otherwise none. */

@@ -1,5 +1,6 @@
 package io.stratagraph.storage.partition;
 
+import io.stratagraph.runtime.Futures;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.stratagraph.model.StratagraphException;
@@ -65,7 +66,7 @@ final class PartitionServer {
         rpc.register(
                 StorageMethods.GET_EDGE_ORDER_PROGRESS, (_, request) -> completedFuture(getEdgeOrderProgress(request)));
         rpc.register(RecoveryMethods.ADVANCE, (_, request) -> completedFuture(advanceRecovery(request)));
-        rpc.register(IndexMethods.PULL, (_, request) -> completedFuture(pull(request)));
+        rpc.register(IndexMethods.PULL, (_, request) -> pull(request));
         rpc.register(IndexMethods.SCAN_POSTINGS, (_, request) -> scanPostings(request));
     }
 
@@ -108,16 +109,16 @@ final class PartitionServer {
         return new EdgeOrderProgress(hasOrders ? state.getGraph().getEdgeOrderPercent() : 0, null);
     }
 
-    private PullResponse pull(PullRequest request) {
-        List<PullResponse.Partition> results = new ArrayList<>();
+    private CompletableFuture<PullResponse> pull(PullRequest request) {
+List<CompletableFuture<PullResponse.Partition>> results = new ArrayList<>();
         for (PullRequest.Partition partition : request.partitions()) {
             PartitionLeader leader = host.findLeader(partition.partitionId());
             results.add(
                     leader == null
-                            ? new PullResponse.Unavailable(host.getLeaderHint(partition.partitionId()))
+                            ? completedFuture(new PullResponse.Unavailable(host.getLeaderHint(partition.partitionId())))
                             : leader.pulls.pull(request, partition));
         }
-        return new PullResponse(results);
+        return Futures.collectAll(results).thenApply(PullResponse::new);
     }
 
     private CompletableFuture<PostingScanResponse> scanPostings(PostingScanRequest request) {

@@ -1,5 +1,8 @@
 package io.stratagraph.storage.partition.leader;
 
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import io.stratagraph.runtime.Futures;
 import io.stratagraph.model.graph.IntentRecord;
 import io.stratagraph.protocol.cluster.ShardPlacement;
 import io.stratagraph.protocol.index.PullRequest;
@@ -34,8 +37,27 @@ public final class PullService {
         this.proposedTrimPosition = term.state.getIntentLog().getTrimmedPosition();
     }
 
-    /** Never waits: the pending writes that a read would wait for are returned with the log end, in one step. */
-    public PullResponse.Partition pull(PullRequest request, PullRequest.Partition partition) {
+    /** Waits only for the disk, if the index replica lags behind the records in memory. */
+    public CompletableFuture<PullResponse.Partition> pull(PullRequest request, PullRequest.Partition partition) {
+        IntentLog log = term.state.getIntentLog();
+        long position = partition.appliedPosition();
+        if (log.isInMemory(position) || position < log.getTrimmedPosition()) {
+            return CompletableFuture.completedFuture(createResponse(request, partition, null));
+        }
+        return log.loadAfter(position, Math.min(request.maxByteCount(), MAX_BYTE_COUNT), term.context.engine())
+                .handle((records, failure) -> {
+                    if (term.isEnded()) {
+                        return new PullResponse.Unavailable(term.getLeaderHint());
+                    }
+                    if (failure != null) {
+                        throw new CompletionException(Futures.unwrap(failure));
+                    }
+                    return createResponse(request, partition, records);
+                });
+    }
+
+    /** Returns the pending writes that a read would wait for together with the log end, in one step. */
+    private PullResponse.Partition createResponse(PullRequest request, PullRequest.Partition partition, @Nullable List<IntentRecord> loadedRecords) {
         EpochState epochState = term.state.getEpochState();
         if (!epochState.servesEpoch(request.epoch())) {
             return new PullResponse.Unavailable(null);
@@ -59,7 +81,7 @@ public final class PullService {
         return new PullResponse.Intents(
                 term.state.getSchema().version(),
                 log.getEnd(),
-                log.readAfter(partition.appliedPosition(), maxByteCount),
+                loadedRecords != null ? loadedRecords : log.readAfter(partition.appliedPosition(), maxByteCount),
                 collectPendingPostings(readTimestamp, PENDING_LIMIT_MULTIPLE * maxByteCount));
     }
 

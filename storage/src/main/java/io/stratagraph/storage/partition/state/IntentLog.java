@@ -1,5 +1,7 @@
 package io.stratagraph.storage.partition.state;
 
+import java.util.concurrent.CompletableFuture;
+import io.stratagraph.storage.graph.GraphEngine;
 import io.stratagraph.model.codec.Codec;
 import io.stratagraph.model.codec.typed.Codecs;
 import io.stratagraph.model.graph.IntentRecord;
@@ -53,7 +55,10 @@ public final class IntentLog {
         this.capturedEnd = end;
         this.tailStart = end - end % CHUNK_SIZE;
         if (tailStart < end) {
-            tail.addAll(loadChunk(tailStart / CHUNK_SIZE));
+            tail.addAll(findChunk(tailStart / CHUNK_SIZE));
+if (tail.isEmpty()) {
+throw createMissingChunkError(tailStart / CHUNK_SIZE);
+}
         }
     }
 
@@ -75,40 +80,73 @@ public final class IntentLog {
         trimmedPosition = Math.clamp(position, trimmedPosition, getEnd());
     }
 
-    /**
-     * Returns the records that follow {@code position}, which is at least the trimmed position, through the one with which
-     * they reach {@code maxByteCount}.
-     */
+    /** Returns whether {@link #readAfter} accepts {@code position}. */
+    public boolean isInMemory(long position) {
+        return position >= tailStart;
+    }
+
+    /** Returns the records that follow {@code position}, through the one with which they reach {@code maxByteCount}. */
     public List<IntentRecord> readAfter(long position, int maxByteCount) {
         List<IntentRecord> records = new ArrayList<>();
-        long byteCount = 0;
-        for (long offset = position; offset < getEnd() && byteCount < maxByteCount; offset++) {
-            IntentRecord record = offset >= tailStart ? tail.get((int) (offset - tailStart)) : readStoredRecord(offset);
-            records.add(record);
-            byteCount += record.estimateByteCount();
-        }
+        copyRecords(tail, position - tailStart, maxByteCount, records);
         return records;
     }
 
-    private IntentRecord readStoredRecord(long offset) {
-        if (openChunk.isEmpty() || openChunkNumber != offset / CHUNK_SIZE) {
-            openChunk = loadChunk(offset / CHUNK_SIZE);
-            openChunkNumber = offset / CHUNK_SIZE;
-        }
-        IntentRecord record = openChunk.get((int) (offset % CHUNK_SIZE));
-        if ((offset + 1) % CHUNK_SIZE == 0) {
-            openChunk = List.of();
-        }
-        return record;
+    /**
+     * Like {@link #readAfter}, for a {@code position} that is not {@linkplain #isInMemory in memory} and at least the trimmed
+     * position. The result ends early at a chunk that is trimmed meanwhile.
+     */
+    public CompletableFuture<List<IntentRecord>> loadAfter(long position, int maxByteCount, GraphEngine engine) {
+        record Page(List<IntentRecord> records, long remainingBytes, long lastNumber, List<IntentRecord> lastChunk) {}
+        long storedEnd = tailStart;
+        long knownNumber = openChunk.isEmpty() ? -1 : openChunkNumber;
+        List<IntentRecord> knownChunk = openChunk;
+        return engine.readStateStore(() -> {
+                    List<IntentRecord> records = new ArrayList<>();
+                    long remainingBytes = maxByteCount;
+                    long number;
+                    List<IntentRecord> chunk;
+                    do {
+                        long offset = position + records.size();
+                        number = offset / CHUNK_SIZE;
+                        chunk = number == knownNumber ? knownChunk : findChunk(number);
+                        remainingBytes = copyRecords(chunk, offset % CHUNK_SIZE, remainingBytes, records);
+                    } while (!chunk.isEmpty() && remainingBytes > 0 && position + records.size() < storedEnd);
+                    return new Page(records, remainingBytes, number, chunk);
+                })
+                .thenApply(page -> {
+                    long end = position + page.records.size();
+                    if (page.lastChunk.isEmpty() && end >= trimmedPosition) {
+                        throw createMissingChunkError(page.lastNumber);
+                    }
+                    openChunk = end % CHUNK_SIZE == 0 ? List.of() : page.lastChunk;
+                    openChunkNumber = page.lastNumber;
+                    if (isInMemory(end)) {
+                        copyRecords(tail, end - tailStart, page.remainingBytes, page.records);
+                    }
+                    return page.records;
+                });
     }
 
-    private List<IntentRecord> loadChunk(long number) {
-        byte[] chunk = store.get(keys.getKey(Section.INTENTS, number));
-        if (chunk == null) {
-            throw new IllegalStateException("Intent chunk=%d of partition=%d is missing, with trimmedPosition=%d"
-                    .formatted(number, keys.partition(), trimmedPosition));
+    /** Copies {@code source} from {@code startIndex} until {@code maxByteCount} is reached, and returns what remains of that. */
+    private static long copyRecords(List<IntentRecord> source, long startIndex, long maxByteCount, List<IntentRecord> target) {
+        long remainingBytes = maxByteCount;
+        for (long index = startIndex; index < source.size() && remainingBytes > 0; index++) {
+            target.add(source.get((int) index));
+            remainingBytes -= target.getLast().estimateByteCount();
         }
-        return CHUNK_CODEC.fromBytes(chunk);
+        return remainingBytes;
+    }
+
+    /** Returns an empty list for a chunk that is not stored. Thread-safe. */
+    private List<IntentRecord> findChunk(long number) {
+        byte[] chunk = store.get(keys.getKey(Section.INTENTS, number));
+        return chunk == null ? List.of() : CHUNK_CODEC.fromBytes(chunk);
+    }
+
+    private IllegalStateException createMissingChunkError(long number) {
+        return new IllegalStateException("Intent chunk=%d of partition=%d is missing, with trimmedPosition=%d"
+                .formatted(number, keys.partition(), trimmedPosition));
     }
 
     /**
