@@ -10,7 +10,7 @@ import org.rocksdb.CompressionType;
 import org.rocksdb.DBOptions;
 import org.rocksdb.IndexType;
 import org.rocksdb.InfoLogLevel;
-import org.rocksdb.LRUCache;
+import org.rocksdb.HyperClockCache;
 import org.rocksdb.Options;
 import org.rocksdb.RocksDB;
 import org.rocksdb.TablePropertiesCollectorFactory;
@@ -35,8 +35,8 @@ public final class RocksEnvironment implements AutoCloseable {
     private static final long METADATA_BLOCK_BYTES = 16 << 10;
     private static final double MEMTABLE_BLOOM_RATIO = 0.02;
 
-    /** The share of the block cache from which data blocks cannot evict the partitions of indexes and filters. */
-    private static final double METADATA_CACHE_RATIO = 0.5;
+    private static final long AUTOMATIC_ENTRY_CHARGE = 0;
+private static final int AUTOMATIC_SHARD_BITS = -1;
 
     /**
      * A seek steps over each tombstone. A write buffer in which one seek passes this many is flushed, and a table file with a
@@ -53,7 +53,8 @@ public final class RocksEnvironment implements AutoCloseable {
     public RocksEnvironment(long memoryBytes) {
         RocksDB.loadLibrary();
         this.memoryBytes = memoryBytes;
-        this.blockCache = new LRUCache(memoryBytes, -1, false, METADATA_CACHE_RATIO);
+        // Its shards have at least 32 MiB, so they hold the unpartitioned filters of files from release 0.1.0.
+this.blockCache = new HyperClockCache(memoryBytes, AUTOMATIC_ENTRY_CHARGE, AUTOMATIC_SHARD_BITS, false);
         this.writeBufferManager = new WriteBufferManager(memoryBytes / 2, blockCache);
         this.bloomFilter = new BloomFilter(BLOOM_BITS_PER_KEY);
         this.tombstoneCollector = TablePropertiesCollectorFactory.NewCompactOnDeletionCollectorFactory(
