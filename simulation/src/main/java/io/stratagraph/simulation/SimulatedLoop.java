@@ -99,15 +99,15 @@ final class SimulatedLoop implements EventLoop {
         CompletableFuture<T> future = new CompletableFuture<>();
         post(random.nextLong(MAX_BACKGROUND_NANOS), () -> {
             Runnable completion;
-isInBackground = true;
-try {
+            isInBackground = true;
+            try {
                 T result = work.call();
                 completion = () -> future.complete(result);
             } catch (Exception e) {
                 completion = () -> future.completeExceptionally(e);
             }
             isInBackground = false;
-post(random.nextLong(MAX_ITERATION_NANOS), completion);
+            post(random.nextLong(MAX_ITERATION_NANOS), completion);
         });
         return future;
     }

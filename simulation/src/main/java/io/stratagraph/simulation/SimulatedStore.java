@@ -63,19 +63,19 @@ final class SimulatedStore implements KeyValueStore {
     @Override
     public byte @Nullable [] get(byte[] key) {
         loop.recordStoreRead();
-return history.getCurrent().get(key);
+        return history.getCurrent().get(key);
     }
 
     @Override
     public KeyValueIterator scan(byte[] fromKey, byte[] toKey) {
         loop.recordStoreRead();
-return history.getCurrent().scan(fromKey, toKey);
+        return history.getCurrent().scan(fromKey, toKey);
     }
 
     @Override
     public KeyValueIterator scanReverse(byte[] fromKey, byte[] toKey) {
         loop.recordStoreRead();
-return history.getCurrent().scanReverse(fromKey, toKey);
+        return history.getCurrent().scanReverse(fromKey, toKey);
     }
 
     @Override

@@ -1,9 +1,9 @@
 package io.stratagraph.simulation;
 
-import io.stratagraph.runtime.NodeRuntime;
 import io.stratagraph.runtime.Cancellable;
 import io.stratagraph.runtime.Futures;
 import io.stratagraph.runtime.NodeAddress;
+import io.stratagraph.runtime.NodeRuntime;
 import java.time.Duration;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;

@@ -8,9 +8,9 @@ import org.rocksdb.Cache;
 import org.rocksdb.ColumnFamilyOptions;
 import org.rocksdb.CompressionType;
 import org.rocksdb.DBOptions;
+import org.rocksdb.HyperClockCache;
 import org.rocksdb.IndexType;
 import org.rocksdb.InfoLogLevel;
-import org.rocksdb.HyperClockCache;
 import org.rocksdb.Options;
 import org.rocksdb.RocksDB;
 import org.rocksdb.TablePropertiesCollectorFactory;
@@ -36,7 +36,7 @@ public final class RocksEnvironment implements AutoCloseable {
     private static final double MEMTABLE_BLOOM_RATIO = 0.02;
 
     private static final long AUTOMATIC_ENTRY_CHARGE = 0;
-private static final int AUTOMATIC_SHARD_BITS = -1;
+    private static final int AUTOMATIC_SHARD_BITS = -1;
 
     /**
      * A seek steps over each tombstone. A write buffer in which one seek passes this many is flushed, and a table file with a
@@ -54,7 +54,7 @@ private static final int AUTOMATIC_SHARD_BITS = -1;
         RocksDB.loadLibrary();
         this.memoryBytes = memoryBytes;
         // Its shards have at least 32 MiB, so they hold the unpartitioned filters of files from release 0.1.0.
-this.blockCache = new HyperClockCache(memoryBytes, AUTOMATIC_ENTRY_CHARGE, AUTOMATIC_SHARD_BITS, false);
+        this.blockCache = new HyperClockCache(memoryBytes, AUTOMATIC_ENTRY_CHARGE, AUTOMATIC_SHARD_BITS, false);
         this.writeBufferManager = new WriteBufferManager(memoryBytes / 2, blockCache);
         this.bloomFilter = new BloomFilter(BLOOM_BITS_PER_KEY);
         this.tombstoneCollector = TablePropertiesCollectorFactory.NewCompactOnDeletionCollectorFactory(

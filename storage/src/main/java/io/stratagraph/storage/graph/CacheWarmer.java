@@ -132,9 +132,10 @@ final class CacheWarmer {
                 .thenAccept(page -> {
                     long refusedCount = page.groups.stream()
                             .takeWhile(_ -> budget.hasRoom(pass.maxFillPercent))
-                            .filter(group -> !store.offerLoadedGroup(group.kind, group.key, group.value, loadAddress)).count();
-// Small entries fill the index before the ring.
-boolean isIndexFull = refusedCount > page.groups.size() / 2;
+                            .filter(group -> !store.offerLoadedGroup(group.kind, group.key, group.value, loadAddress))
+                            .count();
+                    // Small entries fill the index before the ring.
+                    boolean isIndexFull = refusedCount > page.groups.size() / 2;
                     loadPages(pass, isIndexFull ? null : page.nextKey, scannedGroupCount + page.groups.size());
                 });
     }

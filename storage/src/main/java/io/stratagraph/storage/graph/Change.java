@@ -76,20 +76,11 @@ record Change(byte[] chunk, int offset) {
 
     /** Compares this record's key with {@code key} in unsigned lexicographic order. */
     int compareKey(byte[] key) {
-        int start = offset + HEADER_LENGTH;
-        return Arrays.compareUnsigned(chunk, start, start + getFieldLength(KEY), key, 0, key.length);
+        return Slice.compare(getKey(), Slice.of(key));
     }
 
     static int compareKeys(Change left, Change right) {
-        int leftStart = left.offset + HEADER_LENGTH;
-        int rightStart = right.offset + HEADER_LENGTH;
-        return Arrays.compareUnsigned(
-                left.chunk,
-                leftStart,
-                leftStart + left.getFieldLength(KEY),
-                right.chunk,
-                rightStart,
-                rightStart + right.getFieldLength(KEY));
+        return Slice.compare(left.getKey(), right.getKey());
     }
 
     /** Adds a put of the value after this change, or a delete, to {@code batch}. */
@@ -107,8 +98,11 @@ record Change(byte[] chunk, int offset) {
     }
 
     byte[] copyKey() {
-        int start = offset + HEADER_LENGTH;
-        return Arrays.copyOfRange(chunk, start, start + getFieldLength(KEY));
+        return getKey().toByteArray();
+    }
+
+    private Slice getKey() {
+        return new Slice(chunk, offset + HEADER_LENGTH, getFieldLength(KEY));
     }
 
     byte @Nullable [] copyBefore() {

@@ -1,8 +1,5 @@
 package io.stratagraph.storage.graph;
 
-import java.util.concurrent.Callable;
-import java.util.concurrent.CompletableFuture;
-import io.stratagraph.runtime.work.WorkClass;
 import io.micrometer.core.instrument.FunctionCounter;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
@@ -10,7 +7,10 @@ import io.micrometer.core.instrument.Tags;
 import io.stratagraph.runtime.EventLoop;
 import io.stratagraph.runtime.KeyValueStore;
 import io.stratagraph.runtime.NodeRuntime;
+import io.stratagraph.runtime.work.WorkClass;
 import java.util.List;
+import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.ToLongFunction;
 

@@ -40,11 +40,12 @@ final class NameDictionary {
 
     /** Returns the encoding of {@code name} for a write, and assigns a token if there is room. */
     byte[] intern(String name) {
-        if (!mayBeStored(name)) {
+        byte[] encoding = encodings.get(name);
+        if (encoding == null && !mayBeStored(name)) {
             addName(name);
             onNewToken.accept(name, names.size());
         }
-        return encode(name);
+        return encoding != null ? encoding : encode(name);
     }
 
     /** Returns false if no stored key or value can contain {@code name}. */

@@ -2,12 +2,17 @@ package io.stratagraph.storage.graph;
 
 import io.stratagraph.model.codec.ByteReader;
 import io.stratagraph.model.codec.ByteWriter;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.nio.ByteOrder;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /** A range of a byte array. A slice that points into the {@link ReadCache} is valid until the next cache operation. */
 record Slice(byte[] array, int offset, int length) {
     static final Slice EMPTY = of(new byte[0]);
+
+    private static final VarHandle LONG = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.BIG_ENDIAN);
 
     static Slice of(byte[] array) {
         return new Slice(array, 0, array.length);
@@ -30,6 +35,14 @@ record Slice(byte[] array, int offset, int length) {
 
     /** Compares in unsigned lexicographic order. */
     static int compare(Slice left, Slice right) {
+        if (left.length >= Long.BYTES && right.length >= Long.BYTES) {
+            // Most keys differ within one word, and the general comparison costs several times as much.
+            long leftWord = (long) LONG.get(left.array, left.offset);
+            long rightWord = (long) LONG.get(right.array, right.offset);
+            if (leftWord != rightWord) {
+                return Long.compareUnsigned(leftWord, rightWord);
+            }
+        }
         return Arrays.compareUnsigned(
                 left.array,
                 left.offset,

@@ -1,6 +1,5 @@
 package io.stratagraph.storage.partition;
 
-import io.stratagraph.runtime.Futures;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.stratagraph.model.StratagraphException;
@@ -19,6 +18,7 @@ import io.stratagraph.protocol.storage.StorageMethods.EdgeOrderRequest;
 import io.stratagraph.protocol.transaction.TransactionMethods;
 import io.stratagraph.protocol.transaction.TransactionMethods.ResolveRequest;
 import io.stratagraph.protocol.transaction.TransactionStatus;
+import io.stratagraph.runtime.Futures;
 import io.stratagraph.runtime.NodeRuntime;
 import io.stratagraph.runtime.Rpc;
 import io.stratagraph.storage.graph.GraphStore;
@@ -110,7 +110,7 @@ final class PartitionServer {
     }
 
     private CompletableFuture<PullResponse> pull(PullRequest request) {
-List<CompletableFuture<PullResponse.Partition>> results = new ArrayList<>();
+        List<CompletableFuture<PullResponse.Partition>> results = new ArrayList<>();
         for (PullRequest.Partition partition : request.partitions()) {
             PartitionLeader leader = host.findLeader(partition.partitionId());
             results.add(

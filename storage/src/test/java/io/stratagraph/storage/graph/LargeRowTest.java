@@ -1,25 +1,27 @@
 package io.stratagraph.storage.graph;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.stratagraph.model.ElementId;
+import io.stratagraph.model.Version;
+import io.stratagraph.model.graph.Mutation;
+import io.stratagraph.model.graph.PropertyValue;
+import io.stratagraph.model.graph.VertexRecord;
+import io.stratagraph.model.query.VertexQuery;
+import io.stratagraph.protocol.storage.ReadOperation;
+import io.stratagraph.protocol.storage.ReadResult;
 import io.stratagraph.storage.AnswerDecoder;
 import java.util.ArrayList;
 import java.util.Collections;
-import io.stratagraph.model.ElementId;
-import net.jqwik.api.Example;
-import net.jqwik.api.ForAll;
 import java.util.List;
 import java.util.Map;
-import io.stratagraph.model.graph.Mutation;
-import net.jqwik.api.Property;
-import io.stratagraph.model.graph.PropertyValue;
 import java.util.Random;
-import io.stratagraph.protocol.storage.ReadOperation;
-import io.stratagraph.protocol.storage.ReadResult;
-import net.jqwik.api.ShrinkingMode;
 import java.util.stream.Stream;
-import io.stratagraph.model.Version;
-import io.stratagraph.model.query.VertexQuery;
-import io.stratagraph.model.graph.VertexRecord;
-import static org.assertj.core.api.Assertions.assertThat;
+import net.jqwik.api.Example;
+import net.jqwik.api.ForAll;
+import net.jqwik.api.Property;
+import net.jqwik.api.ShrinkingMode;
+
 /** Rows that the change log holds only as deltas, and rows that the cache holds only as stubs. */
 class LargeRowTest {
     private static final ElementId ID = ElementId.of(1);
@@ -50,9 +52,12 @@ class LargeRowTest {
     @Example
     void findsOnlyGrowthPastLimit() {
         StoreFixture fixture = createLargeVertex();
-        assertThat(isOversized(fixture, ROW_BYTES + 100, setProperty("body", "y".repeat(ROW_BYTES)))).isFalse();
-        assertThat(isOversized(fixture, ROW_BYTES + 100, setProperty("note", "y".repeat(200)))).isTrue();
-        assertThat(isOversized(fixture, 1000, setProperty("body", "y".repeat(ROW_BYTES / 2)))).isFalse();
+        assertThat(isOversized(fixture, ROW_BYTES + 100, setProperty("body", "y".repeat(ROW_BYTES))))
+                .isFalse();
+        assertThat(isOversized(fixture, ROW_BYTES + 100, setProperty("note", "y".repeat(200))))
+                .isTrue();
+        assertThat(isOversized(fixture, 1000, setProperty("body", "y".repeat(ROW_BYTES / 2))))
+                .isFalse();
         assertThat(isOversized(fixture, 1000, new Mutation.DropVertex(ID))).isFalse();
         assertThat(fixture.disk.loopAccessCount).isZero();
     }
@@ -60,7 +65,8 @@ class LargeRowTest {
     @Example
     void endsResultsAtRowThatFillsResponse() {
         StoreFixture fixture = createLargeVertex();
-        ReadResult result = fixture.read(new ReadOperation.Vertices(VertexQuery.WHOLE, Collections.nCopies(500, ID)), 1);
+        ReadResult result =
+                fixture.read(new ReadOperation.Vertices(VertexQuery.WHOLE, Collections.nCopies(500, ID)), 1);
         assertThat(((ReadResult.Answers) result).length()).isBetween(ROW_BYTES, ROW_BYTES + 100);
     }
 
@@ -78,16 +84,22 @@ class LargeRowTest {
             boolean isBlind = random.nextBoolean();
             List<Commit> commits = new ArrayList<>();
             while (commits.size() < 2) {
-                commits.add(new Commit(snapshots.size(), Stream.generate(() -> createWrite(random, isBlind)).limit(2).toList()));
+                commits.add(new Commit(
+                        snapshots.size(),
+                        Stream.generate(() -> createWrite(random, isBlind))
+                                .limit(2)
+                                .toList()));
                 commits.getLast().mutations.forEach(reference::apply);
                 snapshots.add(reference.vertices.get(ID));
             }
-            (isBlind ? commits.reversed() : commits).forEach(commit -> fixture.apply(new Version(commit.timestamp, 1), commit.mutations, _ -> {}));
+            (isBlind ? commits.reversed() : commits)
+                    .forEach(commit -> fixture.apply(new Version(commit.timestamp, 1), commit.mutations, _ -> {}));
             if (random.nextInt(3) == 0) {
                 fixture.writeBack();
             }
             int timestamp = Math.max(0, snapshots.size() - 1 - random.nextInt(12));
-            assertThat(readProperties(fixture, timestamp)).isEqualTo(snapshots.get(timestamp).properties());
+            assertThat(readProperties(fixture, timestamp))
+                    .isEqualTo(snapshots.get(timestamp).properties());
             ReadResult scan = fixture.read(new ReadOperation.VertexScan(VertexQuery.WHOLE, 2, null), timestamp);
             assertThat(((ReadResult.VertexScan) scan).vertices()).containsExactly(snapshots.get(timestamp));
         }
@@ -108,7 +120,10 @@ class LargeRowTest {
 
     private static StoreFixture createLargeVertex() {
         StoreFixture fixture = new StoreFixture(1, 16 << 20);
-        fixture.commit(1, new Mutation.CreateVertex(new VertexRecord(ID, "document", Map.of())), setProperty("body", "x".repeat(ROW_BYTES)));
+        fixture.commit(
+                1,
+                new Mutation.CreateVertex(new VertexRecord(ID, "document", Map.of())),
+                setProperty("body", "x".repeat(ROW_BYTES)));
         fixture.reopen();
         return fixture;
     }

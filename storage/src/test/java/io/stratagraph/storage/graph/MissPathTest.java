@@ -1,51 +1,60 @@
 package io.stratagraph.storage.graph;
 
-import io.stratagraph.model.query.AdjacencyQuery;
-import io.stratagraph.storage.AnswerDecoder;
-import io.stratagraph.model.graph.ClaimKey;
-import java.util.concurrent.CompletableFuture;
-import io.stratagraph.model.graph.Direction;
-import java.time.Duration;
-import io.stratagraph.model.graph.EdgeKey;
-import io.stratagraph.model.schema.EdgeOrder;
-import io.stratagraph.model.graph.EdgeRecord;
-import io.stratagraph.model.ElementId;
-import io.stratagraph.runtime.Futures;
-import io.micrometer.core.instrument.Gauge;
-import java.util.stream.IntStream;
-import java.util.List;
-import java.util.stream.LongStream;
-import java.util.Map;
-import io.stratagraph.model.graph.Mutation;
-import io.stratagraph.model.graph.PropertyValue;
-import io.stratagraph.protocol.storage.ReadOperation;
-import io.stratagraph.protocol.storage.ReadResult;
-import io.stratagraph.runtime.work.RequestContext;
-import io.stratagraph.model.StratagraphException;
-import java.util.stream.Stream;
-import org.junit.jupiter.api.Test;
-import io.stratagraph.model.query.VertexQuery;
-import io.stratagraph.model.graph.VertexRecord;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.micrometer.core.instrument.Gauge;
+import io.stratagraph.model.ElementId;
+import io.stratagraph.model.StratagraphException;
+import io.stratagraph.model.graph.ClaimKey;
+import io.stratagraph.model.graph.Direction;
+import io.stratagraph.model.graph.EdgeKey;
+import io.stratagraph.model.graph.EdgeRecord;
+import io.stratagraph.model.graph.Mutation;
+import io.stratagraph.model.graph.PropertyValue;
+import io.stratagraph.model.graph.VertexRecord;
+import io.stratagraph.model.query.AdjacencyQuery;
+import io.stratagraph.model.query.VertexQuery;
+import io.stratagraph.model.schema.EdgeOrder;
+import io.stratagraph.protocol.storage.ReadOperation;
+import io.stratagraph.protocol.storage.ReadResult;
+import io.stratagraph.runtime.Futures;
+import io.stratagraph.runtime.work.RequestContext;
+import io.stratagraph.storage.AnswerDecoder;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
 /** Reads of keys that are not cached: shared and parallel loads, their bounds, and warming. */
 class MissPathTest {
-    private static final List<ElementId> IDS = LongStream.range(0, 20_000).mapToObj(ElementId::of).toList();
-    private static final AdjacencyQuery NEIGHBORS = AdjacencyQuery.of(Direction.OUT, List.of("uses"), 20, AdjacencyQuery.Output.NEIGHBORS);
+    private static final List<ElementId> IDS =
+            LongStream.range(0, 20_000).mapToObj(ElementId::of).toList();
+    private static final AdjacencyQuery NEIGHBORS =
+            AdjacencyQuery.of(Direction.OUT, List.of("uses"), 20, AdjacencyQuery.Output.NEIGHBORS);
 
     @Test
     void concurrentReadersShareOneLoad() {
         StoreFixture fixture = createColdStore(16 << 20, 1);
-        List<CompletableFuture<ReadResult>> reads = Stream.generate(() -> startRead(fixture, IDS.subList(0, 1))).limit(100).toList();
-        assertThat(fixture.disk.countAccesses(() -> fixture.simulation.await(Futures.collectAll(reads)))).isEqualTo(1);
+        List<CompletableFuture<ReadResult>> reads = Stream.generate(() -> startRead(fixture, IDS.subList(0, 1)))
+                .limit(100)
+                .toList();
+        assertThat(fixture.disk.countAccesses(() -> fixture.simulation.await(Futures.collectAll(reads))))
+                .isEqualTo(1);
     }
 
     @Test
     void refusesReadsAboveQueueLimitButLoadsRowsOfCommit() {
         StoreFixture fixture = createColdStore(16 << 20, IDS.size());
-        List<CompletableFuture<ReadResult>> reads = IDS.stream().map(id -> startRead(fixture, List.of(id))).toList();
+        List<CompletableFuture<ReadResult>> reads =
+                IDS.stream().map(id -> startRead(fixture, List.of(id))).toList();
 
-        assertThatThrownBy(() -> fixture.simulation.await(reads.getLast())).hasMessageStartingWith("RETRYABLE: A storage node is overloaded");
+        assertThatThrownBy(() -> fixture.simulation.await(reads.getLast()))
+                .hasMessageStartingWith("RETRYABLE: A storage node is overloaded");
         fixture.commit(2, new Mutation.DropVertex(IDS.getLast()));
         fixture.simulation.await(Futures.collectAll(reads.subList(0, DiskReadQueue.MAX_QUEUED_COUNT_PER_NODE)));
         assertThat(fixture.disk.maxConcurrentReadCount).isBetween(64, 200);
@@ -56,7 +65,8 @@ class MissPathTest {
     void readsFrontierThatIsLargerThanCache() {
         StoreFixture fixture = createColdStore(0, 5000);
         List<ElementId> ids = IDS.subList(0, 5000);
-        assertThat(AnswerDecoder.decodeVertices(fixture.simulation.await(startRead(fixture, ids)), ids)).isEqualTo(ids.stream().map(MissPathTest::createVertex).toList());
+        assertThat(AnswerDecoder.decodeVertices(fixture.simulation.await(startRead(fixture, ids)), ids))
+                .isEqualTo(ids.stream().map(MissPathTest::createVertex).toList());
         assertThat(fixture.disk.loopAccessCount).isZero();
     }
 
@@ -64,10 +74,12 @@ class MissPathTest {
     void cancelledReadStartsNoFurtherLoads() {
         StoreFixture fixture = createColdStore(16 << 20, 0);
         RequestContext context = fixture.createContext();
-        CompletableFuture<ReadResult> read = fixture.graph.readAsync(new ReadOperation.Vertices(VertexQuery.WHOLE, IDS), 1, context);
+        CompletableFuture<ReadResult> read =
+                fixture.graph.readAsync(new ReadOperation.Vertices(VertexQuery.WHOLE, IDS), 1, context);
         context.cancel(StratagraphException.retryable("The client disconnected"));
 
-        assertThat(fixture.disk.countAccesses(() -> fixture.simulation.runFor(Duration.ofSeconds(1)))).isLessThan(300);
+        assertThat(fixture.disk.countAccesses(() -> fixture.simulation.runFor(Duration.ofSeconds(1))))
+                .isLessThan(300);
         assertThatThrownBy(() -> fixture.simulation.await(read)).hasMessageContaining("disconnected");
     }
 
@@ -77,16 +89,21 @@ class MissPathTest {
         ElementId id = IDS.getFirst();
         fixture.setSchema(List.of(), List.of(new EdgeOrder("paid", "time")));
         for (long time = 0; time < 200; time++) {
-            EdgeRecord payment = new EdgeRecord(new EdgeKey(id, "paid", id, ElementId.of(time), false), Map.of("time", time));
+            EdgeRecord payment =
+                    new EdgeRecord(new EdgeKey(id, "paid", id, ElementId.of(time), false), Map.of("time", time));
             fixture.commit(1, new Mutation.AddEdge(Direction.OUT, payment));
         }
-        Gauge cacheBytes = fixture.runtime.getMeterRegistry().get("stratagraph.graph.cache.bytes").gauge();
+        Gauge cacheBytes = fixture.runtime
+                .getMeterRegistry()
+                .get("stratagraph.graph.cache.bytes")
+                .gauge();
 
         assertThat(fixture.readPage(NEIGHBORS, id, null, 1).count()).isEqualTo(1);
         assertThat(cacheBytes.value()).isLessThan(100);
         AdjacencyQuery payments = AdjacencyQuery.of(Direction.OUT, List.of("paid"), 500, AdjacencyQuery.Output.COUNT);
         assertThat(fixture.readPage(payments, id, null, 1).count()).isEqualTo(200);
-        assertThat(fixture.disk.countAccesses(() -> fixture.readPage(payments, id, null, 1))).isZero();
+        assertThat(fixture.disk.countAccesses(() -> fixture.readPage(payments, id, null, 1)))
+                .isZero();
     }
 
     @Test
@@ -95,8 +112,10 @@ class MissPathTest {
         List<ElementId> ids = IDS.subList(0, 1100);
         fixture.simulation.await(startRead(fixture, ids));
 
-        assertThat(fixture.disk.countAccesses(() -> fixture.simulation.runFor(Duration.ofSeconds(3)))).isBetween(1000L, IDS.size() / 2L);
-        assertThat(fixture.disk.countAccesses(() -> fixture.simulation.await(startRead(fixture, ids)))).isZero();
+        assertThat(fixture.disk.countAccesses(() -> fixture.simulation.runFor(Duration.ofSeconds(3))))
+                .isBetween(1000L, IDS.size() / 2L);
+        assertThat(fixture.disk.countAccesses(() -> fixture.simulation.await(startRead(fixture, ids))))
+                .isZero();
     }
 
     @Test
@@ -108,14 +127,18 @@ class MissPathTest {
         fixture.reopen();
         fixture.simulation.runFor(Duration.ofSeconds(2));
 
-        assertThat(fixture.disk.countAccesses(() -> fixture.read(new ReadOperation.Adjacency(NEIGHBORS, IDS.subList(0, 3000), null), 1))).isZero();
+        assertThat(fixture.disk.countAccesses(
+                        () -> fixture.read(new ReadOperation.Adjacency(NEIGHBORS, IDS.subList(0, 3000), null), 1)))
+                .isZero();
     }
 
     /** Claims are added and replaced while their expiry keys are being loaded. */
     @Test
     void expiresClaimsInOrderWithoutBlocking() {
         StoreFixture fixture = createColdStore(16 << 20, 0);
-        List<ClaimKey> claims = IntStream.range(0, 30_000).mapToObj(index -> ClaimKey.forIdempotencyKey("key" + index)).toList();
+        List<ClaimKey> claims = IntStream.range(0, 30_000)
+                .mapToObj(index -> ClaimKey.forIdempotencyKey("key" + index))
+                .toList();
         for (int index = 1; index < claims.size(); index++) {
             fixture.commit(1, new Mutation.PutClaim(claims.get(index), new byte[] {1}, 10 + index, true));
         }
@@ -133,7 +156,8 @@ class MissPathTest {
         }
 
         assertThat(fixture.disk.loopAccessCount).isZero();
-        assertThat(IntStream.range(0, claims.size())).allMatch(index -> fixture.containsClaim(claims.get(index)) == (index == 1 || index >= 25_000));
+        assertThat(IntStream.range(0, claims.size()))
+                .allMatch(index -> fixture.containsClaim(claims.get(index)) == (index == 1 || index >= 25_000));
     }
 
     private static StoreFixture createColdStore(long cacheBytes, int vertexCount) {

@@ -1,20 +1,24 @@
 package io.stratagraph.storage.partition;
 
-import io.stratagraph.model.graph.ClaimKey;
+import static org.assertj.core.api.Assertions.assertThat;
+
 import io.stratagraph.model.ElementId;
-import java.util.stream.IntStream;
-import java.util.List;
+import io.stratagraph.model.graph.ClaimKey;
 import io.stratagraph.model.graph.Mutation;
 import io.stratagraph.simulation.SimulatedNode;
+import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import static org.assertj.core.api.Assertions.assertThat;
+
 class ColdCacheTest {
     private final StorageCluster cluster = new StorageCluster(1);
     private final StorageClient client = cluster.addClient();
 
     @Test
     void noReplicaReadsItsStoreOnTheLoop() {
-        List<ElementId> ids = IntStream.range(0, 9).mapToObj(index -> client.addVertex(index % StorageCluster.PARTITION_COUNT, index)).toList();
+        List<ElementId> ids = IntStream.range(0, 9)
+                .mapToObj(index -> client.addVertex(index % StorageCluster.PARTITION_COUNT, index))
+                .toList();
         ClaimKey claim = ClaimKey.forIdempotencyKey("key");
         client.commit(new Mutation.PutClaim(claim, new byte[] {1}, 0));
         cluster.runForMillis(1000);
@@ -35,7 +39,8 @@ class ColdCacheTest {
         assertThat(ids.subList(0, 5)).map(id -> client.read(id)).containsExactly(10L, 11L, 12L, null, 4L);
         cluster.simulation.runFor(StorageCluster.OPTIONS.outcomeWindow().plusSeconds(3));
 
-        assertThat(cluster.sumMetric("stratagraph.graph.cache.misses") - startMissCount).isGreaterThanOrEqualTo(15);
+        assertThat(cluster.sumMetric("stratagraph.graph.cache.misses") - startMissCount)
+                .isGreaterThanOrEqualTo(15);
         assertThat(cluster.sumBlockingReadCounts()).isPositive().isEqualTo(startUpReadCount);
     }
 }

@@ -147,7 +147,9 @@ final class StorageCluster {
     }
 
     long sumBlockingReadCounts() {
-        return processes.values().stream().mapToLong(process -> Simulation.getBlockingReadCount(process.runtime)).sum();
+        return processes.values().stream()
+                .mapToLong(process -> Simulation.getBlockingReadCount(process.runtime))
+                .sum();
     }
 
     /** Sums what the requests on the storage nodes have reserved. */

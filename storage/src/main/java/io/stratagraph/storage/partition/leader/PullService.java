@@ -1,12 +1,10 @@
 package io.stratagraph.storage.partition.leader;
 
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CompletionException;
-import io.stratagraph.runtime.Futures;
 import io.stratagraph.model.graph.IntentRecord;
 import io.stratagraph.protocol.cluster.ShardPlacement;
 import io.stratagraph.protocol.index.PullRequest;
 import io.stratagraph.protocol.index.PullResponse;
+import io.stratagraph.runtime.Futures;
 import io.stratagraph.storage.partition.lock.PendingTransaction;
 import io.stratagraph.storage.partition.state.Command;
 import io.stratagraph.storage.partition.state.EpochState;
@@ -15,6 +13,8 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import org.jspecify.annotations.Nullable;
 
 /** Serves a leader's intent log to index replicas, and trims it behind the slowest of them. */
@@ -57,7 +57,8 @@ public final class PullService {
     }
 
     /** Returns the pending writes that a read would wait for together with the log end, in one step. */
-    private PullResponse.Partition createResponse(PullRequest request, PullRequest.Partition partition, @Nullable List<IntentRecord> loadedRecords) {
+    private PullResponse.Partition createResponse(
+            PullRequest request, PullRequest.Partition partition, @Nullable List<IntentRecord> loadedRecords) {
         EpochState epochState = term.state.getEpochState();
         if (!epochState.servesEpoch(request.epoch())) {
             return new PullResponse.Unavailable(null);

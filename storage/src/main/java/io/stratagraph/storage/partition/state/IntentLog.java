@@ -1,15 +1,15 @@
 package io.stratagraph.storage.partition.state;
 
-import java.util.concurrent.CompletableFuture;
-import io.stratagraph.storage.graph.GraphEngine;
 import io.stratagraph.model.codec.Codec;
 import io.stratagraph.model.codec.typed.Codecs;
 import io.stratagraph.model.graph.IntentRecord;
 import io.stratagraph.runtime.KeyValueReader;
 import io.stratagraph.runtime.WriteBatch;
+import io.stratagraph.storage.graph.GraphEngine;
 import io.stratagraph.storage.partition.state.PartitionKeys.Section;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 
 /**
@@ -56,9 +56,9 @@ public final class IntentLog {
         this.tailStart = end - end % CHUNK_SIZE;
         if (tailStart < end) {
             tail.addAll(findChunk(tailStart / CHUNK_SIZE));
-if (tail.isEmpty()) {
-throw createMissingChunkError(tailStart / CHUNK_SIZE);
-}
+            if (tail.isEmpty()) {
+                throw createMissingChunkError(tailStart / CHUNK_SIZE);
+            }
         }
     }
 
@@ -129,7 +129,8 @@ throw createMissingChunkError(tailStart / CHUNK_SIZE);
     }
 
     /** Copies {@code source} from {@code startIndex} until {@code maxByteCount} is reached, and returns what remains of that. */
-    private static long copyRecords(List<IntentRecord> source, long startIndex, long maxByteCount, List<IntentRecord> target) {
+    private static long copyRecords(
+            List<IntentRecord> source, long startIndex, long maxByteCount, List<IntentRecord> target) {
         long remainingBytes = maxByteCount;
         for (long index = startIndex; index < source.size() && remainingBytes > 0; index++) {
             target.add(source.get((int) index));
