@@ -1,5 +1,6 @@
 package io.stratagraph.front;
 
+import java.util.List;
 import io.stratagraph.protocol.cluster.ClusterView;
 import io.stratagraph.runtime.EventLoop;
 import java.util.Optional;
@@ -32,6 +33,10 @@ final class StorageMonitor {
             return Optional.of("no snapshot from the storage nodes for over %d s; run `cluster status`"
                     .formatted(MAX_SILENCE_SECONDS));
         }
-        return Optional.empty();
+        // The loss of a few partitions affects every front server alike, and most requests still succeed.
+        List<Integer> unavailable = view.getRouter().listUnavailablePartitions();
+        return 2 * unavailable.size() > view.getMap().getPartitionCount()
+                ? Optional.of("no replica serves partitions=%s; run `cluster status`".formatted(unavailable))
+                : Optional.empty();
     }
 }
