@@ -19,10 +19,13 @@ final class AdmissionControl {
     static final int MIN_LIMIT = 128;
     static final int MAX_LIMIT = 32_768;
 
-    /** With fewer requests in progress, only {@link #SEVERE_DELAY_NANOS} starts shedding: a cold or noisy node recovers by itself. */
+    /**
+     * Only {@link #SEVERE_DELAY_NANOS} takes the limit below this. A cold or noisy node has some delay at any load, and a lower
+     * limit would just leave it idle.
+     */
     static final int BACKLOG_COUNT = 1_024;
 
-    private static final long SEVERE_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
+    private static final long SEVERE_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(60);
     private static final long WINDOW_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
     private static final int MIN_WINDOW_SAMPLE_COUNT = 3;
 
@@ -78,22 +81,18 @@ final class AdmissionControl {
             return;
         }
         sampleCount = 0;
-        if (minDelayNanos <= TARGET_DELAY_NANOS) {
+        int currentCount = limit < MAX_LIMIT ? limit : requestCount;
+        long allowedDelayNanos = currentCount > BACKLOG_COUNT ? TARGET_DELAY_NANOS : SEVERE_DELAY_NANOS;
+        if (minDelayNanos <= allowedDelayNanos || currentCount < MIN_LIMIT) {
             limit = (int) Math.min(MAX_LIMIT, limit * (1 + INCREASE_FRACTION));
-        } else if (limit < MAX_LIMIT) {
-            lowerLimit(nowNanos, limit);
-        } else if (requestCount > (minDelayNanos < SEVERE_DELAY_NANOS ? BACKLOG_COUNT : MIN_LIMIT)) {
-            LOG.warn(
-                    "Shedding load: queueDelayMillis={} with requestCount={}",
-                    TimeUnit.NANOSECONDS.toMillis(minDelayNanos),
-                    requestCount);
-            lowerLimit(nowNanos, requestCount);
+            return;
         }
-    }
-
-    private void lowerLimit(long nowNanos, int currentCount) {
-        double excessFraction = 1 - (double) TARGET_DELAY_NANOS / minDelayNanos;
-        limit = Math.clamp((long) (currentCount * (1 - MAX_DECREASE_FRACTION * excessFraction)), MIN_LIMIT, MAX_LIMIT);
+        if (limit == MAX_LIMIT) {
+            LOG.warn("Shedding load: queueDelayMillis={} with requestCount={}", TimeUnit.NANOSECONDS.toMillis(minDelayNanos), requestCount);
+        }
+        double excessFraction = 1 - (double) allowedDelayNanos / minDelayNanos;
+        int minLimit = minDelayNanos > SEVERE_DELAY_NANOS ? MIN_LIMIT : BACKLOG_COUNT;
+        limit = Math.clamp((long) (currentCount * (1 - MAX_DECREASE_FRACTION * excessFraction)), minLimit, MAX_LIMIT);
         lastOverloadNanos = nowNanos;
     }
 }

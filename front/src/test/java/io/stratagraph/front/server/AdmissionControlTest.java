@@ -23,6 +23,7 @@ class AdmissionControlTest {
     private final int[] refusalCounts = new int[Priority.values().length];
     private long nowNanos;
     private long completionCount;
+private long noiseNanos;
 
     private long getQueueDelayNanos() {
         return arrivalTimes.isEmpty() ? 0 : nowNanos - arrivalTimes.peek();
@@ -47,7 +48,7 @@ class AdmissionControlTest {
                 completionTimes.remove();
             }
             if (nowNanos % RequestTable.TICK_NANOS == 0) {
-                admission.recordDelay(nowNanos, getQueueDelayNanos(), arrivalTimes.size() + completionTimes.size());
+                admission.recordDelay(nowNanos, getQueueDelayNanos() + noiseNanos, arrivalTimes.size() + completionTimes.size());
             }
         }
     }
@@ -66,6 +67,18 @@ class AdmissionControlTest {
         runLoad(1_000, 10, 30, 100);
         runLoad(10, 150, 30, 100);
         runLoad(1_000, 10, 30, 100);
+
+        assertThat(refusalCounts).containsOnly(0);
+    }
+
+    @Test
+    void stopsRefusingAfterAnOverloadOnANodeThatAlwaysHasSomeDelay() {
+        noiseNanos = 30 * MILLISECOND;
+        runLoad(3_000, 3, 1, 100);
+        runLoad(4_000, 3, 10, 100);
+        Arrays.fill(refusalCounts, 0);
+
+        runLoad(10_000, 3, 10, 100);
 
         assertThat(refusalCounts).containsOnly(0);
     }
