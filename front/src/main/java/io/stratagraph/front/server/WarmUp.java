@@ -1,5 +1,6 @@
 package io.stratagraph.front.server;
 
+import io.stratagraph.model.schema.Schema;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.stratagraph.front.server.wire.DriverProfile;
@@ -24,10 +25,13 @@ public final class WarmUp {
     /** Includes the sample, whose query loads most classes. */
     public static final Duration MAX_DURATION = Duration.ofSeconds(10);
 
-    private static final Duration QUERY_DURATION = Duration.ofSeconds(3);
+    private static final Duration QUERY_DURATION = Duration.ofSeconds(4);
+
+/** The optimizing compiler takes a method after 5,000 to 15,000 calls, and few methods run in every query. */
+private static final int MAX_QUERY_COUNT = 40_000;
 
     private static final Logger LOG = LoggerFactory.getLogger(WarmUp.class);
-    private static final int CONCURRENT_QUERY_COUNT = 32;
+    private static final int CONCURRENT_QUERY_COUNT = 128;
     private static final int START_VERTEX_COUNT = 50;
 
     /** With a smaller graph and a smaller heap, the cluster is a demo or a test, which gains more from a quick start. */
@@ -47,22 +51,24 @@ public final class WarmUp {
     }
 
     /** The future succeeds within {@link #MAX_DURATION}, whether or not the queries do. */
-    public static CompletableFuture<Void> start(ServerLane lane) {
+    public static CompletableFuture<Void> start(ServerLane lane, Schema schema) {
         WarmUp warmUp = new WarmUp(lane);
         warmUp.runQuery(WarmUpQueries.encodeSample(MIN_VERTEX_COUNT), ResultStream.Mode.RETAINING)
                 .thenApply(ResultStream::getRetainedResults)
                 .exceptionally(_ -> List.of())
-                .thenAccept(warmUp::startQueries);
+                .thenAccept(vertexIds -> warmUp.startQueries(vertexIds, schema));
         return warmUp.completion.thenRun(() ->
                 LOG.info("Warmed up with successCount={} failureCount={}", warmUp.successCount, warmUp.failureCount));
     }
 
-    private void startQueries(List<@Nullable Object> vertexIds) {
+    private void startQueries(List<@Nullable Object> vertexIds, Schema schema) {
         if (vertexIds.size() < MIN_VERTEX_COUNT && Runtime.getRuntime().maxMemory() < MIN_HEAP_BYTES) {
             completion.complete(null);
             return;
         }
-        for (int count = 0; count < START_VERTEX_COUNT; count++) {
+        List<byte[]> searches = WarmUpQueries.encodeSearches(schema);
+for (int count = 0; count < START_VERTEX_COUNT; count++) {
+requests.addAll(searches);
             requests.addAll(WarmUpQueries.encodeQueries(drawVertexId(vertexIds), drawVertexId(vertexIds)));
         }
         Futures.forward(lane.loop().delay(QUERY_DURATION.toNanos()), completion);
@@ -79,6 +85,9 @@ public final class WarmUp {
 
     /** A failure ends its sequence of queries, so that a cluster in trouble gets no further load. */
     private void runNextQuery() {
+if (successCount >= MAX_QUERY_COUNT) {
+completion.complete(null);
+}
         if (completion.isDone()) {
             return;
         }

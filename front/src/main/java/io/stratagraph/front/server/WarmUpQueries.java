@@ -1,5 +1,10 @@
 package io.stratagraph.front.server;
 
+import org.apache.tinkerpop.gremlin.process.traversal.Bytecode;
+import java.util.HashMap;
+import io.stratagraph.model.schema.IndexDefinition;
+import io.stratagraph.model.schema.IndexType;
+import io.stratagraph.model.schema.Schema;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.UnpooledByteBufAllocator;
 import java.io.IOException;
@@ -23,6 +28,9 @@ import org.apache.tinkerpop.gremlin.util.ser.GraphBinaryMessageSerializerV1;
 final class WarmUpQueries {
     private static final String LABEL = "warm_up";
     private static final String KEY = "warm_up";
+
+    
+    private static final Map<IndexType, P<?>> SEARCH_PREDICATES = Map.of(IndexType.STRING, P.eq(KEY), IndexType.LONG, P.gte(0L), IndexType.DOUBLE, P.gte(0.0));
 
     private WarmUpQueries() {}
 
@@ -88,6 +96,20 @@ final class WarmUpQueries {
                 encodeRequest(Tokens.OPS_BYTECODE, traversal.asAdmin().getBytecode(), Map.of())));
         requests.add(encodeRequest(Tokens.OPS_EVAL, "g.V(start).out().limit(5).label()", Map.of("start", vertexId)));
         return requests;
+    }
+
+    /** Returns a search for each of a few indexes that differ in their type or uniqueness. */
+    static List<byte[]> encodeSearches(Schema schema) {
+        GraphTraversalSource g = new GraphTraversalSource(EmptyGraph.instance());
+        Map<List<?>, byte[]> searches = new HashMap<>();
+        for (IndexDefinition index : schema.indexes()) {
+            P<?> predicate = SEARCH_PREDICATES.get(index.type());
+            if (predicate != null && !index.isBuilding() && !index.isDropping()) {
+                Bytecode search = g.V().has(index.label(), index.property(), predicate).limit(20).id().asAdmin().getBytecode();
+                searches.put(List.of(index.type(), index.unique()), encodeRequest(Tokens.OPS_BYTECODE, search, Map.of()));
+            }
+        }
+        return List.copyOf(searches.values());
     }
 
     private static byte[] encodeRequest(String operation, Object gremlin, Map<String, Object> bindings) {
