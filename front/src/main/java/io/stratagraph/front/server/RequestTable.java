@@ -5,6 +5,7 @@ import io.stratagraph.runtime.EventLoop;
 import io.stratagraph.runtime.work.MemoryPool;
 import io.stratagraph.runtime.work.RequestContext;
 import io.stratagraph.runtime.work.WorkClass;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
@@ -13,7 +14,7 @@ import java.util.function.LongConsumer;
 /**
  * The requests in progress on one lane. Confined to its loop.
  *
- * <p>While there are any, one timer visits them all, which costs less than a timer for each. It enforces deadlines, charges
+ * <p>While there are any, one timer checks those that are due, which costs less than a timer for each. It enforces deadlines, charges
  * growing transactions and reports its own lateness, which is the lane's queue delay.
  */
 final class RequestTable {
@@ -28,11 +29,20 @@ final class RequestTable {
     /** Stalled requests are limited to one per this much of the pool, so that they never keep the others out. */
     static final int POOL_BYTES_PER_STALLED_REQUEST = 32 << 10;
 
-    private final EventLoop loop;
+    /** A request is checked whenever its age has doubled, at least this often, and at its deadline. */
+private static final long MAX_CHECK_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
+
+private static final long MIN_CHECK_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(40);
+
+private final EventLoop loop;
     private final LongConsumer delayListener;
     private final int maxStalledCount;
     private final List<ActiveRequest> requests = new ArrayList<>();
-    private boolean isTimerScheduled;
+    
+/** When each of {@link #requests} is due, so that a tick does not touch the others. */
+private final LongArrayList checkTimesNanos = new LongArrayList();
+
+private boolean isTimerScheduled;
 
     /** The requests that are stalled or in the background class; at most {@code requests.size()}. */
     private int longRunningCount;
@@ -47,6 +57,7 @@ final class RequestTable {
     void addRequest(ActiveRequest request) {
         request.tableIndex = requests.size();
         requests.add(request);
+checkTimesNanos.add(computeNextCheckNanos(request, request.getStartNanos()));
         scheduleTick();
     }
 
@@ -56,6 +67,8 @@ final class RequestTable {
         last.tableIndex = request.tableIndex;
         requests.set(request.tableIndex, last);
         requests.removeLast();
+checkTimesNanos.set(request.tableIndex, checkTimesNanos.topLong());
+checkTimesNanos.popLong();
         longRunningCount -= request.isLongRunning ? 1 : 0;
         request.getContext().close();
     }
@@ -85,9 +98,26 @@ final class RequestTable {
         });
     }
 
+    private static long computeNextCheckNanos(ActiveRequest request, long nowNanos) {
+        long intervalNanos = Math.clamp(nowNanos - request.getStartNanos(), MIN_CHECK_INTERVAL_NANOS, MAX_CHECK_INTERVAL_NANOS);
+        long remainingNanos = request.getContext().getDeadlineNanos() - nowNanos;
+        return nowNanos + Math.min(intervalNanos, remainingNanos > 0 ? remainingNanos : remainingNanos + COMMIT_GRACE_NANOS);
+    }
+
+    /** Also sets their next check. */
+    private List<ActiveRequest> takeDueRequests(long nowNanos) {
+        List<ActiveRequest> due = new ArrayList<>();
+        for (int index = 0; index < requests.size(); index++) {
+            if (nowNanos - checkTimesNanos.getLong(index) >= 0) {
+                due.add(requests.get(index));
+                checkTimesNanos.set(index, computeNextCheckNanos(due.getLast(), nowNanos));
+            }
+        }
+        return due;
+    }
+
     private void checkRequests(long nowNanos) {
-        int stalledCount = 0;
-        for (ActiveRequest request : listRequests()) {
+        for (ActiveRequest request : takeDueRequests(nowNanos)) {
             if (request.getOutcome().isDone()) {
                 continue;
             }
@@ -108,9 +138,9 @@ final class RequestTable {
                 }
             } else if (overdueNanos >= 0) {
                 context.cancel(request.createTimeoutError());
-            } else if (isStalled && ++stalledCount > maxStalledCount) {
+            } else if (isStalled && longRunningCount > maxStalledCount) {
                 context.cancel(StratagraphException.retryable(
-                        "over %d requests have waited for storage or for their clients for more than a second"
+                        "the request has waited over a second for storage or its client, and over %d others are long-running"
                                 .formatted(maxStalledCount)));
             } else {
                 chargeTransaction(request);
