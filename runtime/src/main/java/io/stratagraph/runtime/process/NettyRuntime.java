@@ -1,5 +1,6 @@
 package io.stratagraph.runtime.process;
 
+import java.nio.charset.StandardCharsets;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.stratagraph.runtime.Disk;
 import io.stratagraph.runtime.Futures;
@@ -23,6 +24,7 @@ import org.slf4j.LoggerFactory;
 /** The real {@link NodeRuntime}: one loop with its RPC endpoint and, for a stateful node, a data directory. */
 public final class NettyRuntime implements NodeRuntime, DiskContext {
     private static final Logger LOG = LoggerFactory.getLogger(NettyRuntime.class);
+private static final byte[] HEAP_EXHAUSTED_MESSAGE = "Exiting: OutOfMemoryError on an event loop\n".getBytes(StandardCharsets.UTF_8);
 
     private final ProcessRuntime process;
     private final String name;
@@ -118,7 +120,13 @@ public final class NettyRuntime implements NodeRuntime, DiskContext {
     /** An aborted task may have left replicated state half-changed, so a stateful node must not go on. */
     private void handleUncaught(Throwable error) {
         if (disk != null || error instanceof OutOfMemoryError) {
-            failNode("Unexpected %s on the event loop of %s; restart the node".formatted(error, name), error);
+            try {
+                failNode("Unexpected %s on the event loop of %s; restart the node".formatted(error, name), error);
+            } catch (OutOfMemoryError e) {
+                // An orderly exit needs memory too, so the process would hang.
+                System.err.writeBytes(HEAP_EXHAUSTED_MESSAGE);
+                Runtime.getRuntime().halt(1);
+            }
         } else {
             LOG.error("Unexpected exception on the event loop of {}", name, error);
         }
