@@ -115,7 +115,11 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
         }
     }
 
-    void removeRequest(RequestContext request) {
+    int getRequestCount() {
+return requests.size();
+}
+
+void removeRequest(RequestContext request) {
         requests.remove(request);
     }
 

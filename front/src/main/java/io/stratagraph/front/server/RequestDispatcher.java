@@ -52,6 +52,9 @@ public final class RequestDispatcher {
     private final StarvationDetector starvation;
     private final AdmissionControl admission = new AdmissionControl();
 
+/** The connection that had the most requests in progress when it last sent one. */
+private @Nullable ClientConnection busiestConnection;
+
     public RequestDispatcher(NettyRuntime runtime, TransactionManager transactions, ServerOptions options) {
         this.loop = runtime.getLoop();
         this.memory = runtime.getMemoryPool();
@@ -122,7 +125,7 @@ public final class RequestDispatcher {
 
     /** Runs {@code message} for no client, and rolls its writes back. */
     CompletableFuture<ResultStream> runWithoutCommit(WireRequest message, Responder responder, ResultStream.Mode mode) {
-        QueryRequest request = tryAdmitRequest(Login.UNRESTRICTED, message, responder, _ -> {});
+        QueryRequest request = tryAdmitRequest(getForegroundCount(), Login.UNRESTRICTED, message, responder, _ -> {});
         if (request == null) {
             return CompletableFuture.failedFuture(StratagraphException.retryable("the request was not admitted"));
         }
@@ -177,7 +180,7 @@ public final class RequestDispatcher {
             listener.accept(STOPPING);
             return;
         }
-        QueryRequest request = tryAdmitRequest(login, message, responder, listener);
+        QueryRequest request = tryAdmitRequest(session == null ? countCompetingRequests(connection) : getForegroundCount(), login, message, responder, listener);
         if (request == null) {
             return;
         }
@@ -207,14 +210,22 @@ public final class RequestDispatcher {
                 .whenComplete((_, failure) -> state.finish(failure, loop.getNanos()));
     }
 
+    /** Leaves out what the busiest connection has beyond this one, so that a client that floods the lane is refused alone. */
+    private int countCompetingRequests(ClientConnection connection) {
+        if (busiestConnection == null || connection.getRequestCount() > busiestConnection.getRequestCount()) {
+            busiestConnection = connection;
+        }
+        int excessCount = busiestConnection.getRequestCount() - requests.getLongRunningCount() - connection.getRequestCount();
+        return getForegroundCount() - Math.max(0, excessCount);
+    }
+
     /** Returns null after it has passed an error to {@code listener}. */
-    private @Nullable QueryRequest tryAdmitRequest(
-            Login login, WireRequest message, Responder responder, Consumer<@Nullable ClientError> listener) {
+    private @Nullable QueryRequest tryAdmitRequest(int requestCount, Login login, WireRequest message, Responder responder, Consumer<@Nullable ClientError> listener) {
         long startNanos = loop.getNanos();
         try {
             // Each check precedes the work that the next one needs, so that a refusal costs little.
             if (!tryAdmit(
-                    startNanos,
+                    startNanos, requestCount,
                     message.byteCount() > LARGE_REQUEST_BYTES ? Priority.HEAVY : Priority.WRITE,
                     listener)) {
                 return null;
@@ -224,7 +235,7 @@ public final class RequestDispatcher {
                 listener.accept(ClientError.missingRole(login.role(), Role.WRITE));
                 return null;
             }
-            if (!query.isMutating() && !tryAdmit(startNanos, Priority.READ, listener)) {
+            if (!query.isMutating() && !tryAdmit(startNanos, requestCount, Priority.READ, listener)) {
                 return null;
             }
             RequestOptions options = RequestOptions.parse(
@@ -233,7 +244,7 @@ public final class RequestDispatcher {
             if (!query.isMutating()
                     && query.hasStatements()
                     && compilation instanceof Compilation.Fallback
-                    && !tryAdmit(startNanos, Priority.HEAVY, listener)) {
+                    && !tryAdmit(startNanos, requestCount, Priority.HEAVY, listener)) {
                 return null;
             }
             return new QueryRequest(
@@ -252,8 +263,8 @@ public final class RequestDispatcher {
         return null;
     }
 
-    private boolean tryAdmit(long nowNanos, Priority priority, Consumer<@Nullable ClientError> listener) {
-        if (admission.tryAdmit(nowNanos, getForegroundCount(), priority)) {
+    private boolean tryAdmit(long nowNanos, int requestCount, Priority priority, Consumer<@Nullable ClientError> listener) {
+        if (admission.tryAdmit(nowNanos, requestCount, priority)) {
             return true;
         }
         metrics.recordOverload();

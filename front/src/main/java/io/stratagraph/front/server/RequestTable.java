@@ -26,7 +26,7 @@ final class RequestTable {
     /** A request that is this old, and has done little work, waits for a partition or its client. */
     static final long STALL_NANOS = TimeUnit.SECONDS.toNanos(1);
 
-    /** Stalled requests are limited to one per this much of the pool, so that they never keep the others out. */
+    /** Stalled requests fail while there is more than one long-running request per this much of the pool. */
     static final int POOL_BYTES_PER_STALLED_REQUEST = 32 << 10;
 
     /** A request is checked whenever its age has doubled, at least this often, and at its deadline. */
@@ -78,7 +78,11 @@ checkTimesNanos.popLong();
         return requests.size() - longRunningCount;
     }
 
-    /** Returns a copy, because a cancellation changes the table. */
+    int getLongRunningCount() {
+return longRunningCount;
+}
+
+/** Returns a copy, because a cancellation changes the table. */
     List<ActiveRequest> listRequests() {
         return new ArrayList<>(requests);
     }

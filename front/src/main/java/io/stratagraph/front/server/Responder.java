@@ -25,7 +25,10 @@ abstract class Responder {
     private static final int MAX_INITIAL_BYTES = 16 << 10;
     static final int MAX_MESSAGE_BYTES = 256 << 20;
 
-    private final WireFormat format;
+    /** An HTTP response is encoded in pieces, because the collector handles a large array badly. */
+private static final int UNSTREAMED_PIECE_SIZE = 128;
+
+private final WireFormat format;
     private final DriverProfile driver;
     private final UUID requestId;
     private final boolean asTraversers;
@@ -83,15 +86,16 @@ abstract class Responder {
         return asTraversers;
     }
 
-    /** Encodes {@code results} as messages of at most {@code batchSize}, if the protocol streams. Thread-safe. */
+    /** Encodes {@code results} as messages of at most {@code batchSize}, or as pieces for {@link #sendLastMessages} to join. Thread-safe. */
     final List<ByteBuf> encodeMessages(List<?> results, int batchSize, boolean last) {
-        if (!isStreaming() || results.size() <= batchSize) {
+        int pieceSize = isStreaming() ? batchSize : UNSTREAMED_PIECE_SIZE;
+if (results.size() <= pieceSize) {
             return List.of(encodeResults(results, last || !isStreaming()));
         }
         List<ByteBuf> messages = new ArrayList<>();
-        for (int start = 0; start < results.size(); start += batchSize) {
-            int end = Math.min(results.size(), start + batchSize);
-            messages.add(encodeResults(results.subList(start, end), last && end == results.size()));
+        for (int start = 0; start < results.size(); start += pieceSize) {
+            int end = Math.min(results.size(), start + pieceSize);
+            messages.add(encodeResults(results.subList(start, end), (last && end == results.size()) || !isStreaming()));
         }
         return messages;
     }

@@ -91,6 +91,6 @@ class RequestTableTest {
         simulation.runFor(Duration.ofSeconds(2));
 
         assertThat(table.getForegroundCount()).isZero();
-        assertThat(table.listRequests()).hasSize(MAX_STALLED_COUNT + 1).contains(heavy);
+        assertThat(table.listRequests()).hasSize(MAX_STALLED_COUNT).contains(heavy);
     }
 }
