@@ -105,7 +105,11 @@ public final class FrontServer implements AutoCloseable {
         NettyLoop loop = reportingLane.runtime().getLoop();
         loop.execute(() -> loop.scheduleRepeating(StorageMonitor.CHECK_INTERVAL_NANOS, this::checkHealth));
         lanes.stream().skip(1).forEach(lane -> lane.runtime().getLoop().execute(lane.view()::start));
-        CompletableFuture<Void> warmedUp = joined.thenComposeAsync(_ -> WarmUp.start(reportingLane.serverLane(), reportingLane.view().getMap().schema()), loop)
+        CompletableFuture<Void> warmedUp = joined.thenComposeAsync(
+                        _ -> WarmUp.start(
+                                reportingLane.serverLane(),
+                                reportingLane.view().getMap().schema()),
+                        loop)
                 .thenRun(() -> isWarm = true);
         if (joined.copy()
                 .completeOnTimeout(false, JOIN_TIMEOUT_SECONDS, TimeUnit.SECONDS)

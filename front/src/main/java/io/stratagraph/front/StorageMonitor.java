@@ -1,8 +1,8 @@
 package io.stratagraph.front;
 
-import java.util.List;
 import io.stratagraph.protocol.cluster.ClusterView;
 import io.stratagraph.runtime.EventLoop;
+import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 

@@ -88,7 +88,10 @@ final class AdmissionControl {
             return;
         }
         if (limit == MAX_LIMIT) {
-            LOG.warn("Shedding load: queueDelayMillis={} with requestCount={}", TimeUnit.NANOSECONDS.toMillis(minDelayNanos), requestCount);
+            LOG.warn(
+                    "Shedding load: queueDelayMillis={} with requestCount={}",
+                    TimeUnit.NANOSECONDS.toMillis(minDelayNanos),
+                    requestCount);
         }
         double excessFraction = 1 - (double) allowedDelayNanos / minDelayNanos;
         int minLimit = minDelayNanos > SEVERE_DELAY_NANOS ? MIN_LIMIT : BACKLOG_COUNT;

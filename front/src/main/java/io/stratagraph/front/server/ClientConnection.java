@@ -116,10 +116,10 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
     }
 
     int getRequestCount() {
-return requests.size();
-}
+        return requests.size();
+    }
 
-void removeRequest(RequestContext request) {
+    void removeRequest(RequestContext request) {
         requests.remove(request);
     }
 

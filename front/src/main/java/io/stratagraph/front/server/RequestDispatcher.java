@@ -52,8 +52,8 @@ public final class RequestDispatcher {
     private final StarvationDetector starvation;
     private final AdmissionControl admission = new AdmissionControl();
 
-/** The connection that had the most requests in progress when it last sent one. */
-private @Nullable ClientConnection busiestConnection;
+    /** The connection that had the most requests in progress when it last sent one. */
+    private @Nullable ClientConnection busiestConnection;
 
     public RequestDispatcher(NettyRuntime runtime, TransactionManager transactions, ServerOptions options) {
         this.loop = runtime.getLoop();
@@ -180,7 +180,12 @@ private @Nullable ClientConnection busiestConnection;
             listener.accept(STOPPING);
             return;
         }
-        QueryRequest request = tryAdmitRequest(session == null ? countCompetingRequests(connection) : getForegroundCount(), login, message, responder, listener);
+        QueryRequest request = tryAdmitRequest(
+                session == null ? countCompetingRequests(connection) : getForegroundCount(),
+                login,
+                message,
+                responder,
+                listener);
         if (request == null) {
             return;
         }
@@ -215,17 +220,24 @@ private @Nullable ClientConnection busiestConnection;
         if (busiestConnection == null || connection.getRequestCount() > busiestConnection.getRequestCount()) {
             busiestConnection = connection;
         }
-        int excessCount = busiestConnection.getRequestCount() - requests.getLongRunningCount() - connection.getRequestCount();
+        int excessCount =
+                busiestConnection.getRequestCount() - requests.getLongRunningCount() - connection.getRequestCount();
         return getForegroundCount() - Math.max(0, excessCount);
     }
 
     /** Returns null after it has passed an error to {@code listener}. */
-    private @Nullable QueryRequest tryAdmitRequest(int requestCount, Login login, WireRequest message, Responder responder, Consumer<@Nullable ClientError> listener) {
+    private @Nullable QueryRequest tryAdmitRequest(
+            int requestCount,
+            Login login,
+            WireRequest message,
+            Responder responder,
+            Consumer<@Nullable ClientError> listener) {
         long startNanos = loop.getNanos();
         try {
             // Each check precedes the work that the next one needs, so that a refusal costs little.
             if (!tryAdmit(
-                    startNanos, requestCount,
+                    startNanos,
+                    requestCount,
                     message.byteCount() > LARGE_REQUEST_BYTES ? Priority.HEAVY : Priority.WRITE,
                     listener)) {
                 return null;
@@ -263,7 +275,8 @@ private @Nullable ClientConnection busiestConnection;
         return null;
     }
 
-    private boolean tryAdmit(long nowNanos, int requestCount, Priority priority, Consumer<@Nullable ClientError> listener) {
+    private boolean tryAdmit(
+            long nowNanos, int requestCount, Priority priority, Consumer<@Nullable ClientError> listener) {
         if (admission.tryAdmit(nowNanos, requestCount, priority)) {
             return true;
         }

@@ -30,19 +30,19 @@ final class RequestTable {
     static final int POOL_BYTES_PER_STALLED_REQUEST = 32 << 10;
 
     /** A request is checked whenever its age has doubled, at least this often, and at its deadline. */
-private static final long MAX_CHECK_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
+    private static final long MAX_CHECK_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
 
-private static final long MIN_CHECK_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(40);
+    private static final long MIN_CHECK_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(40);
 
-private final EventLoop loop;
+    private final EventLoop loop;
     private final LongConsumer delayListener;
     private final int maxStalledCount;
     private final List<ActiveRequest> requests = new ArrayList<>();
-    
-/** When each of {@link #requests} is due, so that a tick does not touch the others. */
-private final LongArrayList checkTimesNanos = new LongArrayList();
 
-private boolean isTimerScheduled;
+    /** When each of {@link #requests} is due, so that a tick does not touch the others. */
+    private final LongArrayList checkTimesNanos = new LongArrayList();
+
+    private boolean isTimerScheduled;
 
     /** The requests that are stalled or in the background class; at most {@code requests.size()}. */
     private int longRunningCount;
@@ -57,7 +57,7 @@ private boolean isTimerScheduled;
     void addRequest(ActiveRequest request) {
         request.tableIndex = requests.size();
         requests.add(request);
-checkTimesNanos.add(computeNextCheckNanos(request, request.getStartNanos()));
+        checkTimesNanos.add(computeNextCheckNanos(request, request.getStartNanos()));
         scheduleTick();
     }
 
@@ -67,8 +67,8 @@ checkTimesNanos.add(computeNextCheckNanos(request, request.getStartNanos()));
         last.tableIndex = request.tableIndex;
         requests.set(request.tableIndex, last);
         requests.removeLast();
-checkTimesNanos.set(request.tableIndex, checkTimesNanos.topLong());
-checkTimesNanos.popLong();
+        checkTimesNanos.set(request.tableIndex, checkTimesNanos.topLong());
+        checkTimesNanos.popLong();
         longRunningCount -= request.isLongRunning ? 1 : 0;
         request.getContext().close();
     }
@@ -79,10 +79,10 @@ checkTimesNanos.popLong();
     }
 
     int getLongRunningCount() {
-return longRunningCount;
-}
+        return longRunningCount;
+    }
 
-/** Returns a copy, because a cancellation changes the table. */
+    /** Returns a copy, because a cancellation changes the table. */
     List<ActiveRequest> listRequests() {
         return new ArrayList<>(requests);
     }
@@ -103,9 +103,11 @@ return longRunningCount;
     }
 
     private static long computeNextCheckNanos(ActiveRequest request, long nowNanos) {
-        long intervalNanos = Math.clamp(nowNanos - request.getStartNanos(), MIN_CHECK_INTERVAL_NANOS, MAX_CHECK_INTERVAL_NANOS);
+        long intervalNanos =
+                Math.clamp(nowNanos - request.getStartNanos(), MIN_CHECK_INTERVAL_NANOS, MAX_CHECK_INTERVAL_NANOS);
         long remainingNanos = request.getContext().getDeadlineNanos() - nowNanos;
-        return nowNanos + Math.min(intervalNanos, remainingNanos > 0 ? remainingNanos : remainingNanos + COMMIT_GRACE_NANOS);
+        return nowNanos
+                + Math.min(intervalNanos, remainingNanos > 0 ? remainingNanos : remainingNanos + COMMIT_GRACE_NANOS);
     }
 
     /** Also sets their next check. */

@@ -26,9 +26,9 @@ abstract class Responder {
     static final int MAX_MESSAGE_BYTES = 256 << 20;
 
     /** An HTTP response is encoded in pieces, because the collector handles a large array badly. */
-private static final int UNSTREAMED_PIECE_SIZE = 128;
+    private static final int UNSTREAMED_PIECE_SIZE = 128;
 
-private final WireFormat format;
+    private final WireFormat format;
     private final DriverProfile driver;
     private final UUID requestId;
     private final boolean asTraversers;
@@ -89,7 +89,7 @@ private final WireFormat format;
     /** Encodes {@code results} as messages of at most {@code batchSize}, or as pieces for {@link #sendLastMessages} to join. Thread-safe. */
     final List<ByteBuf> encodeMessages(List<?> results, int batchSize, boolean last) {
         int pieceSize = isStreaming() ? batchSize : UNSTREAMED_PIECE_SIZE;
-if (results.size() <= pieceSize) {
+        if (results.size() <= pieceSize) {
             return List.of(encodeResults(results, last || !isStreaming()));
         }
         List<ByteBuf> messages = new ArrayList<>();

@@ -1,11 +1,11 @@
 package io.stratagraph.front.server;
 
-import io.stratagraph.model.schema.Schema;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.stratagraph.front.server.wire.DriverProfile;
 import io.stratagraph.front.server.wire.WireFormat;
 import io.stratagraph.front.server.wire.WireRequest;
+import io.stratagraph.model.schema.Schema;
 import io.stratagraph.runtime.Futures;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -27,8 +27,8 @@ public final class WarmUp {
 
     private static final Duration QUERY_DURATION = Duration.ofSeconds(4);
 
-/** The optimizing compiler takes a method after 5,000 to 15,000 calls, and few methods run in every query. */
-private static final int MAX_QUERY_COUNT = 40_000;
+    /** The optimizing compiler takes a method after 5,000 to 15,000 calls, and few methods run in every query. */
+    private static final int MAX_QUERY_COUNT = 40_000;
 
     private static final Logger LOG = LoggerFactory.getLogger(WarmUp.class);
     private static final int CONCURRENT_QUERY_COUNT = 128;
@@ -67,8 +67,8 @@ private static final int MAX_QUERY_COUNT = 40_000;
             return;
         }
         List<byte[]> searches = WarmUpQueries.encodeSearches(schema);
-for (int count = 0; count < START_VERTEX_COUNT; count++) {
-requests.addAll(searches);
+        for (int count = 0; count < START_VERTEX_COUNT; count++) {
+            requests.addAll(searches);
             requests.addAll(WarmUpQueries.encodeQueries(drawVertexId(vertexIds), drawVertexId(vertexIds)));
         }
         Futures.forward(lane.loop().delay(QUERY_DURATION.toNanos()), completion);
@@ -85,9 +85,9 @@ requests.addAll(searches);
 
     /** A failure ends its sequence of queries, so that a cluster in trouble gets no further load. */
     private void runNextQuery() {
-if (successCount >= MAX_QUERY_COUNT) {
-completion.complete(null);
-}
+        if (successCount >= MAX_QUERY_COUNT) {
+            completion.complete(null);
+        }
         if (completion.isDone()) {
             return;
         }

@@ -1,17 +1,17 @@
 package io.stratagraph.front.server;
 
-import org.apache.tinkerpop.gremlin.process.traversal.Bytecode;
-import java.util.HashMap;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.UnpooledByteBufAllocator;
 import io.stratagraph.model.schema.IndexDefinition;
 import io.stratagraph.model.schema.IndexType;
 import io.stratagraph.model.schema.Schema;
-import io.netty.buffer.ByteBufUtil;
-import io.netty.buffer.UnpooledByteBufAllocator;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import org.apache.tinkerpop.gremlin.process.traversal.Bytecode;
 import org.apache.tinkerpop.gremlin.process.traversal.Order;
 import org.apache.tinkerpop.gremlin.process.traversal.P;
 import org.apache.tinkerpop.gremlin.process.traversal.dsl.graph.GraphTraversal;
@@ -29,8 +29,8 @@ final class WarmUpQueries {
     private static final String LABEL = "warm_up";
     private static final String KEY = "warm_up";
 
-    
-    private static final Map<IndexType, P<?>> SEARCH_PREDICATES = Map.of(IndexType.STRING, P.eq(KEY), IndexType.LONG, P.gte(0L), IndexType.DOUBLE, P.gte(0.0));
+    private static final Map<IndexType, P<?>> SEARCH_PREDICATES =
+            Map.of(IndexType.STRING, P.eq(KEY), IndexType.LONG, P.gte(0L), IndexType.DOUBLE, P.gte(0.0));
 
     private WarmUpQueries() {}
 
@@ -105,8 +105,13 @@ final class WarmUpQueries {
         for (IndexDefinition index : schema.indexes()) {
             P<?> predicate = SEARCH_PREDICATES.get(index.type());
             if (predicate != null && !index.isBuilding() && !index.isDropping()) {
-                Bytecode search = g.V().has(index.label(), index.property(), predicate).limit(20).id().asAdmin().getBytecode();
-                searches.put(List.of(index.type(), index.unique()), encodeRequest(Tokens.OPS_BYTECODE, search, Map.of()));
+                Bytecode search = g.V().has(index.label(), index.property(), predicate)
+                        .limit(20)
+                        .id()
+                        .asAdmin()
+                        .getBytecode();
+                searches.put(
+                        List.of(index.type(), index.unique()), encodeRequest(Tokens.OPS_BYTECODE, search, Map.of()));
             }
         }
         return List.copyOf(searches.values());

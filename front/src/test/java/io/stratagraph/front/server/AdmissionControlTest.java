@@ -23,7 +23,7 @@ class AdmissionControlTest {
     private final int[] refusalCounts = new int[Priority.values().length];
     private long nowNanos;
     private long completionCount;
-private long noiseNanos;
+    private long noiseNanos;
 
     private long getQueueDelayNanos() {
         return arrivalTimes.isEmpty() ? 0 : nowNanos - arrivalTimes.peek();
@@ -48,7 +48,8 @@ private long noiseNanos;
                 completionTimes.remove();
             }
             if (nowNanos % RequestTable.TICK_NANOS == 0) {
-                admission.recordDelay(nowNanos, getQueueDelayNanos() + noiseNanos, arrivalTimes.size() + completionTimes.size());
+                admission.recordDelay(
+                        nowNanos, getQueueDelayNanos() + noiseNanos, arrivalTimes.size() + completionTimes.size());
             }
         }
     }

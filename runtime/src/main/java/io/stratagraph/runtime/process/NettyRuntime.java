@@ -1,6 +1,5 @@
 package io.stratagraph.runtime.process;
 
-import java.nio.charset.StandardCharsets;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.stratagraph.runtime.Disk;
 import io.stratagraph.runtime.Futures;
@@ -12,6 +11,7 @@ import io.stratagraph.runtime.net.NettyLoop;
 import io.stratagraph.runtime.net.NettyRpc;
 import io.stratagraph.runtime.net.RpcTransport;
 import io.stratagraph.runtime.work.MemoryPool;
+import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
@@ -24,7 +24,8 @@ import org.slf4j.LoggerFactory;
 /** The real {@link NodeRuntime}: one loop with its RPC endpoint and, for a stateful node, a data directory. */
 public final class NettyRuntime implements NodeRuntime, DiskContext {
     private static final Logger LOG = LoggerFactory.getLogger(NettyRuntime.class);
-private static final byte[] HEAP_EXHAUSTED_MESSAGE = "Exiting: OutOfMemoryError on an event loop\n".getBytes(StandardCharsets.UTF_8);
+    private static final byte[] HEAP_EXHAUSTED_MESSAGE =
+            "Exiting: OutOfMemoryError on an event loop\n".getBytes(StandardCharsets.UTF_8);
 
     private final ProcessRuntime process;
     private final String name;

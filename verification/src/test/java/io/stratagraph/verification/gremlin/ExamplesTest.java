@@ -3,12 +3,15 @@ package io.stratagraph.verification.gremlin;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
+import io.stratagraph.protocol.cluster.NodeRole;
+import io.stratagraph.runtime.NodeAddress;
 import io.stratagraph.server.local.LocalNode;
 import io.stratagraph.verification.cluster.TestCluster;
 import java.io.BufferedReader;
 import java.io.File;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.Map;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
@@ -125,5 +128,31 @@ class ExamplesTest {
                                 "g.V('seller').inE('paid').values('payment_id').fold().union(count(local), unfold().dedup().count())")
                         .toString())
                 .isEqualTo("[%1$d,%1$d]".formatted(PAYMENT_COUNT));
+    }
+
+    @Test
+    void keepsATransactionOverSeveralConnectionsThroughAPause() throws Exception {
+        NodeAddress stickyAddress = new NodeAddress(LocalNode.HOST, proxyPort + 1);
+        try (WebSocketProbe first = new WebSocketProbe(stickyAddress, "test");
+                WebSocketProbe second = new WebSocketProbe(stickyAddress, "test")) {
+            assertThat(first.submit("session", "g.tx().begin(); g.addV()")).isEqualTo(WebSocketProbe.OK);
+            signalFrontServers("STOP");
+            Thread.sleep(Duration.ofSeconds(3));
+            signalFrontServers("CONT");
+
+            assertThat(second.submit("session", "g.tx().commit()")).isEqualTo(WebSocketProbe.OK);
+        }
+        assertThat(HttpProbe.of(cluster.getEndpoint(0)).query("g.V().count()").toString())
+                .isEqualTo("[1]");
+    }
+
+    private static void signalFrontServers(String signal) throws Exception {
+        for (LocalNode front : cluster.getCluster().getNodes(NodeRole.FRONT)) {
+            assertThat(front.pid()).isPositive();
+            assertThat(new ProcessBuilder("sh", "-c", "kill -%s %d".formatted(signal, front.pid()))
+                            .start()
+                            .waitFor())
+                    .isZero();
+        }
     }
 }

@@ -1,0 +1,204 @@
+package io.stratagraph.verification.gremlin;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.stratagraph.cli.cluster.ClusterLayout;
+import io.stratagraph.protocol.cluster.ClusterShape;
+import io.stratagraph.verification.cluster.TestCluster;
+import java.net.URI;
+import java.net.http.HttpResponse;
+import java.net.http.WebSocket;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.UUID;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Predicate;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Requests that are each within every limit, and together far beyond the heap of the front server, fail no small request. */
+@Tag("cluster")
+@Timeout(120)
+class FrontMemoryTest {
+    private static final int DOCUMENT_COUNT = 500;
+    private static final String FALLBACK_SOURCE = "g.withoutStrategies(CountStrategy)";
+
+    private static TestCluster cluster;
+    private static HttpProbe http;
+
+    private final ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor();
+    private final List<AutoCloseable> connections = new ArrayList<>();
+    private final AtomicBoolean isRunning = new AtomicBoolean(true);
+    private Future<?> payments;
+
+    @BeforeAll
+    static void startCluster(@TempDir Path directory) throws Exception {
+        cluster = TestCluster.start(
+                directory,
+                new ClusterLayout(
+                        1,
+                        ClusterShape.of(1, 1, 1),
+                        TestCluster.findFreeBasePort(),
+                        2_000L << 20,
+                        List.of("--lanes=1")));
+        http = HttpProbe.of(cluster.getEndpoint(0));
+        http.query("g.addV().property(id, 'owner').addV().property(id, 'buyer')");
+        http.query("g.inject(1..%d).unfold().addV().property('body', '%s').addE('has').from(V('owner')).count()"
+                .formatted(DOCUMENT_COUNT, "x".repeat(2_000)));
+    }
+
+    @AfterAll
+    static void stopCluster() throws Exception {
+        cluster.close();
+    }
+
+    @BeforeEach
+    void startPayments() {
+        payments = threads.submit(() -> {
+            while (isRunning.get()) {
+                http.query("g.V('buyer').property('paid', true).count()");
+            }
+            return null;
+        });
+    }
+
+    @AfterEach
+    void checkThatNoPaymentFailedAndAllMemoryIsReleased() throws Exception {
+        isRunning.set(false);
+        for (AutoCloseable connection : connections) {
+            connection.close();
+        }
+        threads.close();
+        payments.get();
+        waitUntil("stratagraph_front_memory_reserved_bytes", value -> value == 0);
+        assertThat(Files.readString(cluster.getCluster().getDirectory().resolve("logs/front1.log")))
+                .doesNotContain("OutOfMemoryError", "ERROR");
+    }
+
+    /** Each repetition has 1 MB of results. */
+    private static String buildRead(String source, int repetitionCount) {
+        return "%s.inject(1..%d).unfold().local(V('owner').out().valueMap())".formatted(source, repetitionCount);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"g", FALLBACK_SOURCE})
+    void refusesAResultThatExceedsTheHeap(String source) throws Exception {
+        assertThat(http.postScript(buildRead(source, 1_000)).body()).contains("INVALID_REQUEST:", "memory");
+    }
+
+    @Test
+    void completesOrRefusesEachOfManyLargeResults() throws Exception {
+        Callable<HttpResponse<String>> read = () -> http.postScript(buildRead("g", 20), "Accept", HttpProbe.PLAIN_JSON);
+        int successCount = 0;
+        for (Future<HttpResponse<String>> response : threads.invokeAll(Collections.nCopies(30, read))) {
+            if (response.get().statusCode() == 200) {
+                successCount++;
+                assertThat(HttpProbe.JSON
+                                .readTree(response.get().body())
+                                .at("/result/data")
+                                .size())
+                        .isEqualTo(20 * DOCUMENT_COUNT);
+            } else {
+                assertThat(response.get().body()).contains("RETRYABLE:", "memory");
+            }
+        }
+        assertThat(successCount).isPositive();
+    }
+
+    @Test
+    void endsTheLargestOfManyOpenTransactionsAndCommitsNoPartOfThem() throws Exception {
+        String write = "g.inject(1..2500).unfold().addV('item').property('text', constant('%s').concat('x')).count()"
+                .formatted("x".repeat(2_000));
+        List<String> outcomes = new ArrayList<>();
+        List<WebSocketProbe> clients = new ArrayList<>();
+        for (int index = 0; index < 40; index++) {
+            WebSocketProbe client = new WebSocketProbe(cluster.getEndpoint(0), "test");
+            connections.add(client);
+            clients.add(client);
+            for (String script : List.of("g.tx().begin();" + write, write)) {
+                outcomes.add(client.submit("session" + index, script));
+            }
+        }
+
+        List<String> failures = new ArrayList<>();
+        for (int index = 0; index < clients.size(); index++) {
+            String outcome = clients.get(index).submit("session" + index, "g.inject(1)");
+            if (!outcome.equals(WebSocketProbe.OK)) {
+                failures.add(outcome);
+                assertThat(clients.get(index).submit("session" + index, "g.tx().commit()"))
+                        .startsWith("RETRYABLE:");
+            }
+        }
+        assertThat(failures).hasSizeBetween(20, 39);
+        outcomes.addAll(failures);
+        assertThat(outcomes)
+                .allMatch(outcome -> outcome.matches("OK|RETRYABLE:.*"))
+                .anyMatch(failure -> failure.contains("of memory"));
+        assertThat(http.query("g.V().hasLabel('item').count()").toString()).isEqualTo("[0]");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"g, 1, 1000", "g, 150, 1", FALLBACK_SOURCE + ", 10, 15"})
+    void endsTheRequestsOfClientsThatDoNotRead(String source, int connectionCount, int pipelinedCount)
+            throws Exception {
+        String readCount = "stratagraph_front_requests_seconds_count{kind=\"read\"}";
+        double expectedReadCount = readMetric(readCount) + connectionCount * pipelinedCount;
+        Map<String, Object> arguments = Map.of("gremlin", buildRead(source, 100), "evaluationTimeout", 3_000);
+        for (int index = 0; index < connectionCount; index++) {
+            WebSocket socket = WebSocketProbe.CLIENT
+                    .newWebSocketBuilder()
+                    .buildAsync(URI.create("ws://" + cluster.getEndpoint(0) + "/gremlin"), new WebSocket.Listener() {
+                        // Requests no message.
+                        @Override
+                        public void onOpen(WebSocket opened) {}
+                    })
+                    .join();
+            connections.add(socket::abort);
+            for (int count = 0; count < pipelinedCount; count++) {
+                socket.sendText(
+                                HttpProbe.JSON.writeValueAsString(
+                                        Map.of("requestId", UUID.randomUUID(), "op", "eval", "args", arguments)),
+                                true)
+                        .join();
+            }
+        }
+
+        waitUntil(readCount, value -> value >= expectedReadCount);
+        assertThat(readMetric(readCount)).isEqualTo(expectedReadCount);
+    }
+
+    private static void waitUntil(String metric, Predicate<Double> condition) throws Exception {
+        while (!condition.test(readMetric(metric))) {
+            Thread.sleep(50);
+        }
+    }
+
+    /** Returns the sum of the series that start with {@code prefix}. */
+    private static double readMetric(String prefix) throws Exception {
+        return HttpProbe.of(cluster.getCluster().getNode("front1").toAdminAddress())
+                .get("/metrics")
+                .body()
+                .lines()
+                .filter(line -> line.startsWith(prefix))
+                .map(line -> Double.valueOf(line.substring(line.lastIndexOf(' '))))
+                .reduce(Double::sum)
+                .orElseThrow();
+    }
+}
