@@ -8,7 +8,7 @@ import io.stratagraph.front.plan.value.Bulks;
 import io.stratagraph.front.plan.value.Values;
 import io.stratagraph.front.plan.value.VertexValue;
 import io.stratagraph.front.query.PropertyFilters;
-import io.stratagraph.front.transaction.Page;
+import io.stratagraph.front.read.Page;
 import io.stratagraph.model.ElementId;
 import io.stratagraph.model.query.AdjacencyQuery;
 import io.stratagraph.model.query.AdjacencyQuery.Output;

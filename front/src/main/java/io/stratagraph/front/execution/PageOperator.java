@@ -2,7 +2,7 @@ package io.stratagraph.front.execution;
 
 import io.stratagraph.front.execution.batch.TraverserBatch;
 import io.stratagraph.front.plan.PlanNode;
-import io.stratagraph.front.transaction.Page;
+import io.stratagraph.front.read.Page;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;

@@ -5,7 +5,7 @@ import io.stratagraph.front.plan.PlanNode;
 import io.stratagraph.front.plan.PlanNode.Discard;
 import io.stratagraph.front.plan.PlanPrinter;
 import io.stratagraph.front.plan.value.Bulks;
-import io.stratagraph.front.transaction.ReadCounters;
+import io.stratagraph.front.read.ReadCounters;
 import io.stratagraph.runtime.EventLoop;
 import java.util.ArrayList;
 import java.util.List;

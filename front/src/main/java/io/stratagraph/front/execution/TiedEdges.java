@@ -2,7 +2,7 @@ package io.stratagraph.front.execution;
 
 import io.stratagraph.front.plan.value.EdgeValue;
 import io.stratagraph.front.query.PropertyFilters;
-import io.stratagraph.front.transaction.Page;
+import io.stratagraph.front.read.Page;
 import io.stratagraph.model.query.PropertyFilter;
 import io.stratagraph.model.value.GremlinValues;
 import java.util.ArrayList;

@@ -23,7 +23,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param <K> {@link ElementId} or {@link ClaimKey}
  */
-public final class FrontierRead<K, V extends @Nullable Object> extends CompletableFuture<List<V>> {
+final class FrontierRead<K, V extends @Nullable Object> extends CompletableFuture<List<V>> {
     /** Bounds the time for which one part occupies a storage node's loop. */
     static final int MAX_PART_KEY_COUNT = 512;
 
@@ -66,7 +66,7 @@ public final class FrontierRead<K, V extends @Nullable Object> extends Completab
      * @param valueDecoder decodes the value of one key; the values of a filter are {@code Boolean}s
      * @param postponedValueFactory returns a value that reads its key on demand; null if every key must be read now
      */
-    public FrontierRead(
+    FrontierRead(
             ReadBatcher batcher,
             List<K> keys,
             long timestamp,
@@ -87,7 +87,7 @@ public final class FrontierRead<K, V extends @Nullable Object> extends Completab
     }
 
     /** Sends the first round. There must be at least one key. */
-    public void start(SlotTable slots) {
+    void start(SlotTable slots) {
         for (int index = 0; index < routes.length; index++) {
             int slot = ReadOperation.getSlot(keys.get(index));
             routes[index] = (long) slots.getPartition(slot) << Integer.SIZE | index;

@@ -50,7 +50,7 @@ public final class ReadBatcher implements ReadLoad {
     }
 
     /** Reads one page of a scan. */
-    public CompletableFuture<ReadResult> readScanPage(ReadRequest request, RequestContext context) {
+    CompletableFuture<ReadResult> readScanPage(ReadRequest request, RequestContext context) {
         ScanPart part = new ScanPart(request, context);
         add(part);
         return part.getRead();

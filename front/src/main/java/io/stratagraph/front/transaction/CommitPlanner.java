@@ -1,5 +1,7 @@
 package io.stratagraph.front.transaction;
 
+import io.stratagraph.front.read.Page;
+import io.stratagraph.front.read.Snapshot;
 import io.stratagraph.model.ElementId;
 import io.stratagraph.model.StratagraphException;
 import io.stratagraph.model.graph.Direction;

@@ -1,5 +1,6 @@
 package io.stratagraph.front.transaction;
 
+import io.stratagraph.front.read.Page;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;

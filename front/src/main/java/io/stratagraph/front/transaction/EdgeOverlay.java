@@ -1,5 +1,8 @@
 package io.stratagraph.front.transaction;
 
+import io.stratagraph.front.read.Page;
+import io.stratagraph.front.read.Scan;
+import io.stratagraph.front.read.Snapshot;
 import io.stratagraph.model.ElementId;
 import io.stratagraph.model.graph.EdgeRecord;
 import io.stratagraph.model.query.AdjacencyQuery;

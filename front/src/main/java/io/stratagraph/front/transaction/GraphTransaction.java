@@ -1,5 +1,7 @@
 package io.stratagraph.front.transaction;
 
+import io.stratagraph.front.read.ReadCounters;
+import io.stratagraph.front.read.Snapshot;
 import io.stratagraph.front.search.IndexClient;
 import io.stratagraph.model.ElementId;
 import io.stratagraph.model.graph.EdgeRecord;

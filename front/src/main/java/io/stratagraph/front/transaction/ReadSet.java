@@ -1,5 +1,6 @@
 package io.stratagraph.front.transaction;
 
+import io.stratagraph.front.read.Page;
 import io.stratagraph.model.ElementId;
 import io.stratagraph.model.StratagraphException;
 import io.stratagraph.model.graph.Direction;

@@ -21,9 +21,6 @@ public final class TransactionLimits {
     /** Bounds the keys and adjacency ranges that a write transaction reads. */
     public static final int MAX_READ_CONDITION_COUNT = 500_000;
 
-    /** Bounds the elements that a search by property examines when no index covers it. */
-    public static final int MAX_SCANNED_COUNT = 1_000_000;
-
     /** How long an idempotency key and its result are kept, at least. */
     public static final Duration IDEMPOTENCY_RETENTION = Duration.ofHours(24);
 

@@ -1,5 +1,8 @@
 package io.stratagraph.front.transaction;
 
+import io.stratagraph.front.read.Page;
+import io.stratagraph.front.read.Scan;
+import io.stratagraph.front.read.Snapshot;
 import io.stratagraph.front.search.IndexClient;
 import io.stratagraph.front.search.SearchCursor;
 import io.stratagraph.front.search.SearchPlan;
@@ -163,7 +166,7 @@ final class VertexFinder {
         if (search.indexPlan == null) {
             return Scan.scanVertices(source, query);
         }
-        source.getCounters().roundTripCount++;
+        source.getCounters().countRoundTrip();
         SearchCursor cursor = indexClient.openCursor(
                 search.indexPlan,
                 source.getTimestamp(),

@@ -1,5 +1,6 @@
 package io.stratagraph.front.transaction;
 
+import io.stratagraph.front.read.Snapshot;
 import io.stratagraph.model.ElementId;
 import io.stratagraph.model.graph.ClaimKey;
 import io.stratagraph.model.graph.Mutation;

@@ -2,6 +2,7 @@ package io.stratagraph.front.transaction;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.stratagraph.front.read.Page;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;

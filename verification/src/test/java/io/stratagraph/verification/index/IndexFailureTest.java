@@ -57,18 +57,18 @@ class IndexFailureTest {
     }
 
     @Test
-void searchesAreFreshWithoutALinkFromTheIndexToALeader() {
-    cluster.simulation.getNetwork().partition(cluster.indexNodes, List.of(cluster.getLeader(0)));
-    cluster.runForSeconds(2);
+    void searchesAreFreshWithoutALinkFromTheIndexToALeader() {
+        cluster.simulation.getNetwork().partition(cluster.indexNodes, List.of(cluster.getLeader(0)));
+        cluster.runForSeconds(2);
 
-    for (long id = 0; id < 10; id++) {
-        front.set(id, "changed" + id);
-        assertThat(front.find("changed" + id)).containsExactly(id);
+        for (long id = 0; id < 10; id++) {
+            front.set(id, "changed" + id);
+            assertThat(front.find("changed" + id)).containsExactly(id);
+        }
     }
-}
 
-@Test
-void rebuildsFromEmptyDisk() {
+    @Test
+    void rebuildsFromEmptyDisk() {
         cluster.runForSeconds(30);
         replica.kill();
         replica.wipeDisk();

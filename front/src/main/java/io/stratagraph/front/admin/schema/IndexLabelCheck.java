@@ -1,7 +1,7 @@
 package io.stratagraph.front.admin.schema;
 
+import io.stratagraph.front.read.Page;
 import io.stratagraph.front.transaction.GraphReader;
-import io.stratagraph.front.transaction.Page;
 import io.stratagraph.model.StratagraphException;
 import io.stratagraph.model.graph.EdgeRecord;
 import io.stratagraph.model.query.VertexQuery;

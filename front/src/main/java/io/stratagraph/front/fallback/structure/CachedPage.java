@@ -1,6 +1,6 @@
 package io.stratagraph.front.fallback.structure;
 
-import io.stratagraph.front.transaction.Page;
+import io.stratagraph.front.read.Page;
 import java.util.Iterator;
 import java.util.NoSuchElementException;
 import java.util.function.BiConsumer;

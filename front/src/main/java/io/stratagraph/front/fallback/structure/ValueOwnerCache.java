@@ -1,7 +1,7 @@
 package io.stratagraph.front.fallback.structure;
 
+import io.stratagraph.front.read.Page;
 import io.stratagraph.front.transaction.GraphReader;
-import io.stratagraph.front.transaction.Page;
 import io.stratagraph.front.transaction.VertexSearch;
 import io.stratagraph.model.graph.PropertyValue;
 import io.stratagraph.model.graph.VertexRecord;

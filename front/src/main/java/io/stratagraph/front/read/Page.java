@@ -1,4 +1,4 @@
-package io.stratagraph.front.transaction;
+package io.stratagraph.front.read;
 
 import io.stratagraph.runtime.Futures;
 import java.util.ArrayList;
@@ -22,7 +22,7 @@ public record Page<T>(List<T> items, @Nullable Supplier<CompletableFuture<Page<T
     }
 
     /** Returns the items of {@code firstPages} and of all their successors, in no particular order. */
-    static <T> Page<T> concatenate(List<Page<T>> firstPages) {
+    public static <T> Page<T> concatenate(List<Page<T>> firstPages) {
         List<T> items = firstPages.stream().flatMap(page -> page.items.stream()).toList();
         List<Page<T>> unfinished = firstPages.stream().filter(Page::hasNext).toList();
         return unfinished.isEmpty()
@@ -70,7 +70,7 @@ public record Page<T>(List<T> items, @Nullable Supplier<CompletableFuture<Page<T
      * Adds {@code additions} to these pages. With an {@code order}, by which the pages must be sorted, the result is
      * sorted; without one, the additions come first.
      */
-    Page<T> mergeItems(List<T> additions, @Nullable Comparator<T> order) {
+    public Page<T> mergeItems(List<T> additions, @Nullable Comparator<T> order) {
         if (additions.isEmpty()) {
             return this;
         }

@@ -1,7 +1,5 @@
-package io.stratagraph.front.transaction;
+package io.stratagraph.front.read;
 
-import io.stratagraph.front.read.FrontierRead;
-import io.stratagraph.front.read.ReadBatcher;
 import io.stratagraph.model.ElementId;
 import io.stratagraph.model.SlotTable;
 import io.stratagraph.model.StratagraphException;
@@ -34,7 +32,7 @@ import org.jspecify.annotations.Nullable;
  * <p>A batch is split by partition and sent to the replicas in parallel; results come back in the order of the keys.
  * The {@link ReadBatcher} combines the requests of all snapshots of a lane.
  */
-final class Snapshot {
+public final class Snapshot {
     /** The work of reading a further page of a long list. */
     private static final int CONTINUATION_WORK_UNITS = 1024;
 
@@ -50,7 +48,8 @@ final class Snapshot {
     private RequestContext context;
 
     /** {@code view} must just have returned {@code timestamp}, so that its schema is the current one. */
-    Snapshot(ClusterView view, ReadBatcher batcher, long timestamp, RequestContext context, ReadCounters counters) {
+    public Snapshot(
+            ClusterView view, ReadBatcher batcher, long timestamp, RequestContext context, ReadCounters counters) {
         if (!view.isReady()) {
             throw StratagraphException.retryable("The cluster has no partitions yet");
         }
@@ -63,55 +62,55 @@ final class Snapshot {
         this.counters = counters;
     }
 
-    long getTimestamp() {
+    public long getTimestamp() {
         return timestamp;
     }
 
-    Schema getSchema() {
+    public Schema getSchema() {
         return schema;
     }
 
-    int getPartitionCount() {
+    public int getPartitionCount() {
         return slots.getPartitionCount();
     }
 
-    ReadCounters getCounters() {
+    public ReadCounters getCounters() {
         return counters;
     }
 
-    RequestContext getContext() {
+    public RequestContext getContext() {
         return context;
     }
 
-    void setContext(RequestContext newContext) {
+    public void setContext(RequestContext newContext) {
         context = newContext;
     }
 
     /** Returns a snapshot that includes every write acknowledged until now. */
-    CompletableFuture<Snapshot> openLatest() {
+    public CompletableFuture<Snapshot> openLatest() {
         return view.getSnapshotTimestamp().thenApply(latest -> new Snapshot(view, batcher, latest, context, counters));
     }
 
     /** Returns, for each of {@code ids}, its record or null if it is absent or does not match. */
-    CompletableFuture<List<@Nullable VertexRecord>> readVertices(List<ElementId> ids, VertexQuery query) {
+    public CompletableFuture<List<@Nullable VertexRecord>> readVertices(List<ElementId> ids, VertexQuery query) {
         BiFunction<ByteReader, ElementId, @Nullable VertexRecord> valueDecoder = VertexAnswers::readRecord;
         return readBatch(ids, new ReadOperation.Vertices(query, List.of()), valueDecoder, null);
     }
 
-    CompletableFuture<List<Boolean>> testVertices(List<ElementId> ids, VertexQuery query) {
+    public CompletableFuture<List<Boolean>> testVertices(List<ElementId> ids, VertexQuery query) {
         return readBatch(ids, new ReadOperation.Vertices(query, List.of()), (reader, _) -> reader.readBoolean(), null);
     }
 
-    CompletableFuture<List<byte[]>> readClaims(List<ClaimKey> keys) {
+    public CompletableFuture<List<byte[]>> readClaims(List<ClaimKey> keys) {
         return readBatch(keys, new ReadOperation.Claims(List.of()), (reader, _) -> reader.readBytes(), null);
     }
 
-    CompletableFuture<List<Page<EdgeRecord>>> readEdges(List<ElementId> ids, AdjacencyQuery query) {
+    public CompletableFuture<List<Page<EdgeRecord>>> readEdges(List<ElementId> ids, AdjacencyQuery query) {
         return readAdjacency(ids, query, AdjacencyPage::edges);
     }
 
     /** Returns the first page at each of {@code ids}, with the items that {@code itemsOf} selects. */
-    <T> CompletableFuture<List<Page<T>>> readAdjacency(
+    public <T> CompletableFuture<List<Page<T>>> readAdjacency(
             List<ElementId> ids, AdjacencyQuery query, Function<AdjacencyPage, List<T>> itemsOf) {
         ElementId source = query.direction() == Direction.IN ? query.neighbor() : null;
         if (source != null && ids.size() <= MAX_REVERSED_TARGET_COUNT && hasEdgeOrder(query.labels())) {
@@ -198,7 +197,7 @@ final class Snapshot {
             return CompletableFuture.failedFuture(cancellation);
         }
         context.recordWork(keys.size());
-        counters.roundTripCount++;
+        counters.countRoundTrip();
         counters.keyReadCount += keys.size();
         FrontierRead<K, V> read =
                 new FrontierRead<>(batcher, keys, timestamp, context, operation, valueDecoder, postponedValueFactory);

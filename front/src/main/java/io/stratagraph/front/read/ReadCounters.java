@@ -1,9 +1,13 @@
-package io.stratagraph.front.transaction;
+package io.stratagraph.front.read;
 
 /** The read work of one transaction. */
 public final class ReadCounters {
-    long roundTripCount;
+    private long roundTripCount;
     long keyReadCount;
+
+    public void countRoundTrip() {
+        roundTripCount++;
+    }
 
     /** Returns the number of batches read. A batch goes to all of its partitions in parallel. */
     public long getRoundTripCount() {

@@ -1,4 +1,4 @@
-package io.stratagraph.front.transaction;
+package io.stratagraph.front.read;
 
 import io.stratagraph.model.StratagraphException;
 import io.stratagraph.model.graph.EdgeRecord;
@@ -20,9 +20,12 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>The first round trip reads a small chunk of every partition, which finishes a small graph and most limits. Later
  * round trips continue one partition at a time, which bounds the load that one scan puts on the cluster. A scan with a
- * property filter fails once it has examined {@link TransactionLimits#MAX_SCANNED_COUNT} elements.
+ * property filter fails once it has examined {@link #MAX_SCANNED_COUNT} elements.
  */
-final class Scan<T> {
+public final class Scan<T> {
+    /** Bounds the elements that a search by property examines when no index covers it. */
+    private static final int MAX_SCANNED_COUNT = 1_000_000;
+
     private static final int CHUNK_SIZE = 4096;
     private static final int MIN_FIRST_CHUNK_SIZE = 64;
 
@@ -48,7 +51,7 @@ final class Scan<T> {
         this.reader = reader;
     }
 
-    static CompletableFuture<Page<VertexRecord>> scanVertices(Snapshot snapshot, VertexQuery query) {
+    public static CompletableFuture<Page<VertexRecord>> scanVertices(Snapshot snapshot, VertexQuery query) {
         Supplier<String> advice = query.filters().isEmpty() ? null : () -> describeMissingIndex(query);
         return new Scan<VertexRecord>(
                         snapshot,
@@ -60,7 +63,7 @@ final class Scan<T> {
                 .readFirstPage();
     }
 
-    static CompletableFuture<Page<EdgeRecord>> scanEdges(
+    public static CompletableFuture<Page<EdgeRecord>> scanEdges(
             Snapshot snapshot, List<String> labels, List<PropertyFilter> filters) {
         Supplier<String> advice = filters.isEmpty() ? null : () -> "edges have no index, so start from a vertex";
         return new Scan<EdgeRecord>(
@@ -90,7 +93,7 @@ final class Scan<T> {
         for (int partition = 0; partition < snapshot.getPartitionCount(); partition++) {
             reads.add(reader.readChunk(partition, chunkSize, null));
         }
-        snapshot.getCounters().roundTripCount++;
+        snapshot.getCounters().countRoundTrip();
         return Futures.collectAll(reads).thenApply(firstChunks -> {
             firstChunks.forEach(this::countChunk);
             chunks.addAll(firstChunks);
@@ -112,12 +115,12 @@ final class Scan<T> {
     }
 
     private CompletableFuture<Page<T>> continuePartition(int partition) {
-        if (advice != null && examinedCount >= TransactionLimits.MAX_SCANNED_COUNT) {
+        if (advice != null && examinedCount >= MAX_SCANNED_COUNT) {
             return CompletableFuture.failedFuture(StratagraphException.invalidRequest(
                     "No index covers the search, and its scan reached maxScannedCount=%d: %s"
-                            .formatted(TransactionLimits.MAX_SCANNED_COUNT, advice.get())));
+                            .formatted(MAX_SCANNED_COUNT, advice.get())));
         }
-        snapshot.getCounters().roundTripCount++;
+        snapshot.getCounters().countRoundTrip();
         return reader.readChunk(partition, CHUNK_SIZE, chunks.get(partition).cursor())
                 .thenApply(chunk -> {
                     countChunk(chunk);
