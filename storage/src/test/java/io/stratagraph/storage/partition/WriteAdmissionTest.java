@@ -79,6 +79,22 @@ class WriteAdmissionTest {
         assertThat(cluster.sumReservedBytes()).isZero();
     }
 
+    @Test
+    void logsPendingWritesSeparatelyOnceAnotherHasEnlargedTheirVertex() {
+        ElementId vertex = client.addVertex(0, 0);
+        List<TransactionKey> keys = Stream.generate(client::createKey).limit(20).toList();
+        keys.forEach(key -> client.prepare(key, new int[] {0, 1}, setValue(vertex, 1)));
+        client.commit(setBody(vertex, 0));
+        long commitTimestamp = client.getTimestamp();
+        double entryCount = cluster.sumMetric("stratagraph.storage.log.entries");
+
+        keys.forEach(key -> client.call(cluster.getLeader(0), TransactionMethods.RESOLVE, new TransactionMethods.ResolveRequest(0, key.id(), commitTimestamp)));
+        cluster.runForMillis(100);
+
+        assertThat(cluster.sumMetric("stratagraph.storage.log.entries")).isGreaterThanOrEqualTo(entryCount + keys.size());
+        assertThat(client.read(vertex)).isEqualTo(1L);
+    }
+
     private ElementId addVertex(int megabytes) {
         ElementId vertex = client.addVertex(0, 0);
         client.commit(IntStream.range(0, megabytes)

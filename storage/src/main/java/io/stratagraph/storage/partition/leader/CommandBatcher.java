@@ -1,5 +1,6 @@
 package io.stratagraph.storage.partition.leader;
 
+import java.util.function.LongUnaryOperator;
 import io.stratagraph.raft.RaftGroup;
 import io.stratagraph.runtime.EventLoop;
 import io.stratagraph.storage.partition.state.Command;
@@ -36,7 +37,7 @@ final class CommandBatcher {
 
     private final EventLoop loop;
     private final RaftGroup group;
-    private final WriteQuota quota;
+    private final LongUnaryOperator applyCosts;
     private final PartitionMetrics metrics;
     private final Deque<Entry> unproposed = new ArrayDeque<>();
     private final Long2ObjectMap<Entry> unapplied = new Long2ObjectOpenHashMap<>();
@@ -44,8 +45,9 @@ final class CommandBatcher {
     private boolean isTimerScheduled;
     private boolean isClosed;
 
-    CommandBatcher(PartitionContext context, RaftGroup group, WriteQuota quota) {
-        this.quota = quota;
+    /** {@code applyCosts} gives the bytes that committing a transaction writes, by its id. */
+    CommandBatcher(PartitionContext context, RaftGroup group, LongUnaryOperator applyCosts) {
+        this.applyCosts = applyCosts;
         this.loop = context.loop();
         this.group = group;
         this.metrics = context.metrics();
@@ -112,8 +114,8 @@ final class CommandBatcher {
     private long getApplyBytes(Command command) {
         return switch (command) {
             case Command.Prepare(PreparedTransaction transaction)
-            when transaction.getRecord().hasSingleParticipant() -> quota.getApplyBytes(transaction.getId());
-            case Command.Resolve resolve -> quota.getApplyBytes(resolve.transactionId());
+            when transaction.getRecord().hasSingleParticipant() -> applyCosts.applyAsLong(transaction.getId());
+            case Command.Resolve resolve -> applyCosts.applyAsLong(resolve.transactionId());
             default -> 0;
         };
     }

@@ -1,5 +1,6 @@
 package io.stratagraph.storage.partition.leader;
 
+import java.util.Objects;
 import io.stratagraph.model.FeatureVersion;
 import io.stratagraph.model.SlotRange;
 import io.stratagraph.model.schema.Schema;
@@ -51,7 +52,7 @@ public final class LeaderTerm {
         this.pollListener = pollListener;
         this.locks = new LockTable(state);
         this.quota = new WriteQuota(context, state);
-        this.batcher = new CommandBatcher(context, group, quota);
+        this.batcher = new CommandBatcher(context, group, this::getApplyBytes);
         this.clock = new LeaderClock(context, batcher, state.getLeaseTimestamp());
         this.proposedSchemaVersion = state.getSchema().version();
         this.proposedSlots = state.getStoredSlots();
@@ -150,6 +151,10 @@ public final class LeaderTerm {
             pollTimer.cancel();
         }
         forEachWaitList(WaitList::resumeAll);
+    }
+
+    private long getApplyBytes(long transactionId) {
+        return quota.getApplyBytes(transactionId) + Objects.requireNonNull(locks.find(transactionId)).getOverlappingWriteBytes();
     }
 
     private void schedulePoll() {

@@ -26,12 +26,6 @@ final class PrepareLoader implements AutoCloseable {
     private static final int MAX_SLICE_MUTATION_COUNT = 256;
     private static final long RETRY_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(5);
 
-    /** Of a larger row, only the length is loaded. */
-    private static final int MAX_LOADED_ROW_BYTES = 32 << 10;
-
-    /** A stored field adds a length and a version to the name and values of its mutation, which has at least 5 bytes. */
-    private static final int MAX_ROW_GROWTH_PER_ENCODED_BYTE = 5;
-
     /** Gets at most one of the two results, and none after the term has ended. */
     interface Listener {
         /** Returns whether the prepare may still wait for the quota. */
@@ -58,15 +52,12 @@ final class PrepareLoader implements AutoCloseable {
     private final WriteQuota.Reservation reservation;
     private final List<LoadedKeys> loadedKeys = new ArrayList<>(0);
 
-    /** A vertex whose mutations are not consecutive counts repeatedly, as it is rewritten repeatedly. */
-    private @Nullable ElementId lastVertex;
-
-    private long rewriteBytes;
-    private int largestRowBytes;
+    private final RowSizes loadedSizes;
 
     PrepareLoader(LeaderTerm term, PrepareRecord record, Listener listener) {
         this.term = term;
         this.graph = term.state.getGraph();
+        this.loadedSizes = new RowSizes(graph);
         this.record = record;
         this.listener = listener;
         this.reservation = term.quota.openReservation(record.key().id());
@@ -82,10 +73,12 @@ final class PrepareLoader implements AutoCloseable {
         runAfter(decoded, () -> loadSlice(decoded.join(), 0));
     }
 
-    /** Returns false if the transaction cannot make a vertex of {@code vertexBytes} exceed the size limit. */
-    static boolean mayExceedVertexLimit(PrepareRecord record, long vertexBytes) {
-        return vertexBytes + (long) MAX_ROW_GROWTH_PER_ENCODED_BYTE * record.encodedMutations().length
-                > WriteQuota.MAX_VERTEX_BYTES;
+    /** Measures the vertices again, since they may have grown while the prepare waited, and records the cost of applying it. */
+    RowSizes updateApplyCost(Contents contents) {
+        RowSizes sizes = new RowSizes(graph);
+        sizes.addRows(contents.mutations);
+        reservation.setApplyBytes(WriteQuota.estimateHeldBytes(record) + sizes.getRewriteBytes());
+        return sizes;
     }
 
     /** Releases the loaded vertices. */
@@ -113,29 +106,16 @@ final class PrepareLoader implements AutoCloseable {
 
     /** Returns false after rejecting the prepare. */
     private boolean measureRows(List<Mutation> slice) {
-        long loadedBytes = 0;
-        for (Mutation mutation : slice) {
-            ElementId vertex = mutation.findRewrittenVertex();
-            if (vertex != null && !vertex.equals(lastVertex)) {
-                int rowBytes = graph.getVertexBytes(vertex);
-                rewriteBytes += rowBytes;
-                largestRowBytes = Math.max(largestRowBytes, rowBytes);
-                loadedBytes += Math.min(rowBytes, MAX_LOADED_ROW_BYTES);
-            } else if (mutation instanceof Mutation.CreateVertex(VertexRecord created)) {
-                loadedBytes += Math.min(graph.getVertexBytes(created.id()), MAX_LOADED_ROW_BYTES);
-            }
-            lastVertex = vertex;
-        }
-        // Release 0.1.0 had no limit. One of its larger vertices is exempt, so that it can be shrunk or dropped.
-        long exemptBytes = largestRowBytes > WriteQuota.MAX_VERTEX_BYTES ? largestRowBytes : 0;
-        if (rewriteBytes - exemptBytes > term.quota.getMaxRewriteBytes()) {
+        long previousBytes = loadedSizes.getLoadedBytes();
+        loadedSizes.addRows(slice);
+        if (loadedSizes.getLimitedBytes() > term.quota.getMaxRewriteBytes()) {
             listener.onRejected(
                     AbortReason.TOO_LARGE,
                     "cannot change vertices with more than maxRewriteBytes=%d of stored properties in one transaction; split it"
                             .formatted(term.quota.getMaxRewriteBytes()));
             return false;
         }
-        return loadedKeys.isEmpty() || reserveMemory(loadedBytes);
+        return loadedKeys.isEmpty() || reserveMemory(loadedSizes.getLoadedBytes() - previousBytes);
     }
 
     /** Returns false after rejecting the prepare. */
@@ -156,9 +136,9 @@ final class PrepareLoader implements AutoCloseable {
     }
 
     private void reserveApply(Contents contents) {
-        if (reservation.tryReserveApply(record.encodedMutations().length, rewriteBytes)) {
+        if (reservation.tryReserveApply(record.encodedMutations().length, loadedSizes.getRewriteBytes())) {
             runAfterLoad(
-                    mayExceedVertexLimit(record, largestRowBytes) && largestRowBytes > MAX_LOADED_ROW_BYTES
+                    loadedSizes.mayExceedVertexLimit(record) && loadedSizes.hasUnloadedRow()
                             ? graph.loadRows(contents.mutations, WriteQuota.MAX_VERTEX_BYTES)
                             : null,
                     () -> listener.onLoaded(contents));

@@ -236,7 +236,8 @@ public final class PrepareService {
                 waitOrReject(conflict);
                 return;
             }
-            Aborted rejection = PrepareValidator.findRejection(term.state.getGraph(), record, contents);
+            RowSizes sizes = Objects.requireNonNull(vote.loader).updateApplyCost(contents);
+            Aborted rejection = PrepareValidator.findRejection(term.state.getGraph(), record, contents, sizes);
             if (rejection != null) {
                 reject(record.key(), vote, rejection);
                 return;

@@ -17,7 +17,7 @@ final class PrepareValidator {
     private PrepareValidator() {}
 
     /** Returns why the transaction cannot commit, or null. */
-    static @Nullable Aborted findRejection(GraphStore graph, PrepareRecord record, PrepareLoader.Contents contents) {
+    static @Nullable Aborted findRejection(GraphStore graph, PrepareRecord record, PrepareLoader.Contents contents, RowSizes sizes) {
         long startTimestamp = record.startTimestamp();
         ReadCondition changed = graph.findChangedCondition(contents.conditions(), startTimestamp);
         if (changed != null) {
@@ -27,11 +27,8 @@ final class PrepareValidator {
                     changed);
         }
         Set<ElementId> droppedIds = new HashSet<>();
-        int largestVertexBytes = 0;
         for (Mutation mutation : contents.mutations()) {
-            if (mutation instanceof Mutation.SetProperty write) {
-                largestVertexBytes = Math.max(largestVertexBytes, graph.getVertexBytes(write.vertex()));
-            } else if (mutation instanceof Mutation.DropVertex drop) {
+if (mutation instanceof Mutation.DropVertex drop) {
                 droppedIds.add(drop.vertex());
             } else if (mutation instanceof Mutation.CreateVertex create) {
                 ElementId id = create.vertex().id();
@@ -43,7 +40,7 @@ final class PrepareValidator {
                 }
             }
         }
-        ElementId oversized = PrepareLoader.mayExceedVertexLimit(record, largestVertexBytes)
+        ElementId oversized = sizes.mayExceedVertexLimit(record)
                 ? graph.findOversizedVertex(contents.mutations(), WriteQuota.MAX_VERTEX_BYTES)
                 : null;
         return oversized == null

@@ -95,6 +95,10 @@ final class WriteQuota {
             return account.getReservedBytes();
         }
 
+        void setApplyBytes(long byteCount) {
+            applyBytes = byteCount;
+        }
+
         boolean tryReserveMemory(long byteCount) {
             long headroomBytes = getHeldBytes() + byteCount < LARGE_BYTES ? 0 : getHeadroomBytes();
             if (!account.tryReserve(byteCount + headroomBytes)) {
@@ -113,7 +117,6 @@ final class WriteQuota {
                             && queuedRewriteBytes + largeRowBytes > 2L * MAX_VERTEX_BYTES)) {
                 return false;
             }
-            applyBytes = encodedBytes + rowBytes;
             rewriteBytes = largeRowBytes;
             queuedRewriteBytes += largeRowBytes;
             return true;

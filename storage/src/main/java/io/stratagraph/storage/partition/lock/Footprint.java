@@ -41,6 +41,8 @@ public final class Footprint {
 
     private @Nullable PendingTransaction owner;
     private long sequence;
+ private @Nullable KeyLocks locks;
+ private long earlierWriteBytes;
     private @Nullable List<LockScope> scopes;
 
     /** Every read and write depends on existence, so a write of existence conflicts with every other footprint. */
@@ -172,6 +174,21 @@ public final class Footprint {
     void setOwner(PendingTransaction transaction, long ownerSequence) {
         owner = transaction;
         sequence = ownerSequence;
+    }
+
+    /** {@code resolvedWriteBytes} is the part of {@link KeyLocks#getAddedWriteBytes} that is no longer pending. */
+    void setLocks(KeyLocks keyLocks, long resolvedWriteBytes) {
+        locks = keyLocks;
+        earlierWriteBytes = resolvedWriteBytes;
+    }
+
+    KeyLocks getLocks() {
+        return Objects.requireNonNull(locks);
+    }
+
+    /** See {@link PendingTransaction#getOverlappingWriteBytes}. */
+    long getOverlappingWriteBytes() {
+        return writesKind(PROPERTIES) ? getLocks().getAddedWriteBytes() - earlierWriteBytes - getPropertyWriteBytes() : 0;
     }
 
     long getSequence() {

@@ -23,7 +23,11 @@ final class KeyLocks {
     private @Nullable Map<LockScope, FootprintList> byScope;
 
     private int accessCount;
-    private long propertyWriteBytes;
+
+    /** The totals of {@link Footprint#getPropertyWriteBytes}; {@code removedWriteBytes <= addedWriteBytes}. */
+    private long addedWriteBytes;
+
+    private long removedWriteBytes;
 
     boolean isEmpty() {
         return all.isEmpty();
@@ -31,13 +35,18 @@ final class KeyLocks {
 
     /** Returns the encoded size of the transactions that write properties of this vertex. */
     long getPropertyWriteBytes() {
-        return propertyWriteBytes;
+        return addedWriteBytes - removedWriteBytes;
     }
+
+ long getAddedWriteBytes() {
+ return addedWriteBytes;
+}
 
     void add(Footprint footprint) {
         all.add(footprint);
         accessCount += footprint.getAccessCount();
-        propertyWriteBytes += footprint.getPropertyWriteBytes();
+        footprint.setLocks(this, removedWriteBytes);
+        addedWriteBytes += footprint.getPropertyWriteBytes();
         if (byScope != null) {
             indexFootprint(byScope, footprint);
         }
@@ -46,7 +55,7 @@ final class KeyLocks {
     void remove(Footprint footprint) {
         all.remove(footprint);
         accessCount -= footprint.getAccessCount();
-        propertyWriteBytes -= footprint.getPropertyWriteBytes();
+        removedWriteBytes += footprint.getPropertyWriteBytes();
         if (byScope != null) {
             for (LockScope scope : footprint.getScopes()) {
                 byScope.computeIfPresent(scope, (_, list) -> {

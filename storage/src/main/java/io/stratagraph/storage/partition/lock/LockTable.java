@@ -53,7 +53,7 @@ public final class LockTable {
     public void remove(PendingTransaction transaction) {
         transactions.remove(transaction.prepared.getId());
         for (Footprint footprint : transaction.footprints) {
-            KeyLocks locks = Objects.requireNonNull(locksByKey.get(footprint.key));
+            KeyLocks locks = footprint.getLocks();
             locks.remove(footprint);
             countWriter(footprint, -1);
             if (locks.isEmpty()) {

@@ -53,6 +53,15 @@ public final class PendingTransaction {
         return prepared.getMinCommitTimestamp() <= readTimestamp;
     }
 
+    /** Returns about the most that other transactions, since its validation, add to the vertices whose properties it writes. */
+    public long getOverlappingWriteBytes() {
+        long byteCount = 0;
+        for (Footprint footprint : footprints) {
+            byteCount += footprint.getOverlappingWriteBytes();
+        }
+        return byteCount;
+    }
+
     /** Returns the postings that its commit would make live. Its locks keep the labels of its vertices constant. */
     public List<IntentRecord> getPostings(GraphStore graph, long schemaVersion) {
         if (postingsSchemaVersion != schemaVersion) {

@@ -23,6 +23,9 @@ public final class EntryPreloader {
     /** Bounds the rows that the entries after the next one hold, and so those that one run of entries rewrites. */
     private static final int MAX_PRELOADED_ROW_COUNT = 256;
 
+    /** Bounds how much earlier entries of a run can add to a row after it was found to be small. */
+    private static final int MAX_PRELOADED_BYTES = 64 << 10;
+
     private static final int LARGE_ENTRY_BYTES = 2 << 20;
 
     private static final class Entry {
@@ -69,8 +72,10 @@ public final class EntryPreloader {
     /** The prepare records of those entries, which the state does not have yet. */
     private final Long2ObjectMap<PreparedTransaction> unappliedPrepares = new Long2ObjectOpenHashMap<>();
 
-    /** The sum of {@code rowCount} over {@link #entriesByIndex}. */
+    /** The sums of {@code rowCount} and {@code encodedBytes} over {@link #entriesByIndex}. */
     private int preloadedRowCount;
+
+ private long preloadedBytes;
 
     public EntryPreloader(PartitionState state) {
         this.state = state;
@@ -82,12 +87,13 @@ public final class EntryPreloader {
         Entry entry = entriesByIndex.get(index);
         boolean isNext = index <= state.getAppliedIndex() + 1;
         if (entry == null) {
-            if (!isNext && preloadedRowCount >= MAX_PRELOADED_ROW_COUNT) {
+            if (!isNext && (preloadedRowCount >= MAX_PRELOADED_ROW_COUNT || preloadedBytes >= MAX_PRELOADED_BYTES)) {
                 return false;
             }
             entry = createEntry(decoder.get());
             entriesByIndex.put(index, entry);
             preloadedRowCount += entry.rowCount;
+ preloadedBytes += entry.encodedBytes;
         }
         if (entry.keys == null) {
             if (!hasMemory(entry, isNext, onReady)) {
@@ -124,6 +130,7 @@ public final class EntryPreloader {
         release(entry.keys);
         release(entry.largeRows);
         preloadedRowCount -= entry.rowCount;
+ preloadedBytes -= entry.encodedBytes;
         state.getApplyShare().endEntry(graph.getDirtyBytes());
     }
 
