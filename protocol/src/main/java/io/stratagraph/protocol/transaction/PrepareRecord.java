@@ -28,6 +28,8 @@ public record PrepareRecord(
     public static final Codec<List<ReadCondition>> CONDITIONS_CODEC =
             Codecs.forList(Codecs.forType(ReadCondition.class));
 
+    private static final int MAX_INLINE_DECODE_BYTES = 32 << 10;
+
     /** Returns whether the prepare entry itself commits the transaction. */
     public boolean hasSingleParticipant() {
         return participants.length == 1;
@@ -39,6 +41,11 @@ public record PrepareRecord(
 
     public List<ReadCondition> decodeConditions() {
         return CONDITIONS_CODEC.fromBytes(encodedConditions);
+    }
+
+    /** Returns whether decoding takes too long for an event loop. */
+    public boolean isSlowToDecode() {
+        return getByteCount() > MAX_INLINE_DECODE_BYTES;
     }
 
     public int getMutationCount() {

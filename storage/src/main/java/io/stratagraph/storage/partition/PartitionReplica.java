@@ -33,9 +33,6 @@ final class PartitionReplica implements StateMachine {
     /** A follower that serves no reads needs history only for the requests that are running when it takes over. */
     private static final long FOLLOWER_HISTORY_NANOS = TimeUnit.SECONDS.toNanos(5);
 
-    /** Applying pauses above this, so a replica that catches up cannot outrun its disk. */
-    private static final long MAX_DIRTY_BYTES = 96 << 20;
-
     private record Loaded(
             PartitionState state, StateWriter writer, EntryPreloader preloader, TimestampSamples commitSamples) {}
 
@@ -156,8 +153,7 @@ final class PartitionReplica implements StateMachine {
     public boolean isReadyToApply() {
         // A snapshot holds the state as of openSnapshot, so nothing is applied until that state has been captured.
         return loaded != null
-                && !loaded.writer.isCapturePending()
-                && loaded.state.getGraph().getDirtyBytes() < MAX_DIRTY_BYTES;
+                && !loaded.writer.isCapturePending();
     }
 
     @Override
@@ -290,7 +286,8 @@ final class PartitionReplica implements StateMachine {
 
     private void load() {
         PartitionState state = new PartitionState(keys, context);
-        loaded = new Loaded(state, new StateWriter(context, state), new EntryPreloader(state), new TimestampSamples());
+        StateWriter writer = new StateWriter(context, state);
+        loaded = new Loaded(state, writer, new EntryPreloader(context.loop(), state, writer), new TimestampSamples());
         durableAppliedIndex = state.getAppliedIndex();
     }
 

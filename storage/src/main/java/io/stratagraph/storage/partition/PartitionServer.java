@@ -1,5 +1,6 @@
 package io.stratagraph.storage.partition;
 
+import java.util.concurrent.TimeUnit;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.stratagraph.model.StratagraphException;
@@ -133,6 +134,9 @@ final class PartitionServer {
         if (!leader.term.state.hasSettledSchema(request.schemaVersion())) {
             throw StratagraphException.retryable("Partition=%d has not finished the change to schemaVersion=%d"
                     .formatted(request.partitionId(), request.schemaVersion()));
+        }
+        if (leader.term.state.hasPartialCommit()) {
+            return leader.term.state.waitForPartialCommit().thenCompose(_ -> scanPostings(request));
         }
         return readPostings(scans.open(request.scanId(), leader.term.state, GraphStore::pinNewestVertices), request);
     }

@@ -1,5 +1,16 @@
 package io.stratagraph.storage.partition;
 
+import java.util.stream.IntStream;
+import java.util.function.Function;
+import java.util.ArrayList;
+import io.stratagraph.model.ElementId;
+import io.stratagraph.model.graph.Mutation;
+import io.stratagraph.protocol.transaction.TransactionKey;
+import io.stratagraph.protocol.transaction.PrepareRecord;
+import io.stratagraph.storage.partition.state.PreparedTransaction;
+import io.stratagraph.storage.partition.state.PartitionState;
+import io.stratagraph.storage.partition.state.Command;
+import io.stratagraph.model.SlotRange;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.stratagraph.model.codec.ByteWriter;
@@ -18,26 +29,27 @@ import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 
 class PartitionReplicaTest {
-    @Test
-    void snapshotChunkInFlightDoesNotOutliveDeletedReplica() {
-        StorageCluster cluster = new StorageCluster(1);
-        StorageClient client = cluster.addClient();
-        NodeRuntime runtime = client.runtime;
-        KeyValueStore store = runtime.openStore("state");
-        PartitionContext context = new PartitionContext(
+    private final StorageCluster cluster = new StorageCluster(1);
+    private final StorageClient client = cluster.addClient();
+    private final NodeRuntime runtime = client.runtime;
+    private final KeyValueStore store = runtime.openStore("state");
+    private final PartitionContext context = new PartitionContext(
                 runtime,
                 client.view,
                 store,
                 () -> new GraphEngine(runtime, store, 1 << 20),
                 StorageCluster.OPTIONS,
                 new PartitionMetrics(runtime.getMeterRegistry()));
-        RaftHost host = new DefaultRaftHost(
+    private final RaftHost host = new DefaultRaftHost(
                 runtime,
                 client.node.getName(),
                 client.node.getAddress(),
                 client.view::findAddress,
                 RaftOptions.MINIMAL);
-        PartitionReplica replica = new PartitionReplica(context, host, 0, List.of(), () -> {});
+    private final PartitionReplica replica = new PartitionReplica(context, host, 0, List.of(), () -> {});
+
+    @Test
+    void snapshotChunkInFlightDoesNotOutliveDeletedReplica() {
         byte[] prefix = new PartitionKeys(0).getPrefix();
         byte[] key = Arrays.copyOf(prefix, prefix.length + 2);
         ByteWriter chunk = new ByteWriter();
@@ -48,5 +60,71 @@ class PartitionReplicaTest {
                 replica.installSnapshot(5).writeChunk(chunk.toByteArray()), replica.deleteState())));
 
         assertThat(store.get(key)).isNull();
+    }
+
+    @Test
+    void storesItsSlotRangeAndNeverWidensIt() {
+        SlotRange slots = new SlotRange(10, 20);
+
+        applyEntry(() -> {}, new Command.NarrowSlots(slots), new Command.NarrowSlots(new SlotRange(0, 30)));
+
+        cluster.runForMillis(1_000);
+        assertThat(readStoredState(PartitionState::getOwnedSlots)).isEqualTo(slots);
+    }
+
+    @Test
+    void appliesALargeCommitInSlicesAndNeverStoresAPartOfIt() {
+        List<Mutation> mutations = IntStream.range(0, 10_000).mapToObj(id -> StorageClient.createVertex(ElementId.of(id), id)).toList();
+        PrepareRecord record = new PrepareRecord(
+                new TransactionKey(1, 1), 1, 0, 0, new int[] {0}, PrepareRecord.MUTATIONS_CODEC.toBytes(mutations), PrepareRecord.CONDITIONS_CODEC.toBytes(List.of()));
+        applyEntry(() -> {}, new Command.ExtendLease(1));
+        List<Long> appliedCounts = new ArrayList<>();
+
+        applyEntry(
+                () -> {
+                    appliedCounts.add(countVertices(replica.getState()));
+                    assertThat(cluster.await(client.submit(() -> replica.openSnapshot().readChunk()))).isNotEmpty();
+                    runtime.getLoop().execute(() -> replica.runMaintenance((_, _) -> false));
+                    cluster.runForMillis(300);
+                    assertThat(readStoredState(PartitionState::getAppliedIndex)).isEqualTo(1);
+                    assertThat(readStoredState(PartitionReplicaTest::countVertices)).isZero();
+                },
+                new Command.Prepare(new PreparedTransaction(record, 2, null)));
+
+        assertThat(appliedCounts).startsWith(1_024L, 2_048L).hasSize(9);
+        cluster.runForMillis(1_000);
+        assertThat(readStoredState(PartitionReplicaTest::countVertices)).isEqualTo(10_000);
+    }
+
+    /** Applies the next entry as Raft does, and runs {@code sliceListener} after each slice that leaves a partial commit. */
+    private void applyEntry(Runnable sliceListener, Command... commands) {
+        long index = replica.getState().getAppliedIndex() + 1;
+        byte[] entry = Command.Entries.encode(List.of(commands), 0);
+        while (replica.getState().getAppliedIndex() < index) {
+            CompletableFuture<Void> ready = new CompletableFuture<>();
+            runtime.getLoop().execute(() -> {
+                if (replica.prepareToApply(index, entry, () -> ready.complete(null))) {
+                    replica.apply(index, 1, entry);
+                    replica.onBatchApplied();
+                    ready.complete(null);
+                }
+            });
+            cluster.await(ready);
+            if (replica.getState().hasPartialCommit()) {
+                sliceListener.run();
+            }
+        }
+    }
+
+    private <T> T readStoredState(Function<PartitionState, T> reader) {
+        return cluster.await(client.submit(() -> {
+            try (PartitionState stored = new PartitionState(new PartitionKeys(0), context)) {
+                return CompletableFuture.completedFuture(reader.apply(stored));
+            }
+        }));
+    }
+
+    private static long countVertices(PartitionState state) {
+        return IntStream.range(0, 10_000).filter(id -> state.getGraph().containsVertex(ElementId.of(id))).count();
     }
 }

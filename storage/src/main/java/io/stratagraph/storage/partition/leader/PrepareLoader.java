@@ -22,7 +22,6 @@ import org.jspecify.annotations.Nullable;
  * vertices are cached passes within the first call. A large one is decoded on another thread and loaded in slices.
  */
 final class PrepareLoader implements AutoCloseable {
-    private static final int MAX_INLINE_DECODE_BYTES = 32 << 10;
     private static final int MAX_SLICE_MUTATION_COUNT = 256;
     private static final long RETRY_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(5);
 
@@ -67,9 +66,8 @@ final class PrepareLoader implements AutoCloseable {
         if (!reserveMemory(WriteQuota.estimateHeldBytes(record))) {
             return;
         }
-        CompletableFuture<Contents> decoded = record.getByteCount() <= MAX_INLINE_DECODE_BYTES
-                ? Futures.callSafely(() -> CompletableFuture.completedFuture(Contents.decodeRecord(record)))
-                : term.context.loop().runInBackground(() -> Contents.decodeRecord(record));
+        CompletableFuture<Contents> decoded = record.isSlowToDecode() ? term.context.loop().runInBackground(() -> Contents.decodeRecord(record))
+ : Futures.callSafely(() -> CompletableFuture.completedFuture(Contents.decodeRecord(record)));
         runAfter(decoded, () -> loadSlice(decoded.join(), 0));
     }
 

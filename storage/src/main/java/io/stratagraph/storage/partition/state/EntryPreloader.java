@@ -1,5 +1,7 @@
 package io.stratagraph.storage.partition.state;
 
+import io.stratagraph.runtime.work.WorkClass;
+import io.stratagraph.runtime.EventLoop;
 import io.stratagraph.model.graph.Mutation;
 import io.stratagraph.protocol.transaction.TransactionMethods.ResolveRequest;
 import io.stratagraph.raft.StateMachine;
@@ -18,6 +20,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * Loads what committed log entries read before they are applied, so that applying never waits for the disk. The loads of all
  * entries of a run overlap. Only the next entry loads many rows or large ones, and only within the {@link ApplyBudget}.
+ *
+ * <p>A large transaction does not hold the loop: it is decoded on another thread, and most of it is applied here in slices.
  */
 public final class EntryPreloader {
     /** Bounds the rows that the entries after the next one hold, and so those that one run of entries rewrites. */
@@ -27,6 +31,9 @@ public final class EntryPreloader {
     private static final int MAX_PRELOADED_BYTES = 64 << 10;
 
     private static final int LARGE_ENTRY_BYTES = 2 << 20;
+
+    /** Slicing first waits for a write-back, which a commit of up to this many slices is not worth. */
+    private static final int MAX_UNSLICED_SLICE_COUNT = 4;
 
     private static final class Entry {
         final List<Command> commands;
@@ -65,6 +72,8 @@ public final class EntryPreloader {
         }
     }
 
+    private final EventLoop loop;
+    private final StateWriter writer;
     private final PartitionState state;
     private final GraphStore graph;
     private final Long2ObjectMap<Entry> entriesByIndex = new Long2ObjectOpenHashMap<>();
@@ -77,7 +86,14 @@ public final class EntryPreloader {
 
  private long preloadedBytes;
 
-    public EntryPreloader(PartitionState state) {
+    /** The commands of the first entry that is not in {@link #entriesByIndex}, while their mutations are being decoded. */
+    private @Nullable CompletableFuture<List<Command>> nextCommands;
+
+ private long nextCommandsIndex;
+
+    public EntryPreloader(EventLoop loop, PartitionState state, StateWriter writer) {
+        this.loop = loop;
+        this.writer = writer;
         this.state = state;
         this.graph = state.getGraph();
     }
@@ -86,11 +102,22 @@ public final class EntryPreloader {
     public boolean prepareEntry(long index, Supplier<List<Command>> decoder, Runnable onReady) {
         Entry entry = entriesByIndex.get(index);
         boolean isNext = index <= state.getAppliedIndex() + 1;
+        if (state.hasPartialCommit() && !(isNext && applyLeadingSlice(Objects.requireNonNull(entry), onReady))) {
+            return false;
+        }
         if (entry == null) {
             if (!isNext && (preloadedRowCount >= MAX_PRELOADED_ROW_COUNT || preloadedBytes >= MAX_PRELOADED_BYTES)) {
                 return false;
             }
-            entry = createEntry(decoder.get());
+            if (nextCommands == null) {
+                nextCommands = decodeLargePrepares(decoder.get());
+                nextCommandsIndex = index;
+            }
+            if (index != nextCommandsIndex || !(isNext ? isDone(nextCommands, onReady) : nextCommands.isDone())) {
+                return false;
+            }
+            entry = createEntry(nextCommands.join());
+            nextCommands = null;
             entriesByIndex.put(index, entry);
             preloadedRowCount += entry.rowCount;
  preloadedBytes += entry.encodedBytes;
@@ -115,7 +142,7 @@ public final class EntryPreloader {
                 && isDone(entry.largeRows == null ? null : entry.largeRows.getFuture(), onReady)
                 && (entry.watermark == 0
                         || isDone(
-                                graph.loadExpiredClaims(Math.max(entry.watermark, state.getLowWatermark())), onReady));
+                                graph.loadExpiredClaims(Math.max(entry.watermark, state.getLowWatermark())), onReady)) && applyLeadingSlice(entry, onReady);
     }
 
     /** Passes the commands of the prepared entry at {@code index} to {@code applier}, and then releases what it loaded. */
@@ -135,7 +162,34 @@ public final class EntryPreloader {
     }
 
     private boolean hasMemory(Entry entry, boolean isNext, Runnable onReady) {
-        return isNext ? state.getApplyShare().tryBeginEntry(entry.isLarge(), onReady) : !entry.isLarge();
+        return isNext ? state.hasPartialCommit() || state.getApplyShare().tryBeginEntry(entry.isLarge(), onReady) : !entry.isLarge();
+    }
+
+    private CompletableFuture<List<Command>> decodeLargePrepares(List<Command> commands) {
+        CompletableFuture<List<Command>> decoded = CompletableFuture.completedFuture(commands);
+        for (Command command : commands) {
+            if (command instanceof Command.Prepare(PreparedTransaction transaction) && !transaction.isDecoded() && transaction.getRecord().isSlowToDecode()) {
+                decoded = decoded.thenCombine(transaction.decodeInBackground(loop), (_, _) -> commands);
+            }
+        }
+        return decoded;
+    }
+
+    /** Returns true once at most a slice is left of the first commit of {@code entry}. A leader puts no large commit second. */
+    private boolean applyLeadingSlice(Entry entry, Runnable onReady) {
+        int sliceSize = loop.getSliceWorkUnits();
+        SlicedCommit commit = entry.mutations.size() > MAX_UNSLICED_SLICE_COUNT * sliceSize ? state.findCommit(entry.commands.getFirst()) : null;
+        if (commit == null || commit.getRemainingCount() <= sliceSize) {
+            return true;
+        }
+        if (state.hasPartialCommit() || (writer.getWrittenIndex() == state.getAppliedIndex() && !writer.isCapturePending())) {
+            state.applySlice(commit, sliceSize);
+            loop.execute(WorkClass.COMMIT, onReady);
+        } else {
+            // A partial commit is never written, so a Raft snapshot that is opened meanwhile needs this state in the store.
+            writer.writeNow().whenComplete((_, _) -> onReady.run());
+        }
+        return false;
     }
 
     private Entry createEntry(List<Command> commands) {
@@ -177,7 +231,7 @@ public final class EntryPreloader {
         }
     }
 
-    private static boolean isDone(@Nullable CompletableFuture<Void> load, Runnable onReady) {
+    private static boolean isDone(@Nullable CompletableFuture<?> load, Runnable onReady) {
         if (load == null || load.isDone()) {
             return true;
         }

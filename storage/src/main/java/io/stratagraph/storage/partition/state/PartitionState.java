@@ -1,5 +1,7 @@
 package io.stratagraph.storage.partition.state;
 
+import java.util.concurrent.CompletableFuture;
+import java.util.Objects;
 import io.stratagraph.model.FeatureVersion;
 import io.stratagraph.model.SlotRange;
 import io.stratagraph.model.Version;
@@ -59,6 +61,9 @@ public final class PartitionState implements AutoCloseable {
     private SlotRange storedSlots;
 
     private final ClusterView view;
+
+    /** The first commit of the entry after {@code appliedIndex}, while only some of it is applied. */
+    private @Nullable SlicedCommit partialCommit;
 
     /** Loads the state as of the last write-back. */
     public PartitionState(PartitionKeys keys, PartitionContext context) {
@@ -120,6 +125,48 @@ public final class PartitionState implements AutoCloseable {
         }
     }
 
+    /** Returns the commit that applying {@code command} next performs, or null. Changes nothing. */
+    @Nullable
+    SlicedCommit findCommit(Command command) {
+        if (partialCommit != null) {
+            return partialCommit;
+        }
+        if (command instanceof Command.Resolve resolve && resolve.commitTimestamp() != ResolveRequest.ABORTED) {
+            PreparedTransaction transaction = prepared.find(resolve.transactionId());
+            return transaction == null ? null : new SlicedCommit(graph, transaction, resolve.commitTimestamp());
+        }
+        return command instanceof Command.Prepare(PreparedTransaction transaction)
+                        && transaction.getRecord().hasSingleParticipant()
+                        && transaction.getRecord().schemaVersion() == schema.version()
+                        && mayGetRecord(transaction.getRecord().key())
+                ? new SlicedCommit(graph, transaction, transaction.getMinCommitTimestamp())
+                : null;
+    }
+
+    /** Applies a slice of {@code commit} ahead of its command, which must be the next. */
+    void applySlice(SlicedCommit commit, int mutationCount) {
+        partialCommit = commit;
+        commit.applySlice(mutationCount);
+    }
+
+    /** Returns whether the graph holds a part of a commit, which a reader that ignores locks would see. */
+    public boolean hasPartialCommit() {
+        return partialCommit != null;
+    }
+
+    /** Completes when {@link #hasPartialCommit} becomes false. */
+    public CompletableFuture<Void> waitForPartialCommit() {
+        return Objects.requireNonNull(partialCommit).ended;
+    }
+
+    private void endPartialCommit() {
+        SlicedCommit commit = partialCommit;
+        partialCommit = null;
+        if (commit != null) {
+            commit.ended.complete(null);
+        }
+    }
+
     /** Stops serving, because the election may have lost committed entries. */
     public void applyUnanimousElection(UnanimousElection election) {
         epochState.applyRestart(election.epoch(), intentLog.getEnd(), schema.nextIndexId());
@@ -152,11 +199,15 @@ public final class PartitionState implements AutoCloseable {
 
     /** Returns whether the attempt may get its first record now. */
     private boolean admitRecord(TransactionKey key) {
-        if (key.attemptTimestamp() < lowWatermark || prepared.find(key.id()) != null || outcomes.contains(key.id())) {
+        if (!mayGetRecord(key)) {
             return false;
         }
         highestAttemptTimestamp = Math.max(highestAttemptTimestamp, key.attemptTimestamp());
         return true;
+    }
+
+    private boolean mayGetRecord(TransactionKey key) {
+        return key.attemptTimestamp() >= lowWatermark && prepared.find(key.id()) == null && !outcomes.contains(key.id());
     }
 
     private void applyResolve(Command.Resolve resolve) {
@@ -177,7 +228,13 @@ public final class PartitionState implements AutoCloseable {
                     .formatted(transaction.getId(), commitTimestamp, transaction.getMinCommitTimestamp()));
         }
         PrepareRecord record = transaction.getRecord();
-        graph.apply(new Version(commitTimestamp, transaction.getId()), transaction.getMutations(), intentSink);
+        Version version = new Version(commitTimestamp, transaction.getId());
+        if (partialCommit == null) {
+            graph.apply(version, transaction.getMutations(), intentSink);
+        } else {
+            partialCommit.applyRemainder(version, intentSink);
+            endPartialCommit();
+        }
         outcomes.addCommit(record.key(), commitTimestamp, record.participants());
         epochState.recordCommit(transaction.getId(), record.participants());
         highestCommitTimestamp = Math.max(highestCommitTimestamp, commitTimestamp);
@@ -337,5 +394,6 @@ public final class PartitionState implements AutoCloseable {
     public void close() {
         applyShare.close();
         graph.close();
+ endPartialCommit();
     }
 }

@@ -1,5 +1,7 @@
 package io.stratagraph.storage.partition.state;
 
+import java.util.concurrent.CompletableFuture;
+import io.stratagraph.runtime.EventLoop;
 import io.stratagraph.model.codec.Codec;
 import io.stratagraph.model.graph.Mutation;
 import io.stratagraph.protocol.transaction.PrepareRecord;
@@ -39,6 +41,14 @@ public final class PreparedTransaction {
 
     public long getMinCommitTimestamp() {
         return minCommitTimestamp;
+    }
+
+    boolean isDecoded() {
+        return mutations != null;
+    }
+
+    CompletableFuture<Void> decodeInBackground(EventLoop loop) {
+        return loop.runInBackground(record::decodeMutations).thenAccept(decoded -> mutations = decoded);
     }
 
     public List<Mutation> getMutations() {

@@ -48,7 +48,7 @@ public final class StateWriter {
 
     /** Schedules a write of the state, which has changed. */
     public void markChanged() {
-        if (state.getGraph().getDirtyBytes() >= WRITE_THRESHOLD_BYTES) {
+        if (isDue || state.getGraph().getDirtyBytes() >= WRITE_THRESHOLD_BYTES) {
             requestWrite();
         } else if (timer == null) {
             timer = context.loop().schedule(WRITE_DELAY_NANOS, this::requestWrite);
@@ -57,6 +57,10 @@ public final class StateWriter {
 
     /** Writes the state as soon as the batch in flight allows. {@link #stop} cancels a write that has not begun. */
     public CompletableFuture<Void> writeNow() {
+        if (state.hasPartialCommit()) {
+            // The applied index was captured before the commit began.
+            return currentWrite;
+        }
         CompletableFuture<Void> written = new CompletableFuture<>();
         nextWriteListeners.add(written);
         requestWrite();
@@ -72,7 +76,7 @@ public final class StateWriter {
 
     private void requestWrite() {
         isDue = true;
-        if (isWriting || isStopped) {
+        if (isWriting || isStopped || state.hasPartialCommit()) {
             return;
         }
         if (timer != null) {
