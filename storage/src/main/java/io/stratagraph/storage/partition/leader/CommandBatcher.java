@@ -41,6 +41,9 @@ final class CommandBatcher {
     private final PartitionMetrics metrics;
     private final Deque<Entry> unproposed = new ArrayDeque<>();
     private final Long2ObjectMap<Entry> unapplied = new Long2ObjectOpenHashMap<>();
+    /** When the oldest command of {@link #unproposed} is due. */
+    private long dueNanos;
+
     private boolean isFlushScheduled;
     private boolean isTimerScheduled;
     private boolean isClosed;
@@ -61,8 +64,11 @@ final class CommandBatcher {
 
     /** Proposes {@code command} with the next entry, or after a few milliseconds. */
     void appendLazily(Command command) {
+        if (unproposed.isEmpty()) {
+            dueNanos = loop.getNanos() + HOLD_NANOS;
+        }
         enqueue(command);
-        scheduleTimer();
+        scheduleTimer(HOLD_NANOS);
     }
 
     /** Proposes the held commands at the end of this loop iteration. */
@@ -120,13 +126,21 @@ final class CommandBatcher {
         };
     }
 
-    private void scheduleTimer() {
+    private void scheduleTimer(long delayNanos) {
         if (!isTimerScheduled && !isFlushScheduled) {
             isTimerScheduled = true;
-            loop.schedule(HOLD_NANOS, () -> {
-                isTimerScheduled = false;
-                flush();
-            });
+            loop.schedule(delayNanos, this::flushIfDue);
+        }
+    }
+
+    /** The commands that started the timer have usually left with a prepare, and later ones get their whole time. */
+    private void flushIfDue() {
+        isTimerScheduled = false;
+        long remainingNanos = dueNanos - loop.getNanos();
+        if (remainingNanos > 0 && !unproposed.isEmpty()) {
+            scheduleTimer(remainingNanos);
+        } else {
+            flush();
         }
     }
 
@@ -135,7 +149,7 @@ final class CommandBatcher {
             Entry entry = unproposed.getFirst();
             entry.index = group.propose(Command.Entries.encode(entry.commands, entry.byteCount));
             if (entry.index == RaftGroup.NOT_APPENDED) {
-                scheduleTimer();
+                scheduleTimer(HOLD_NANOS);
                 return;
             }
             unapplied.put(entry.index, unproposed.removeFirst());
