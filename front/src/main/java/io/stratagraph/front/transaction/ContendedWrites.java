@@ -59,7 +59,7 @@ final class ContendedWrites {
         void handleFailure(Throwable error);
     }
 
-    private record Entry(Request request, boolean isCombinable) {}
+    private record Entry(Request request, boolean isCombinable, Map<ElementId, Boolean> expectedVertices) {}
 
     private final EventLoop loop;
     private final ClusterView view;
@@ -80,7 +80,7 @@ final class ContendedWrites {
         for (ReadCondition condition : attempt.getWriteState().reads().collectConditions()) {
             VertexQueue queue = queues.get(findRewrittenVertex(attempt, condition));
             if (queue != null) {
-                return queue.offer(request);
+                return queue.offer(request, attempt);
             }
         }
         return false;
@@ -96,7 +96,7 @@ final class ContendedWrites {
                 failed instanceof ReadCondition.VertexExistence existence ? existence.vertex() : findReadVertex(failed);
         for (ReadCondition condition : attempt.getWriteState().reads().collectConditions()) {
             if (conflicting != null && conflicting.equals(findRewrittenVertex(attempt, condition))) {
-                return queues.computeIfAbsent(conflicting, VertexQueue::new).offer(request);
+                return queues.computeIfAbsent(conflicting, VertexQueue::new).offer(request, attempt);
             }
         }
         return false;
@@ -143,11 +143,11 @@ final class ContendedWrites {
             this.vertex = vertex;
         }
 
-        boolean offer(Request request) {
+        boolean offer(Request request, GraphTransaction attempt) {
             if (entries.size() >= MAX_QUEUE_LENGTH) {
                 return false;
             }
-            entries.addLast(new Entry(request, request.isCombinable()));
+            entries.addLast(new Entry(request, request.isCombinable(), attempt.getWriteState().cache().sampleVertices()));
             startNextBatch();
             return true;
         }
@@ -233,7 +233,8 @@ final class ContendedWrites {
                     .orElseThrow();
             manager.begin(Mode.WRITE, startNanos + remainingNanos).whenComplete((transaction, error) -> {
                 if (error == null) {
-                    runNextRequest(transaction);
+                    // After a failure, each request reads for itself and gets its own error.
+                    transaction.getWriteState().cache().prefetchForBatch(queue.vertex, entries.stream().map(Entry::expectedVertices)).whenComplete((_, _) -> runNextRequest(transaction));
                 } else {
                     releaseLock.run();
                     entries.forEach(entry -> entry.request.handleFailure(Futures.unwrap(error)));
@@ -269,7 +270,7 @@ final class ContendedWrites {
                 entries.removeFirst();
                 failed.handleFailure(error);
             } else {
-                entries.set(failedIndex, new Entry(failed, false));
+                entries.set(failedIndex, new Entry(failed, false, Map.of()));
             }
             queue.requeue(entries);
             releaseLock.run();
@@ -296,7 +297,7 @@ final class ContendedWrites {
                             || failure.getCode() == ErrorCode.INVALID_REQUEST);
             if (isFaultOfOneRequest && included.size() > 1) {
                 queue.requeue(included.stream()
-                        .map(entry -> new Entry(entry.request, false))
+                        .map(entry -> new Entry(entry.request, false, Map.of()))
                         .toList());
             } else {
                 included.forEach(entry -> entry.request.handleFailure(error));

@@ -22,11 +22,13 @@ import java.util.function.Predicate;
  */
 final class EdgeOverlay {
     private final Snapshot snapshot;
+    private final SnapshotCache cache;
     private final WriteSet writes;
 
-    EdgeOverlay(Snapshot snapshot, WriteSet writes) {
+    EdgeOverlay(Snapshot snapshot, WriteState state) {
+ this.cache = state.cache();
         this.snapshot = snapshot;
-        this.writes = writes;
+        this.writes = state.writes();
     }
 
     /** Returns the first page of whole edges at each of {@code ids}. */
@@ -49,7 +51,7 @@ final class EdgeOverlay {
                             ? selectCurrent(writes.getEdgeChanges(id, query.direction()), query::matches)
                             : List.of());
         }
-        return snapshot.readEdges(ids, storedQuery).thenCompose(storedPages -> {
+        return cache.readEdges(ids, storedQuery).thenCompose(storedPages -> {
             List<CompletableFuture<Page<EdgeRecord>>> pages = new ArrayList<>(ids.size());
             for (int index = 0; index < ids.size(); index++) {
                 Page<EdgeRecord> stored =

@@ -1,6 +1,11 @@
 package io.stratagraph.front.transaction;
 
+import io.stratagraph.front.read.Page;
 import io.stratagraph.front.read.Snapshot;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import io.stratagraph.model.query.AdjacencyQuery;
+import io.stratagraph.model.graph.EdgeRecord;
 import io.stratagraph.model.ElementId;
 import io.stratagraph.model.graph.ClaimKey;
 import io.stratagraph.model.graph.VertexRecord;
@@ -21,12 +26,18 @@ import org.jspecify.annotations.Nullable;
 final class SnapshotCache {
     private static final int MAX_ENTRY_COUNT = 2 * TransactionLimits.MAX_WRITE_COUNT;
 
+    /** Bounds the vertices per request, the lists, and the edges per list that a batch of contended requests shares. */
+    private static final int MAX_SHARED_COUNT = 128;
+
     /** A vertex that is absent if {@code record} is null, and otherwise has all its properties or none. */
     private record Entry(@Nullable VertexRecord record, boolean isWhole) {}
 
     private final Snapshot snapshot;
     private final Map<ElementId, Entry> vertices = new HashMap<>();
     private final Map<ClaimKey, byte[]> claims = new HashMap<>();
+
+    private final Map<AdjacencyQuery, List<Page<EdgeRecord>>> contendedLists = new HashMap<>();
+    private @Nullable ElementId contendedVertex;
 
     SnapshotCache(Snapshot snapshot) {
         this.snapshot = snapshot;
@@ -71,6 +82,40 @@ final class SnapshotCache {
                 claims.put(key, value);
             }
         });
+    }
+
+    /** Reads whole edges. The short lists at the vertex of {@link #prefetchForBatch} are read once per query. */
+    CompletableFuture<List<Page<EdgeRecord>>> readEdges(List<ElementId> ids, AdjacencyQuery query) {
+        if (ids.size() != 1 || !ids.getFirst().equals(contendedVertex) || query.limit() > MAX_SHARED_COUNT) {
+            return snapshot.readEdges(ids, query);
+        }
+        List<Page<EdgeRecord>> cached = contendedLists.get(query);
+        return cached != null
+                ? CompletableFuture.completedFuture(cached)
+                : snapshot.readEdges(ids, query).thenApply(pages -> {
+                    if (contendedLists.size() < MAX_SHARED_COUNT) {
+                        contendedLists.put(query, pages);
+                    }
+                    return pages;
+                });
+    }
+
+    /** Returns some of the vertices that were read, each with whether its properties were. */
+    Map<ElementId, Boolean> sampleVertices() {
+        return vertices.entrySet().stream()
+                .limit(MAX_SHARED_COUNT)
+                .collect(Collectors.toMap(Map.Entry::getKey, entry -> entry.getValue().isWhole));
+    }
+
+    /** Reads the {@link #sampleVertices} of the earlier attempts of requests that contend for {@code vertex}, in one round trip. */
+    CompletableFuture<Void> prefetchForBatch(ElementId vertex, Stream<Map<ElementId, Boolean>> samples) {
+        contendedVertex = vertex;
+        Map<Boolean, List<ElementId>> idsByWholeness = samples.flatMap(sample -> sample.entrySet().stream())
+                .distinct()
+                .collect(Collectors.partitioningBy(Map.Entry::getValue, Collectors.mapping(Map.Entry::getKey, Collectors.toList())));
+        return CompletableFuture.allOf(idsByWholeness.entrySet().stream()
+                .map(ids -> readVertices(ids.getValue(), ids.getKey()))
+                .toArray(CompletableFuture<?>[]::new));
     }
 
     int getEntryCount() {
