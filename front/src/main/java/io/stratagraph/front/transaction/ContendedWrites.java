@@ -147,7 +147,10 @@ final class ContendedWrites {
             if (entries.size() >= MAX_QUEUE_LENGTH) {
                 return false;
             }
-            entries.addLast(new Entry(request, request.isCombinable(), attempt.getWriteState().cache().sampleVertices()));
+            entries.addLast(new Entry(
+                    request,
+                    request.isCombinable(),
+                    attempt.getWriteState().cache().sampleVertices()));
             startNextBatch();
             return true;
         }
@@ -234,7 +237,11 @@ final class ContendedWrites {
             manager.begin(Mode.WRITE, startNanos + remainingNanos).whenComplete((transaction, error) -> {
                 if (error == null) {
                     // After a failure, each request reads for itself and gets its own error.
-                    transaction.getWriteState().cache().prefetchForBatch(queue.vertex, entries.stream().map(Entry::expectedVertices)).whenComplete((_, _) -> runNextRequest(transaction));
+                    transaction
+                            .getWriteState()
+                            .cache()
+                            .prefetchForBatch(queue.vertex, entries.stream().map(Entry::expectedVertices))
+                            .whenComplete((_, _) -> runNextRequest(transaction));
                 } else {
                     releaseLock.run();
                     entries.forEach(entry -> entry.request.handleFailure(Futures.unwrap(error)));

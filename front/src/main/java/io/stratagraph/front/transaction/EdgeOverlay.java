@@ -26,7 +26,7 @@ final class EdgeOverlay {
     private final WriteSet writes;
 
     EdgeOverlay(Snapshot snapshot, WriteState state) {
- this.cache = state.cache();
+        this.cache = state.cache();
         this.snapshot = snapshot;
         this.writes = state.writes();
     }

@@ -2,13 +2,11 @@ package io.stratagraph.front.transaction;
 
 import io.stratagraph.front.read.Page;
 import io.stratagraph.front.read.Snapshot;
-import java.util.stream.Collectors;
-import java.util.stream.Stream;
-import io.stratagraph.model.query.AdjacencyQuery;
-import io.stratagraph.model.graph.EdgeRecord;
 import io.stratagraph.model.ElementId;
 import io.stratagraph.model.graph.ClaimKey;
+import io.stratagraph.model.graph.EdgeRecord;
 import io.stratagraph.model.graph.VertexRecord;
+import io.stratagraph.model.query.AdjacencyQuery;
 import io.stratagraph.model.query.VertexQuery;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -17,6 +15,8 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -112,7 +112,8 @@ final class SnapshotCache {
         contendedVertex = vertex;
         Map<Boolean, List<ElementId>> idsByWholeness = samples.flatMap(sample -> sample.entrySet().stream())
                 .distinct()
-                .collect(Collectors.partitioningBy(Map.Entry::getValue, Collectors.mapping(Map.Entry::getKey, Collectors.toList())));
+                .collect(Collectors.partitioningBy(
+                        Map.Entry::getValue, Collectors.mapping(Map.Entry::getKey, Collectors.toList())));
         return CompletableFuture.allOf(idsByWholeness.entrySet().stream()
                 .map(ids -> readVertices(ids.getValue(), ids.getKey()))
                 .toArray(CompletableFuture<?>[]::new));

@@ -152,8 +152,7 @@ final class PartitionReplica implements StateMachine {
     @Override
     public boolean isReadyToApply() {
         // A snapshot holds the state as of openSnapshot, so nothing is applied until that state has been captured.
-        return loaded != null
-                && !loaded.writer.isCapturePending();
+        return loaded != null && !loaded.writer.isCapturePending();
     }
 
     @Override

@@ -1,6 +1,5 @@
 package io.stratagraph.storage.partition;
 
-import java.util.concurrent.TimeUnit;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.stratagraph.model.StratagraphException;

@@ -1,31 +1,31 @@
 package io.stratagraph.storage.partition;
 
-import java.util.stream.IntStream;
-import java.util.function.Function;
-import java.util.ArrayList;
-import io.stratagraph.model.ElementId;
-import io.stratagraph.model.graph.Mutation;
-import io.stratagraph.protocol.transaction.TransactionKey;
-import io.stratagraph.protocol.transaction.PrepareRecord;
-import io.stratagraph.storage.partition.state.PreparedTransaction;
-import io.stratagraph.storage.partition.state.PartitionState;
-import io.stratagraph.storage.partition.state.Command;
-import io.stratagraph.model.SlotRange;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.stratagraph.model.ElementId;
+import io.stratagraph.model.SlotRange;
 import io.stratagraph.model.codec.ByteWriter;
+import io.stratagraph.model.graph.Mutation;
+import io.stratagraph.protocol.transaction.PrepareRecord;
+import io.stratagraph.protocol.transaction.TransactionKey;
 import io.stratagraph.raft.RaftHost;
 import io.stratagraph.raft.RaftOptions;
 import io.stratagraph.raft.host.DefaultRaftHost;
 import io.stratagraph.runtime.KeyValueStore;
 import io.stratagraph.runtime.NodeRuntime;
 import io.stratagraph.storage.graph.GraphEngine;
+import io.stratagraph.storage.partition.state.Command;
 import io.stratagraph.storage.partition.state.PartitionContext;
 import io.stratagraph.storage.partition.state.PartitionKeys;
 import io.stratagraph.storage.partition.state.PartitionMetrics;
+import io.stratagraph.storage.partition.state.PartitionState;
+import io.stratagraph.storage.partition.state.PreparedTransaction;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class PartitionReplicaTest {
@@ -34,18 +34,14 @@ class PartitionReplicaTest {
     private final NodeRuntime runtime = client.runtime;
     private final KeyValueStore store = runtime.openStore("state");
     private final PartitionContext context = new PartitionContext(
-                runtime,
-                client.view,
-                store,
-                () -> new GraphEngine(runtime, store, 1 << 20),
-                StorageCluster.OPTIONS,
-                new PartitionMetrics(runtime.getMeterRegistry()));
+            runtime,
+            client.view,
+            store,
+            () -> new GraphEngine(runtime, store, 1 << 20),
+            StorageCluster.OPTIONS,
+            new PartitionMetrics(runtime.getMeterRegistry()));
     private final RaftHost host = new DefaultRaftHost(
-                runtime,
-                client.node.getName(),
-                client.node.getAddress(),
-                client.view::findAddress,
-                RaftOptions.MINIMAL);
+            runtime, client.node.getName(), client.node.getAddress(), client.view::findAddress, RaftOptions.MINIMAL);
     private final PartitionReplica replica = new PartitionReplica(context, host, 0, List.of(), () -> {});
 
     @Test
@@ -74,20 +70,31 @@ class PartitionReplicaTest {
 
     @Test
     void appliesALargeCommitInSlicesAndNeverStoresAPartOfIt() {
-        List<Mutation> mutations = IntStream.range(0, 10_000).mapToObj(id -> StorageClient.createVertex(ElementId.of(id), id)).toList();
+        List<Mutation> mutations = IntStream.range(0, 10_000)
+                .mapToObj(id -> StorageClient.createVertex(ElementId.of(id), id))
+                .toList();
         PrepareRecord record = new PrepareRecord(
-                new TransactionKey(1, 1), 1, 0, 0, new int[] {0}, PrepareRecord.MUTATIONS_CODEC.toBytes(mutations), PrepareRecord.CONDITIONS_CODEC.toBytes(List.of()));
+                new TransactionKey(1, 1),
+                1,
+                0,
+                0,
+                new int[] {0},
+                PrepareRecord.MUTATIONS_CODEC.toBytes(mutations),
+                PrepareRecord.CONDITIONS_CODEC.toBytes(List.of()));
         applyEntry(() -> {}, new Command.ExtendLease(1));
         List<Long> appliedCounts = new ArrayList<>();
 
         applyEntry(
                 () -> {
                     appliedCounts.add(countVertices(replica.getState()));
-                    assertThat(cluster.await(client.submit(() -> replica.openSnapshot().readChunk()))).isNotEmpty();
+                    assertThat(cluster.await(
+                                    client.submit(() -> replica.openSnapshot().readChunk())))
+                            .isNotEmpty();
                     runtime.getLoop().execute(() -> replica.runMaintenance((_, _) -> false));
                     cluster.runForMillis(300);
                     assertThat(readStoredState(PartitionState::getAppliedIndex)).isEqualTo(1);
-                    assertThat(readStoredState(PartitionReplicaTest::countVertices)).isZero();
+                    assertThat(readStoredState(PartitionReplicaTest::countVertices))
+                            .isZero();
                 },
                 new Command.Prepare(new PreparedTransaction(record, 2, null)));
 
@@ -125,6 +132,8 @@ class PartitionReplicaTest {
     }
 
     private static long countVertices(PartitionState state) {
-        return IntStream.range(0, 10_000).filter(id -> state.getGraph().containsVertex(ElementId.of(id))).count();
+        return IntStream.range(0, 10_000)
+                .filter(id -> state.getGraph().containsVertex(ElementId.of(id)))
+                .count();
     }
 }

@@ -88,10 +88,14 @@ class WriteAdmissionTest {
         long commitTimestamp = client.getTimestamp();
         double entryCount = cluster.sumMetric("stratagraph.storage.log.entries");
 
-        keys.forEach(key -> client.call(cluster.getLeader(0), TransactionMethods.RESOLVE, new TransactionMethods.ResolveRequest(0, key.id(), commitTimestamp)));
+        keys.forEach(key -> client.call(
+                cluster.getLeader(0),
+                TransactionMethods.RESOLVE,
+                new TransactionMethods.ResolveRequest(0, key.id(), commitTimestamp)));
         cluster.runForMillis(100);
 
-        assertThat(cluster.sumMetric("stratagraph.storage.log.entries")).isGreaterThanOrEqualTo(entryCount + keys.size());
+        assertThat(cluster.sumMetric("stratagraph.storage.log.entries"))
+                .isGreaterThanOrEqualTo(entryCount + keys.size());
         assertThat(client.read(vertex)).isEqualTo(1L);
     }
 

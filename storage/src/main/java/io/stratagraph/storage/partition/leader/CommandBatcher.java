@@ -1,6 +1,5 @@
 package io.stratagraph.storage.partition.leader;
 
-import java.util.function.LongUnaryOperator;
 import io.stratagraph.raft.RaftGroup;
 import io.stratagraph.runtime.EventLoop;
 import io.stratagraph.storage.partition.state.Command;
@@ -14,6 +13,7 @@ import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import java.util.function.LongUnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**

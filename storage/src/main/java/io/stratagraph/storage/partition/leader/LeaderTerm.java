@@ -1,6 +1,5 @@
 package io.stratagraph.storage.partition.leader;
 
-import java.util.Objects;
 import io.stratagraph.model.FeatureVersion;
 import io.stratagraph.model.SlotRange;
 import io.stratagraph.model.schema.Schema;
@@ -17,6 +16,7 @@ import io.stratagraph.storage.partition.state.IntentLog;
 import io.stratagraph.storage.partition.state.PartitionContext;
 import io.stratagraph.storage.partition.state.PartitionState;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -154,7 +154,8 @@ public final class LeaderTerm {
     }
 
     private long getApplyBytes(long transactionId) {
-        return quota.getApplyBytes(transactionId) + Objects.requireNonNull(locks.find(transactionId)).getOverlappingWriteBytes();
+        return quota.getApplyBytes(transactionId)
+                + Objects.requireNonNull(locks.find(transactionId)).getOverlappingWriteBytes();
     }
 
     private void schedulePoll() {

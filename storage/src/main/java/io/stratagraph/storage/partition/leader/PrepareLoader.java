@@ -1,9 +1,7 @@
 package io.stratagraph.storage.partition.leader;
 
-import io.stratagraph.model.ElementId;
 import io.stratagraph.model.graph.Mutation;
 import io.stratagraph.model.graph.ReadCondition;
-import io.stratagraph.model.graph.VertexRecord;
 import io.stratagraph.protocol.transaction.AbortReason;
 import io.stratagraph.protocol.transaction.PrepareRecord;
 import io.stratagraph.runtime.Futures;
@@ -66,8 +64,9 @@ final class PrepareLoader implements AutoCloseable {
         if (!reserveMemory(WriteQuota.estimateHeldBytes(record))) {
             return;
         }
-        CompletableFuture<Contents> decoded = record.isSlowToDecode() ? term.context.loop().runInBackground(() -> Contents.decodeRecord(record))
- : Futures.callSafely(() -> CompletableFuture.completedFuture(Contents.decodeRecord(record)));
+        CompletableFuture<Contents> decoded = record.isSlowToDecode()
+                ? term.context.loop().runInBackground(() -> Contents.decodeRecord(record))
+                : Futures.callSafely(() -> CompletableFuture.completedFuture(Contents.decodeRecord(record)));
         runAfter(decoded, () -> loadSlice(decoded.join(), 0));
     }
 

@@ -17,7 +17,8 @@ final class PrepareValidator {
     private PrepareValidator() {}
 
     /** Returns why the transaction cannot commit, or null. */
-    static @Nullable Aborted findRejection(GraphStore graph, PrepareRecord record, PrepareLoader.Contents contents, RowSizes sizes) {
+    static @Nullable Aborted findRejection(
+            GraphStore graph, PrepareRecord record, PrepareLoader.Contents contents, RowSizes sizes) {
         long startTimestamp = record.startTimestamp();
         ReadCondition changed = graph.findChangedCondition(contents.conditions(), startTimestamp);
         if (changed != null) {
@@ -28,7 +29,7 @@ final class PrepareValidator {
         }
         Set<ElementId> droppedIds = new HashSet<>();
         for (Mutation mutation : contents.mutations()) {
-if (mutation instanceof Mutation.DropVertex drop) {
+            if (mutation instanceof Mutation.DropVertex drop) {
                 droppedIds.add(drop.vertex());
             } else if (mutation instanceof Mutation.CreateVertex create) {
                 ElementId id = create.vertex().id();

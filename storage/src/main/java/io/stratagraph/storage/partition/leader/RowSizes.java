@@ -1,11 +1,11 @@
 package io.stratagraph.storage.partition.leader;
 
-import java.util.List;
-import io.stratagraph.storage.graph.GraphStore;
-import io.stratagraph.protocol.transaction.PrepareRecord;
-import io.stratagraph.model.graph.VertexRecord;
-import io.stratagraph.model.graph.Mutation;
 import io.stratagraph.model.ElementId;
+import io.stratagraph.model.graph.Mutation;
+import io.stratagraph.model.graph.VertexRecord;
+import io.stratagraph.protocol.transaction.PrepareRecord;
+import io.stratagraph.storage.graph.GraphStore;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** The stored sizes of the vertices that one transaction writes. */
@@ -64,6 +64,7 @@ final class RowSizes {
 
     /** Returns false if {@code record} is too small to make one of its vertices exceed the size limit. */
     boolean mayExceedVertexLimit(PrepareRecord record) {
-        return largestBytes + (long) MAX_GROWTH_PER_ENCODED_BYTE * record.encodedMutations().length > WriteQuota.MAX_VERTEX_BYTES;
+        return largestBytes + (long) MAX_GROWTH_PER_ENCODED_BYTE * record.encodedMutations().length
+                > WriteQuota.MAX_VERTEX_BYTES;
     }
 }

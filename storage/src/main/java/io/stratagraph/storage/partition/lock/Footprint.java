@@ -41,8 +41,8 @@ public final class Footprint {
 
     private @Nullable PendingTransaction owner;
     private long sequence;
- private @Nullable KeyLocks locks;
- private long earlierWriteBytes;
+    private @Nullable KeyLocks locks;
+    private long earlierWriteBytes;
     private @Nullable List<LockScope> scopes;
 
     /** Every read and write depends on existence, so a write of existence conflicts with every other footprint. */
@@ -188,7 +188,9 @@ public final class Footprint {
 
     /** See {@link PendingTransaction#getOverlappingWriteBytes}. */
     long getOverlappingWriteBytes() {
-        return writesKind(PROPERTIES) ? getLocks().getAddedWriteBytes() - earlierWriteBytes - getPropertyWriteBytes() : 0;
+        return writesKind(PROPERTIES)
+                ? getLocks().getAddedWriteBytes() - earlierWriteBytes - getPropertyWriteBytes()
+                : 0;
     }
 
     long getSequence() {

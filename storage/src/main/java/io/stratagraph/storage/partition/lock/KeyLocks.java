@@ -38,9 +38,9 @@ final class KeyLocks {
         return addedWriteBytes - removedWriteBytes;
     }
 
- long getAddedWriteBytes() {
- return addedWriteBytes;
-}
+    long getAddedWriteBytes() {
+        return addedWriteBytes;
+    }
 
     void add(Footprint footprint) {
         all.add(footprint);

@@ -1,10 +1,10 @@
 package io.stratagraph.storage.partition.state;
 
-import io.stratagraph.runtime.work.WorkClass;
-import io.stratagraph.runtime.EventLoop;
 import io.stratagraph.model.graph.Mutation;
 import io.stratagraph.protocol.transaction.TransactionMethods.ResolveRequest;
 import io.stratagraph.raft.StateMachine;
+import io.stratagraph.runtime.EventLoop;
+import io.stratagraph.runtime.work.WorkClass;
 import io.stratagraph.storage.graph.GraphStore;
 import io.stratagraph.storage.graph.LoadedKeys;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
@@ -84,12 +84,12 @@ public final class EntryPreloader {
     /** The sums of {@code rowCount} and {@code encodedBytes} over {@link #entriesByIndex}. */
     private int preloadedRowCount;
 
- private long preloadedBytes;
+    private long preloadedBytes;
 
     /** The commands of the first entry that is not in {@link #entriesByIndex}, while their mutations are being decoded. */
     private @Nullable CompletableFuture<List<Command>> nextCommands;
 
- private long nextCommandsIndex;
+    private long nextCommandsIndex;
 
     public EntryPreloader(EventLoop loop, PartitionState state, StateWriter writer) {
         this.loop = loop;
@@ -120,7 +120,7 @@ public final class EntryPreloader {
             nextCommands = null;
             entriesByIndex.put(index, entry);
             preloadedRowCount += entry.rowCount;
- preloadedBytes += entry.encodedBytes;
+            preloadedBytes += entry.encodedBytes;
         }
         if (entry.keys == null) {
             if (!hasMemory(entry, isNext, onReady)) {
@@ -141,8 +141,8 @@ public final class EntryPreloader {
         return isDone(keys == null ? null : keys.getFuture(), onReady)
                 && isDone(entry.largeRows == null ? null : entry.largeRows.getFuture(), onReady)
                 && (entry.watermark == 0
-                        || isDone(
-                                graph.loadExpiredClaims(Math.max(entry.watermark, state.getLowWatermark())), onReady)) && applyLeadingSlice(entry, onReady);
+                        || isDone(graph.loadExpiredClaims(Math.max(entry.watermark, state.getLowWatermark())), onReady))
+                && applyLeadingSlice(entry, onReady);
     }
 
     /** Passes the commands of the prepared entry at {@code index} to {@code applier}, and then releases what it loaded. */
@@ -157,18 +157,22 @@ public final class EntryPreloader {
         release(entry.keys);
         release(entry.largeRows);
         preloadedRowCount -= entry.rowCount;
- preloadedBytes -= entry.encodedBytes;
+        preloadedBytes -= entry.encodedBytes;
         state.getApplyShare().endEntry(graph.getDirtyBytes());
     }
 
     private boolean hasMemory(Entry entry, boolean isNext, Runnable onReady) {
-        return isNext ? state.hasPartialCommit() || state.getApplyShare().tryBeginEntry(entry.isLarge(), onReady) : !entry.isLarge();
+        return isNext
+                ? state.hasPartialCommit() || state.getApplyShare().tryBeginEntry(entry.isLarge(), onReady)
+                : !entry.isLarge();
     }
 
     private CompletableFuture<List<Command>> decodeLargePrepares(List<Command> commands) {
         CompletableFuture<List<Command>> decoded = CompletableFuture.completedFuture(commands);
         for (Command command : commands) {
-            if (command instanceof Command.Prepare(PreparedTransaction transaction) && !transaction.isDecoded() && transaction.getRecord().isSlowToDecode()) {
+            if (command instanceof Command.Prepare(PreparedTransaction transaction)
+                    && !transaction.isDecoded()
+                    && transaction.getRecord().isSlowToDecode()) {
                 decoded = decoded.thenCombine(transaction.decodeInBackground(loop), (_, _) -> commands);
             }
         }
@@ -178,15 +182,19 @@ public final class EntryPreloader {
     /** Returns true once at most a slice is left of the first commit of {@code entry}. A leader puts no large commit second. */
     private boolean applyLeadingSlice(Entry entry, Runnable onReady) {
         int sliceSize = loop.getSliceWorkUnits();
-        SlicedCommit commit = entry.mutations.size() > MAX_UNSLICED_SLICE_COUNT * sliceSize ? state.findCommit(entry.commands.getFirst()) : null;
+        SlicedCommit commit = entry.mutations.size() > MAX_UNSLICED_SLICE_COUNT * sliceSize
+                ? state.findCommit(entry.commands.getFirst())
+                : null;
         if (commit == null || commit.getRemainingCount() <= sliceSize) {
             return true;
         }
-        if (state.hasPartialCommit() || (writer.getWrittenIndex() == state.getAppliedIndex() && !writer.isCapturePending())) {
+        if (state.hasPartialCommit()
+                || (writer.getWrittenIndex() == state.getAppliedIndex() && !writer.isCapturePending())) {
             state.applySlice(commit, sliceSize);
             loop.execute(WorkClass.COMMIT, onReady);
         } else {
-            // A partial commit is never written, so a Raft snapshot that is opened meanwhile needs this state in the store.
+            // A partial commit is never written, so a Raft snapshot that is opened meanwhile needs this state in the
+            // store.
             writer.writeNow().whenComplete((_, _) -> onReady.run());
         }
         return false;
@@ -219,7 +227,8 @@ public final class EntryPreloader {
         } else {
             unappliedPrepares.put(transaction.getId(), transaction);
             if (!transaction.isDecoded() && transaction.getRecord().getMutationCount() <= MAX_PRELOADED_ROW_COUNT) {
-                // A leader has loaded the rows already. The loads continue, so the decision usually finds its rows in the cache.
+                // A leader has loaded the rows already. The loads continue, so the decision usually finds its rows in
+                // the cache.
                 release(graph.loadForApply(transaction.getMutations()));
             }
         }

@@ -1,7 +1,5 @@
 package io.stratagraph.storage.partition.state;
 
-import java.util.concurrent.CompletableFuture;
-import java.util.Objects;
 import io.stratagraph.model.FeatureVersion;
 import io.stratagraph.model.SlotRange;
 import io.stratagraph.model.Version;
@@ -20,6 +18,8 @@ import io.stratagraph.storage.graph.DirtyState;
 import io.stratagraph.storage.graph.GraphStore;
 import io.stratagraph.storage.partition.state.PartitionKeys.Section;
 import java.util.Collection;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -207,7 +207,9 @@ public final class PartitionState implements AutoCloseable {
     }
 
     private boolean mayGetRecord(TransactionKey key) {
-        return key.attemptTimestamp() >= lowWatermark && prepared.find(key.id()) == null && !outcomes.contains(key.id());
+        return key.attemptTimestamp() >= lowWatermark
+                && prepared.find(key.id()) == null
+                && !outcomes.contains(key.id());
     }
 
     private void applyResolve(Command.Resolve resolve) {
@@ -394,6 +396,6 @@ public final class PartitionState implements AutoCloseable {
     public void close() {
         applyShare.close();
         graph.close();
- endPartialCommit();
+        endPartialCommit();
     }
 }

@@ -1,11 +1,11 @@
 package io.stratagraph.storage.partition.state;
 
-import java.util.concurrent.CompletableFuture;
-import io.stratagraph.runtime.EventLoop;
 import io.stratagraph.model.codec.Codec;
 import io.stratagraph.model.graph.Mutation;
 import io.stratagraph.protocol.transaction.PrepareRecord;
+import io.stratagraph.runtime.EventLoop;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /** A prepare record with the lowest commit timestamp that its leader accepted. */

@@ -1,14 +1,14 @@
 package io.stratagraph.storage.partition.state;
 
-import java.util.concurrent.CompletableFuture;
-import java.util.function.Consumer;
-import java.util.ArrayList;
-import java.util.List;
 import io.stratagraph.model.ElementId;
+import io.stratagraph.model.Version;
 import io.stratagraph.model.graph.IntentRecord;
 import io.stratagraph.model.graph.Mutation;
-import io.stratagraph.model.Version;
 import io.stratagraph.storage.graph.GraphStore;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 
 /**
  * Applies the mutations of one commit to the graph in slices. Its locks hide the slices from readers, and its intent records
@@ -40,7 +40,9 @@ final class SlicedCommit {
     void applySlice(int mutationCount) {
         int endIndex = appliedCount + mutationCount;
         ElementId vertex = mutations.get(endIndex - 1).findRewrittenVertex();
-        while (vertex != null && endIndex < mutations.size() && vertex.equals(mutations.get(endIndex).findRewrittenVertex())) {
+        while (vertex != null
+                && endIndex < mutations.size()
+                && vertex.equals(mutations.get(endIndex).findRewrittenVertex())) {
             endIndex++;
         }
         graph.apply(version, mutations.subList(appliedCount, endIndex), intents::add);
@@ -49,7 +51,8 @@ final class SlicedCommit {
 
     void applyRemainder(Version committedVersion, Consumer<IntentRecord> intentSink) {
         if (!committedVersion.equals(version)) {
-            throw new IllegalStateException("Version=%s is committed while version=%s is partly applied".formatted(committedVersion, version));
+            throw new IllegalStateException(
+                    "Version=%s is committed while version=%s is partly applied".formatted(committedVersion, version));
         }
         intents.forEach(intentSink);
         graph.apply(version, mutations.subList(appliedCount, mutations.size()), intentSink);
