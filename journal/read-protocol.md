@@ -47,6 +47,9 @@ by stale knowledge. So 16 reads still wait and serve as the probes. Writes that 
 A result covers a prefix of its keys, possibly none, and the front server asks again for the rest. That one rule bounds a read, a response
 and the work of a batch. A frontier that has received 8 MiB gets empty first pages for its remaining lists.
 
+The query of the first paragraph now returns its count after 3.1 s. In one run on a host with a load of 170, which also had the new executor
+and storage engine, 128 of 90,000 other requests failed.
+
 ## CPU
 
 The shares are of the Java samples of one process at 6,000 operations a second, from one profile before and one after.
@@ -55,6 +58,7 @@ The shares are of the Java samples of one process at 6,000 operations a second, 
 | --- | --- | --- |
 | The storage node's template cache is a hash map. The direct-mapped one kept compiling a template of the benchmark again | 6.6% | 2.3% |
 | The front server caches encoded templates | 3.0% | 1.4% |
+| A read's keys are chained by partition, not sorted (a loop over reads of 1 to 31 keys on 12 partitions, three runs) | 325 to 398 ns | 120 to 190 ns |
 | An edge's properties decode into an array, not a hash map (a loop over edges with two properties, three runs) | 99 to 113 ns, 305 bytes | 62 to 75 ns, 209 bytes |
 
 Back-references cut a repeated read's header from 9 bytes plus its template to 2, and a filter's result is a bit per key. Neither was

@@ -49,8 +49,8 @@ final class FrontierRead<K, V extends @Nullable Object> extends CompletableFutur
     private final byte[] template;
     private final int keyCost;
 
-    /** Sorted (partition, key index) pairs, which split the keys at a cost that is independent of the partition count. */
-    private final long[] routes;
+    /** Links the keys of each partition; see {@link KeySplitter}. */
+    private final int[] nextKeyIndexes;
 
     private @Nullable Object @Nullable [] values;
 
@@ -58,6 +58,7 @@ final class FrontierRead<K, V extends @Nullable Object> extends CompletableFutur
     private @Nullable Part lastPart;
 
     private int openPartCount;
+    private long unchargedBytes;
     private long receivedBytes;
     private long reservedBytes;
 
@@ -83,26 +84,16 @@ final class FrontierRead<K, V extends @Nullable Object> extends CompletableFutur
         this.template = batcher.getTemplate(operation);
         this.keyCost =
                 operation instanceof ReadOperation.Adjacency read && read.cursor() != null ? CONTINUATION_COST : 1;
-        this.routes = new long[keys.size()];
+        this.nextKeyIndexes = new int[keys.size()];
     }
 
     /** Sends the first round. There must be at least one key. */
     void start(SlotTable slots) {
-        for (int index = 0; index < routes.length; index++) {
-            int slot = ReadOperation.getSlot(keys.get(index));
-            routes[index] = (long) slots.getPartition(slot) << Integer.SIZE | index;
-        }
-        Arrays.sort(routes);
-        for (int start = 0, end = 0; start < routes.length; start = end) {
-            while (end < routes.length && routes[end] >>> Integer.SIZE == routes[start] >>> Integer.SIZE) {
-                end++;
-            }
-            sendPart(start, end);
-        }
+        batcher.keySplitter.splitKeys(keys, slots, nextKeyIndexes, this::sendPart);
     }
 
-    private void sendPart(int start, int end) {
-        lastPart = new Part(start, end, lastPart);
+    private void sendPart(int partition, int firstKeyIndex, int remainingCount) {
+        lastPart = new Part(partition, firstKeyIndex, remainingCount, lastPart);
         openPartCount++;
         batcher.add(lastPart);
     }
@@ -116,12 +107,15 @@ final class FrontierRead<K, V extends @Nullable Object> extends CompletableFutur
         Part finishedParts = lastPart;
         lastPart = null;
         if (values == null) {
-            values = new Object[routes.length];
+            values = new Object[nextKeyIndexes.length];
         }
         try {
-            chargeRound(finishedParts);
+            chargeRound();
             for (Part part = finishedParts; part != null; part = part.previous) {
-                continuePart(part.decodeResult(values), part.end, values);
+                part.decodeResult(values);
+                if (part.remainingCount > 0) {
+                    continuePart(part, values);
+                }
             }
         } catch (RuntimeException e) {
             completeExceptionally(e);
@@ -139,23 +133,22 @@ final class FrontierRead<K, V extends @Nullable Object> extends CompletableFutur
         return super.completeExceptionally(error);
     }
 
-    private void continuePart(int start, int end, @Nullable Object[] target) {
-        if (postponedValueFactory != null && receivedBytes >= MAX_EAGER_BYTES) {
-            for (int index = start; index < end; index++) {
-                target[(int) routes[index]] = postponedValueFactory.apply(keys.get((int) routes[index]));
-            }
-        } else if (start < end) {
+    private void continuePart(Part part, @Nullable Object[] target) {
+        if (postponedValueFactory == null || receivedBytes < MAX_EAGER_BYTES) {
             context.throwIfCancelled();
-            sendPart(start, end);
+            sendPart(part.partition, part.firstKeyIndex, part.remainingCount);
+            return;
+        }
+        while (part.remainingCount > 0) {
+            int keyIndex = part.takeKeyIndex();
+            target[keyIndex] = postponedValueFactory.apply(keys.get(keyIndex));
         }
     }
 
     /** The values are charged until the read completes. From then on, its caller accounts for what it keeps. */
-    private void chargeRound(@Nullable Part parts) {
-        long roundBytes = 0;
-        for (Part part = parts; part != null; part = part.previous) {
-            roundBytes += part.result instanceof ReadResult.Answers answers ? answers.length() : 0;
-        }
+    private void chargeRound() {
+        long roundBytes = unchargedBytes;
+        unchargedBytes = 0;
         receivedBytes += roundBytes;
         context.recordWork(roundBytes / BYTES_PER_WORK_UNIT);
         if (roundBytes >= MIN_CHARGED_BYTES) {
@@ -171,30 +164,31 @@ final class FrontierRead<K, V extends @Nullable Object> extends CompletableFutur
         }
     }
 
-    /** The remaining keys of one partition, {@code routes[start]} to {@code routes[end - 1]}. It requests the first of them. */
+    /** The remaining keys of one partition. It requests the first of them, and decoding its result removes those. */
     final class Part extends ReadPart {
-        private final int start;
-        private final int end;
+        private final int partition;
         private final @Nullable Part previous;
+        private int firstKeyIndex;
+        private int remainingCount;
         private @Nullable ReadResult result;
 
-        private Part(int start, int end, @Nullable Part previous) {
+        private Part(int partition, int firstKeyIndex, int remainingCount, @Nullable Part previous) {
+            this.partition = partition;
+            this.firstKeyIndex = firstKeyIndex;
+            this.remainingCount = remainingCount;
             this.previous = previous;
-            this.start = start;
-            this.end = end;
         }
 
         void writeTo(ReadBatchEncoder encoder) {
-            int keyCount = getKeyCount();
-            encoder.writeRead(timestamp, template, keyCount);
-            for (int index = start; index < start + keyCount; index++) {
-                encoder.writeKey(keys.get((int) routes[index]));
+            encoder.writeRead(timestamp, template, getKeyCount());
+            for (int count = getKeyCount(), index = firstKeyIndex; count > 0; count--, index = nextKeyIndexes[index]) {
+                encoder.writeKey(keys.get(index));
             }
         }
 
         @Override
         int getPartition() {
-            return (int) (routes[start] >>> Integer.SIZE);
+            return partition;
         }
 
         @Override
@@ -220,6 +214,7 @@ final class FrontierRead<K, V extends @Nullable Object> extends CompletableFutur
         @Override
         boolean acceptResult(ReadResult newResult) {
             result = newResult;
+            unchargedBytes += newResult instanceof ReadResult.Answers answers ? answers.length() : 0;
             return --openPartCount == 0;
         }
 
@@ -229,28 +224,32 @@ final class FrontierRead<K, V extends @Nullable Object> extends CompletableFutur
         }
 
         private int getKeyCount() {
-            return Math.min(end - start, MAX_PART_KEY_COUNT);
+            return Math.min(remainingCount, MAX_PART_KEY_COUNT);
         }
 
-        /** Returns the index in {@code routes} of the first key that the result does not cover. */
-        private int decodeResult(@Nullable Object[] target) {
-            int index = start;
+        private int takeKeyIndex() {
+            int keyIndex = firstKeyIndex;
+            firstKeyIndex = nextKeyIndexes[keyIndex];
+            remainingCount--;
+            return keyIndex;
+        }
+
+        private void decodeResult(@Nullable Object[] target) {
             if (result instanceof ReadResult.Matches matches) {
-                for (; index < end && index - start < matches.count(); index++) {
-                    target[(int) routes[index]] = matches.isMatch(index - start);
+                for (int index = 0; index < matches.count() && remainingCount > 0; index++) {
+                    target[takeKeyIndex()] = matches.isMatch(index);
                 }
-                return index;
+                return;
             }
             ByteReader reader = ((ReadResult.Answers) Objects.requireNonNull(result)).newReader();
-            for (; index < end && reader.hasRemaining(); index++) {
-                int keyIndex = (int) routes[index];
+            while (remainingCount > 0 && reader.hasRemaining()) {
+                int keyIndex = takeKeyIndex();
                 target[keyIndex] = valueDecoder.apply(reader, keys.get(keyIndex));
             }
             if (reader.hasRemaining()) {
                 throw new MalformedDataException("The result of partition=%d has extraBytes=%d"
                         .formatted(getPartition(), reader.getRemaining()));
             }
-            return index;
         }
     }
 }

@@ -27,6 +27,8 @@ public final class ReadBatcher implements ReadLoad {
     /** Bounds the requests that an election can keep waiting. */
     static final int MAX_WAITING_READ_COUNT = 4096;
 
+    final KeySplitter keySplitter = new KeySplitter();
+
     private final NodeRuntime runtime;
     private final ClusterView view;
     private final ReadPolicy policy;

@@ -3,11 +3,16 @@ package io.stratagraph.verification.transaction;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.stratagraph.front.read.Page;
 import io.stratagraph.front.transaction.GraphTransaction;
 import io.stratagraph.model.ElementId;
 import io.stratagraph.model.StratagraphException;
+import io.stratagraph.model.graph.Direction;
+import io.stratagraph.model.graph.EdgeKey;
+import io.stratagraph.model.graph.EdgeRecord;
 import io.stratagraph.model.graph.PropertyValue;
 import io.stratagraph.model.graph.VertexRecord;
+import io.stratagraph.model.query.AdjacencyQuery;
 import io.stratagraph.model.query.VertexQuery;
 import io.stratagraph.protocol.cluster.RoutingMethods;
 import io.stratagraph.protocol.storage.ReadBatch;
@@ -238,6 +243,29 @@ class ReadRoutingTest {
         assertThat(readValues(largeIds)).hasSameSizeAs(largeIds).containsOnly(value);
 
         assertThat(Collections.max(responseSizes)).isLessThan(2 * ReadResult.Answers.FULL_BYTES);
+    }
+
+    @Test
+    void postponesTheFirstPagesOfAFrontierWithManyBytes() {
+        ElementId source = ids.getFirst();
+        EdgeRecord edge = new EdgeRecord(
+                new EdgeKey(source, "paid", ids.getLast(), ElementId.of(1), false), Map.of(KEY, "x".repeat(100_000)));
+        commitWrites(transaction -> transaction.addEdge(edge));
+        AdjacencyQuery query = AdjacencyQuery.of(Direction.OUT, List.of(), 1, AdjacencyQuery.Output.EDGES);
+
+        List<Page<EdgeRecord>> pages = simulation.await(front.call(_ -> front.transactions()
+                .runRead(
+                        createContext(TIMEOUT),
+                        transaction -> transaction.getReader().readEdges(Collections.nCopies(200, source), query))));
+
+        assertThat(pages)
+                .hasSize(200)
+                .filteredOn(page -> !page.items().isEmpty())
+                .hasSizeBetween(1, 100);
+        assertThat(pages.getLast().items()).isEmpty();
+        List<EdgeRecord> lastEdges =
+                simulation.await(front.call(_ -> pages.getLast().collectItems(2)));
+        assertThat(lastEdges).containsExactly(edge);
     }
 
     @Test
