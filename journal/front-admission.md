@@ -42,6 +42,10 @@ timers were that late at any load. The limit fell to 128, and runs at 2,500 and 
 refusals, warm-up included. Below 1,024, only a delay over 60 ms now lowers the limit. In the queue model of
 `AdmissionControlTest`, overloads of 1.5 to 10 times complete over 85% of the peak.
 
+On one real lane on that host, without client retries, one run each: 11,986 of 12,000 requests/s completed, and 10,758 of
+24,000, with 84% of the writes and 31% of the reads. In the second run the backlog reached 25,916 before a whole window showed
+a delay. So over 8,192 requests in progress now count as a delay too, which also covers queues of commits and searches.
+
 A slow server is one whose timers are late although its thread rarely runs. Delay alone would mark every server of an
 overloaded cluster as unhealthy at once.
 

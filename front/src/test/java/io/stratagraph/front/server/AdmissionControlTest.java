@@ -24,6 +24,7 @@ class AdmissionControlTest {
     private long nowNanos;
     private long completionCount;
     private long noiseNanos;
+private boolean reportsDelay = true;
 
     private long getQueueDelayNanos() {
         return arrivalTimes.isEmpty() ? 0 : nowNanos - arrivalTimes.peek();
@@ -49,7 +50,7 @@ class AdmissionControlTest {
             }
             if (nowNanos % RequestTable.TICK_NANOS == 0) {
                 admission.recordDelay(
-                        nowNanos, getQueueDelayNanos() + noiseNanos, arrivalTimes.size() + completionTimes.size());
+                        nowNanos, reportsDelay ? getQueueDelayNanos() + noiseNanos : 0, arrivalTimes.size() + completionTimes.size());
             }
         }
     }
@@ -82,6 +83,16 @@ class AdmissionControlTest {
         runLoad(10_000, 3, 10, 100);
 
         assertThat(refusalCounts).containsOnly(0);
+    }
+
+    @Test
+    void boundsAQueueThatReportsNoDelay() {
+        reportsDelay = false;
+
+        runLoad(10_000, 15, 10, 10);
+
+        assertThat(completionCount).isGreaterThan(95_000);
+        assertThat(arrivalTimes).hasSizeLessThan(AdmissionControl.HIDDEN_QUEUE_COUNT * 5 / 4);
     }
 
     @ParameterizedTest
