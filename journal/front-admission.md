@@ -84,3 +84,7 @@ Shares of a lane's CPU time under `bench run`, one profile each:
 | Compiling plans | 5.6% | Not separated |
 
 The codecs have little left to give. What remains is system calls, which only fewer flushes reduce, and a cache of plans.
+
+Four smaller costs were removed after that profile: hashing cancel listeners (0.4%) and a connection's requests (0.3%),
+listing every small memory account (up to 1.8%), and TinkerPop's serializers for frequent enums (up to 0.7%). Together they
+are below the noise between runs on that host, so there is no measurement of the gain.

@@ -35,6 +35,10 @@ final class ActiveRequest {
 
     boolean isLongRunning;
 
+    /** Null in a session, which follows its connections itself. */
+    @Nullable
+    ClientConnection connection;
+
     StatusEndpoints.@Nullable RunningQuery runningQuery;
 
     ActiveRequest(MemoryPool pool, long startNanos, long timeoutMillis) {

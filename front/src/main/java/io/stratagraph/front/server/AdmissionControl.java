@@ -26,11 +26,11 @@ final class AdmissionControl {
     static final int BACKLOG_COUNT = 1_024;
 
     private static final long SEVERE_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(60);
-    
-/** So many requests mean a queue that reports no delay, such as that of a log or an index node. */
-static final int HIDDEN_QUEUE_COUNT = 8_192;
 
-private static final long WINDOW_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+    /** So many requests mean a queue that reports no delay, such as that of a log or an index node. */
+    static final int HIDDEN_QUEUE_COUNT = 8_192;
+
+    private static final long WINDOW_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
     private static final int MIN_WINDOW_SAMPLE_COUNT = 3;
 
     /** Shedding ends after this long without overload or a refusal. */
@@ -76,7 +76,7 @@ private static final long WINDOW_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
     /** Records one sample of the queue delay, on the lane or in storage, at {@code requestCount} requests in progress. */
     void recordDelay(long nowNanos, long measuredDelayNanos, int requestCount) {
-long delayNanos = Math.max(measuredDelayNanos, requestCount > HIDDEN_QUEUE_COUNT ? SEVERE_DELAY_NANOS : 0);
+        long delayNanos = Math.max(measuredDelayNanos, requestCount > HIDDEN_QUEUE_COUNT ? SEVERE_DELAY_NANOS : 0);
         if (sampleCount++ == 0) {
             windowStartNanos = nowNanos;
             minDelayNanos = delayNanos;

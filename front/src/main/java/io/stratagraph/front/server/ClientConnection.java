@@ -13,12 +13,11 @@ import io.stratagraph.model.StratagraphException;
 import io.stratagraph.runtime.Cancellable;
 import io.stratagraph.runtime.EventLoop;
 import io.stratagraph.runtime.work.RequestContext;
-import java.util.HashSet;
 import java.util.List;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -54,8 +53,10 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
     private final OutputBacklog backlog;
     private final CommitFailureGuard commitGuard = new CommitFailureGuard();
 
-    /** The requests outside sessions, which are cancelled when the connection closes. */
-    private final Set<RequestContext> requests = new HashSet<>();
+    /** The queries outside sessions and the operator command in progress, which are cancelled when the connection closes. */
+    private int requestCount;
+
+    private @Nullable RequestContext operation;
 
     /** The session requests in progress and the open transactions. Sessions run on any lane. */
     private final AtomicInteger sessionUseCount = new AtomicInteger();
@@ -107,20 +108,22 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
         isWebSocket = true;
     }
 
-    /** Cancels {@code request} if the connection closes before {@link #removeRequest}. */
-    void addRequest(RequestContext request) {
-        requests.add(request);
-        if (!channel.isOpen()) {
-            cancelRequests();
-        }
+    void changeRequestCount(int delta) {
+        requestCount += delta;
     }
 
     int getRequestCount() {
-        return requests.size();
+        return requestCount;
     }
 
-    void removeRequest(RequestContext request) {
-        requests.remove(request);
+    /** Records the start of an operator command or, with null, its end. */
+    void setOperation(@Nullable RequestContext context) {
+        operation = context;
+        changeRequestCount(context == null ? -1 : 1);
+    }
+
+    boolean isOpen() {
+        return channel.isOpen();
     }
 
     /** Keeps a draining connection open until the result is cancelled. Thread-safe. */
@@ -192,8 +195,18 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
     }
 
     private void cancelRequests() {
-        List.copyOf(requests)
-                .forEach(request -> request.cancel(StratagraphException.retryable("the connection was closed")));
+        if (requestCount == 0) {
+            return;
+        }
+        StratagraphException reason = StratagraphException.retryable("the connection was closed");
+        if (operation != null) {
+            operation.cancel(reason);
+        }
+        for (ActiveRequest request : lane.dispatcher().listRequests()) {
+            if (request.connection == this) {
+                request.getContext().cancel(reason);
+            }
+        }
     }
 
     private void closeIfDrained(long drainStartNanos) {
@@ -202,7 +215,7 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
         boolean isDue = isWebSocket
                 ? idleNanos >= WEBSOCKET_IDLE_NANOS || nowNanos - drainStartNanos >= MAX_REFUSAL_NANOS
                 : idleNanos >= HTTP_IDLE_NANOS && !flushScheduled;
-        if (isDue && requests.isEmpty() && sessionUseCount.get() == 0 && channel.isWritable()) {
+        if (isDue && requestCount == 0 && sessionUseCount.get() == 0 && channel.isWritable()) {
             sendClose(WebSocketCloseStatus.ENDPOINT_UNAVAILABLE, RequestDispatcher.STOPPING);
             // Closing a socket with unread input resets it, which can discard responses that the client has yet to
             // read.

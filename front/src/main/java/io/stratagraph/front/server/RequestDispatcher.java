@@ -112,13 +112,13 @@ public final class RequestDispatcher {
     CompletableFuture<byte[]> runOperation(ClientConnection connection, AdminOperation operation, byte[] body) {
         RequestContext context = new RequestContext(
                 memory, WorkClass.BACKGROUND, loop.getNanos() + AdminOperation.TRANSACTION_TIMEOUT.toNanos());
-        connection.addRequest(context);
+        connection.setOperation(context);
         return Futures.callSafely(() -> {
                     context.reserveMemory(MemoryCharges.computeRequestCharge(memory, body.length));
                     return operation.handler().apply(body, context);
                 })
                 .whenComplete((_, _) -> {
-                    connection.removeRequest(context);
+                    connection.setOperation(null);
                     context.close();
                 });
     }
@@ -176,7 +176,7 @@ public final class RequestDispatcher {
             @Nullable SessionKey session,
             Responder responder,
             Consumer<@Nullable ClientError> listener) {
-        if (session == null && isRefusing(connection, responder)) {
+        if (session == null && (isRefusing(connection, responder) || !connection.isOpen())) {
             listener.accept(STOPPING);
             return;
         }
@@ -193,12 +193,13 @@ public final class RequestDispatcher {
         state.runningQuery = new StatusEndpoints.RunningQuery(message.id(), login.userName(), request.query());
         requests.addRequest(state);
         if (session == null) {
-            connection.addRequest(request.context());
+            state.connection = connection;
+            connection.changeRequestCount(1);
         }
         state.getOutcome().whenComplete((_, failure) -> {
             requests.removeRequest(state);
             if (session == null) {
-                connection.removeRequest(request.context());
+                connection.changeRequestCount(-1);
             }
             ClientError error = failure == null ? null : ClientError.of(failure);
             listener.accept(error);

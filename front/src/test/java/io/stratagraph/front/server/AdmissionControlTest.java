@@ -24,7 +24,7 @@ class AdmissionControlTest {
     private long nowNanos;
     private long completionCount;
     private long noiseNanos;
-private boolean reportsDelay = true;
+    private boolean reportsDelay = true;
 
     private long getQueueDelayNanos() {
         return arrivalTimes.isEmpty() ? 0 : nowNanos - arrivalTimes.peek();
@@ -50,7 +50,9 @@ private boolean reportsDelay = true;
             }
             if (nowNanos % RequestTable.TICK_NANOS == 0) {
                 admission.recordDelay(
-                        nowNanos, reportsDelay ? getQueueDelayNanos() + noiseNanos : 0, arrivalTimes.size() + completionTimes.size());
+                        nowNanos,
+                        reportsDelay ? getQueueDelayNanos() + noiseNanos : 0,
+                        arrivalTimes.size() + completionTimes.size());
             }
         }
     }

@@ -13,6 +13,12 @@ import org.jspecify.annotations.Nullable;
  * <p>Half of each loop's share is its own. The other halves are shared, so that one large request can use most of the node's memory.
  */
 public final class MemoryPool {
+    /** Evicting a smaller account would free nothing that matters, and listing every request's account costs 1% of a loop. */
+    private static final long MAX_UNLISTED_BYTES = 32 << 10;
+
+    private static final long MIN_UNLISTED_COUNT_TO_FILL = 16_384;
+
+    private final long maxUnlistedBytes;
     private final long limitBytes;
     private final long ownBytes;
     private final SharedMemory shared;
@@ -20,10 +26,10 @@ public final class MemoryPool {
     /** At most {@code max(0, reservedBytes - ownBytes)} between reservations. */
     private long borrowedBytes;
 
-    /** The accounts with {@code reservedBytes > 0}; each knows its index. */
+    /** The accounts with {@code reservedBytes > maxUnlistedBytes}; each knows its index. */
     private final List<MemoryAccount> accounts = new ArrayList<>();
 
-    /** The sum over {@link #accounts}. It exceeds {@code ownBytes + borrowedBytes} only by {@link MemoryAccount#forceReserve}. */
+    /** The sum over all accounts. It exceeds {@code ownBytes + borrowedBytes} only by {@link MemoryAccount#forceReserve}. */
     private long reservedBytes;
 
     public MemoryPool(long limitBytes) {
@@ -32,6 +38,7 @@ public final class MemoryPool {
 
     private MemoryPool(long limitBytes, SharedMemory shared) {
         this.limitBytes = limitBytes;
+        this.maxUnlistedBytes = Math.min(MAX_UNLISTED_BYTES, limitBytes / MIN_UNLISTED_COUNT_TO_FILL);
         this.ownBytes = limitBytes - limitBytes / 2;
         this.shared = shared;
     }
@@ -99,10 +106,12 @@ public final class MemoryPool {
             borrowedBytes -= surplusBytes;
             shared.returnBytes(surplusBytes);
         }
-        if (account.getReservedBytes() == deltaBytes) {
+        boolean wasListed = account.getReservedBytes() - deltaBytes > maxUnlistedBytes;
+        boolean isListed = account.getReservedBytes() > maxUnlistedBytes;
+        if (isListed && !wasListed) {
             account.poolIndex = accounts.size();
             accounts.add(account);
-        } else if (account.getReservedBytes() == 0) {
+        } else if (wasListed && !isListed) {
             MemoryAccount last = accounts.getLast();
             last.poolIndex = account.poolIndex;
             accounts.set(account.poolIndex, last);

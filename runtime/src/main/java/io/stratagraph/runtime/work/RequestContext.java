@@ -1,8 +1,8 @@
 package io.stratagraph.runtime.work;
 
 import io.stratagraph.model.StratagraphException;
-import java.util.LinkedHashSet;
-import java.util.Set;
+import java.util.ArrayList;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -19,7 +19,9 @@ public final class RequestContext implements AutoCloseable {
     private WorkClass workClass;
     private long workUnits;
     private @Nullable StratagraphException cancellation;
-    private @Nullable Set<Runnable> cancelListeners;
+
+    /** A request has two or three, for which hashing would cost more than a scan. */
+    private @Nullable List<Runnable> cancelListeners;
 
     public RequestContext(MemoryPool pool, WorkClass workClass, long deadlineNanos) {
         this.deadlineNanos = deadlineNanos;
@@ -74,7 +76,7 @@ public final class RequestContext implements AutoCloseable {
             return;
         }
         cancellation = reason;
-        Set<Runnable> listeners = cancelListeners;
+        List<Runnable> listeners = cancelListeners;
         cancelListeners = null;
         if (listeners != null) {
             listeners.forEach(Runnable::run);
@@ -99,7 +101,7 @@ public final class RequestContext implements AutoCloseable {
             return;
         }
         if (cancelListeners == null) {
-            cancelListeners = new LinkedHashSet<>();
+            cancelListeners = new ArrayList<>(2);
         }
         cancelListeners.add(listener);
     }

@@ -21,6 +21,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.UUID;
 import org.apache.tinkerpop.gremlin.process.traversal.Bytecode;
+import org.apache.tinkerpop.gremlin.process.traversal.Order;
+import org.apache.tinkerpop.gremlin.structure.Direction;
+import org.apache.tinkerpop.gremlin.structure.VertexProperty;
 import org.apache.tinkerpop.gremlin.structure.io.Buffer;
 import org.apache.tinkerpop.gremlin.structure.io.binary.DataType;
 import org.apache.tinkerpop.gremlin.structure.io.binary.GraphBinaryReader;
@@ -126,6 +129,10 @@ final class GraphBinaryDecoder extends GraphBinaryReader {
             case MAP -> readMap();
             case BYTECODE -> readBytecode();
             case P, TEXTP -> Predicates.create(readString(), readList());
+            case T -> readEnum(org.apache.tinkerpop.gremlin.structure.T.class);
+            case DIRECTION -> readEnum(Direction.class);
+            case CARDINALITY -> readEnum(VertexProperty.Cardinality.class);
+            case ORDER -> readEnum(Order.class);
             case CLASS -> AllowedClasses.findClass(readString());
             case TRAVERSALSTRATEGY -> AllowedClasses.createStrategy(readString(), readMap());
             case BYTEBUFFER -> ByteBuffer.wrap(readBytes());
@@ -137,6 +144,10 @@ final class GraphBinaryDecoder extends GraphBinaryReader {
                 throw StratagraphException.invalidRequest("a value of type " + type + " is not supported in a request");
             default -> WireDates.convertRequestValue(readWithSerializer(type));
         };
+    }
+
+    private <E extends Enum<E>> E readEnum(Class<E> type) throws IOException {
+        return Enum.valueOf(type, String.valueOf(readQualifiedValue()));
     }
 
     /** The serializer reads from a second view of the message, whose position each call into this class aligns. */
