@@ -172,7 +172,7 @@ public final class AdminClient {
         HttpRequest.Builder request = HttpRequest.newBuilder(URI.create(scheme + "://" + endpoint + path))
                 .header("Content-Type", contentType)
                 .header("Accept", PLAIN_JSON)
-                .header(AdminProtocol.VERSION_HEADER, AdminProtocol.VERSION)
+                .header(AdminProtocol.VERSION_HEADER, AdminProtocol.VERSIONS.toString())
                 .POST(HttpRequest.BodyPublishers.ofByteArray(body));
         if (timeout != null) {
             request.timeout(timeout);

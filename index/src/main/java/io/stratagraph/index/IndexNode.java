@@ -55,7 +55,7 @@ public final class IndexNode implements AutoCloseable {
     private boolean closed;
 
     public IndexNode(NodeRuntime runtime, NodeConfig config) {
-        new IdentityFile(runtime, config.node()).createAfterJoin();
+        new IdentityFile(runtime, config).createAfterJoin();
         this.runtime = runtime;
         this.view = new ClusterView(runtime, config);
         this.store = runtime.openStore(STORE_NAME);

@@ -14,6 +14,13 @@ public enum FeatureVersion {
     /** The highest version that this release supports. */
     public static final FeatureVersion LATEST = VALUE_EQUALITY;
 
+    /** The numbers of the versions under which this release runs. Nodes exchange numbers, which an older release can decode. */
+    public static final VersionRange SUPPORTED = new VersionRange(INITIAL.getNumber(), LATEST.getNumber());
+
+    public static FeatureVersion fromNumber(int number) {
+        return values()[number - 1];
+    }
+
     /** Returns the number that operators see, which starts at 1. */
     public int getNumber() {
         return ordinal() + 1;

@@ -17,6 +17,11 @@ public final class ClusterMembership {
 
     private final CompletableFuture<ClusterId> clusterId = new CompletableFuture<>();
     private final List<Consumer<RefusedPeer>> refusalListeners = new CopyOnWriteArrayList<>();
+    private final FormatGate formatGate = new FormatGate();
+
+    public FormatGate getFormatGate() {
+        return formatGate;
+    }
 
     public ClusterId getClusterId() {
         return clusterId.getNow(ClusterId.UNASSIGNED);

@@ -1,7 +1,7 @@
 package io.stratagraph.storage;
 
 import io.stratagraph.protocol.cluster.MetadataProtocol.Heartbeat;
-import io.stratagraph.protocol.cluster.NodeInfo;
+import io.stratagraph.protocol.cluster.NodeConfig;
 import io.stratagraph.protocol.cluster.NodeStatus;
 import io.stratagraph.runtime.EventLoop;
 import io.stratagraph.runtime.Futures;
@@ -27,6 +27,7 @@ final class LoopHandle {
 
     private final EventLoop firstLoop;
     private final NodeRuntime runtime;
+    private final NodeConfig config;
     private final CompletableFuture<StorageLoop> services = new CompletableFuture<>();
 
     private Heartbeat lastHeartbeat;
@@ -35,10 +36,11 @@ final class LoopHandle {
     private boolean isStalled;
 
     /** Runs {@code factory} on the loop of {@code runtime}: at once if that is {@code firstLoop}. */
-    LoopHandle(EventLoop firstLoop, NodeRuntime runtime, NodeInfo node, Supplier<StorageLoop> factory) {
+    LoopHandle(EventLoop firstLoop, NodeRuntime runtime, NodeConfig config, Supplier<StorageLoop> factory) {
         this.firstLoop = firstLoop;
         this.runtime = runtime;
-        this.lastHeartbeat = new Heartbeat(node, NodeStatus.of(false), 0);
+        this.config = config;
+        this.lastHeartbeat = Heartbeat.of(config, NodeStatus.of(false), 0);
         runOnLoop(() -> services.complete(factory.get()));
     }
 
@@ -84,10 +86,7 @@ final class LoopHandle {
         }
         String problem = "Storage loop=%d runs no tasks. Check the node's disk, and restart the node if this lasts."
                 .formatted(runtime.getLoopIndex());
-        return new Heartbeat(
-                lastHeartbeat.node(),
-                new NodeStatus(false, List.of(), 0, List.of(problem)),
-                lastHeartbeat.mapVersion());
+        return Heartbeat.of(config, new NodeStatus(false, List.of(), 0, List.of(problem)), lastHeartbeat.mapVersion());
     }
 
     private void runOnLoop(Runnable task) {

@@ -67,8 +67,8 @@ final class StorageLoop implements AutoCloseable {
 
     /** Returns this loop's part of the node's heartbeat. */
     Heartbeat createHeartbeat() {
-        return new Heartbeat(
-                view.getConfig().node(),
+        return Heartbeat.of(
+                view.getConfig(),
                 new NodeStatus(
                         partitions.isReady(), placement.describeReplicas(), 0, partitions.describeBackgroundWork()),
                 view.getMap().version());

@@ -3,6 +3,7 @@ package io.stratagraph.storage;
 import io.stratagraph.protocol.backup.BackupMethods;
 import io.stratagraph.protocol.cluster.ClusterMap;
 import io.stratagraph.protocol.cluster.IdentityFile;
+import io.stratagraph.protocol.cluster.MetadataProtocol;
 import io.stratagraph.protocol.cluster.MetadataProtocol.Heartbeat;
 import io.stratagraph.protocol.cluster.NodeConfig;
 import io.stratagraph.protocol.cluster.NodeStatus;
@@ -66,7 +67,7 @@ public final class StorageNode implements AutoCloseable {
             RaftOptions raftOptions,
             PartitionOptions partitionOptions,
             Duration rebuildDelay) {
-        IdentityFile identity = new IdentityFile(runtime, config.node());
+        IdentityFile identity = new IdentityFile(runtime, config);
         int loopCount = runtime.getLoopRuntimes().size();
         this.config = config;
         LogAssignment stored = LogAssignment.read(runtime);
@@ -79,7 +80,7 @@ public final class StorageNode implements AutoCloseable {
                 .map(loopRuntime -> new LoopHandle(
                         runtime.getLoop(),
                         loopRuntime,
-                        config.node(),
+                        config,
                         () -> new StorageLoop(loopRuntime, config, raftOptions, partitionOptions)))
                 .toList();
         this.firstLoop = loops.getFirst().findServices().orElseThrow();
@@ -108,7 +109,7 @@ public final class StorageNode implements AutoCloseable {
             PartitionOptions partitionOptions,
             Duration rebuildDelay) {
         // Refuses another node's directory before anything in it changes.
-        IdentityFile _ = new IdentityFile(runtime, config.node());
+        IdentityFile _ = new IdentityFile(runtime, config);
         LogAssignment stored = LogAssignment.read(runtime);
         LoopAssignment target =
                 new LoopAssignment(config.name(), runtime.getLoopRuntimes().size(), stored.loopIndexes());
@@ -159,6 +160,10 @@ public final class StorageNode implements AutoCloseable {
     /** Serves the requests that concern all loops. */
     private void registerHandlers(Rpc rpc) {
         rpc.register(WaiverProtocol.GET_INVENTORY, (_, _) -> collectInventory());
+        rpc.register(
+                MetadataProtocol.GET_FEATURE_VERSION,
+                (_, _) -> CompletableFuture.completedFuture(
+                        rpc.getMembership().getFormatGate().getAdmittedVersion()));
         for (RpcMethod<Long, Void> method : List.of(IndexMethods.CLOSE_SCAN, BackupMethods.UNPIN)) {
             rpc.registerOneWay(
                     method,
@@ -199,8 +204,8 @@ public final class StorageNode implements AutoCloseable {
     private CompletableFuture<Heartbeat> collectHeartbeat() {
         return Futures.collectAll(
                         loops.stream().map(LoopHandle::collectHeartbeat).toList())
-                .thenApply(parts -> new Heartbeat(
-                        config.node(),
+                .thenApply(parts -> Heartbeat.of(
+                        config,
                         combineStatuses(parts.stream().map(Heartbeat::status).toList()),
                         parts.stream().mapToLong(Heartbeat::mapVersion).min().orElseThrow()));
     }

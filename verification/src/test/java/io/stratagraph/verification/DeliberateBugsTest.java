@@ -14,7 +14,7 @@ import org.junit.jupiter.params.provider.MethodSource;
 class DeliberateBugsTest {
     @SuppressWarnings("StreamResourceLeak") // JUnit closes the stream.
     static Stream<Path> listPatches() throws IOException {
-        return Files.list(Path.of("deliberate-bugs"))
+        return Stream.concat(Files.list(Path.of("deliberate-bugs")), Stream.of(Path.of("next-release.patch")))
                 .filter(file -> file.toString().endsWith(".patch"))
                 .sorted();
     }

@@ -5,6 +5,7 @@ import io.stratagraph.protocol.admin.AdminProtocol;
 import io.stratagraph.protocol.admin.StatusReport;
 import java.io.IOException;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -12,7 +13,7 @@ import picocli.CommandLine.Mixin;
 @Command(name = "status", description = "Show nodes, leaders, replicas, index lag and what needs attention.")
 @SuppressWarnings("NullAway.Init")
 final class ClusterStatusCommand implements Callable<Integer> {
-    private static final String ROW_FORMAT = "%-12s %-8s %-22s %-9s %7s %8s %9s%n";
+    private static final String ROW_FORMAT = "%-12s %-8s %-22s %-9s %7s %8s %9s %8s %8s%n";
 
     @Mixin
     private FrontSelection front;
@@ -28,8 +29,17 @@ final class ClusterStatusCommand implements Callable<Integer> {
     }
 
     private static String formatStatus(StatusReport status) {
-        StringBuilder text = new StringBuilder(
-                String.format(ROW_FORMAT, "NODE", "ROLE", "ADDRESS", "STATE", "LEADERS", "REPLICAS", "INDEX LAG"));
+        StringBuilder text = new StringBuilder(String.format(
+                ROW_FORMAT,
+                "NODE",
+                "ROLE",
+                "ADDRESS",
+                "STATE",
+                "LEADERS",
+                "REPLICAS",
+                "INDEX LAG",
+                "VERSIONS",
+                "CAN STOP"));
         for (StatusReport.Node node : status.nodes()) {
             text.append(String.format(
                     ROW_FORMAT,
@@ -39,10 +49,16 @@ final class ClusterStatusCommand implements Callable<Integer> {
                     node.state(),
                     node.leaderCount(),
                     node.replicaCount(),
-                    node.indexLag()));
+                    node.indexLag(),
+                    Objects.toString(node.featureVersions(), "?"),
+                    node.canStop() ? "yes" : "no"));
         }
-        text.append("%n%d partitions, %d index shards, metadata leader %s%n"
-                .formatted(status.partitions().size(), status.shards().size(), status.metadataLeader()));
+        text.append("%n%d partitions, %d index shards, metadata leader %s, feature version %d%n"
+                .formatted(
+                        status.partitions().size(),
+                        status.shards().size(),
+                        status.metadataLeader(),
+                        status.featureVersion()));
         List<String> problems = status.attention();
         text.append(problems.isEmpty() ? "Nothing needs attention.\n" : "Needs attention:\n");
         problems.forEach(problem -> text.append("- ").append(problem).append('\n'));

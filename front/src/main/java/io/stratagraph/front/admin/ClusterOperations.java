@@ -36,6 +36,7 @@ public final class ClusterOperations {
                         AdminProtocol.RECOVER_PARTITIONS,
                         Role.ADMIN,
                         request -> view.createMajorityRecovery().poll(request)),
+                JsonOperation.of(AdminProtocol.FINALIZE_UPGRADE, Role.ADMIN, () -> finalizeUpgrade(view)),
                 JsonOperation.ofText(AdminProtocol.DECOMMISSION_NODE, Role.ADMIN, view::decommissionNode));
     }
 
@@ -53,5 +54,11 @@ public final class ClusterOperations {
                         advice,
                         (status, lines) -> StatusReports.create(
                                 status, view.getConfig().metadataVoters().keySet(), lines));
+    }
+
+    @SuppressWarnings("NullAway") // null is the only value of Void.
+    public static CompletableFuture<AdminProtocol.UpgradeResult> finalizeUpgrade(ClusterView view) {
+        return view.callMetadataLeader(MetadataProtocol.FINALIZE_UPGRADE, null)
+                .thenApply(AdminProtocol.UpgradeResult::new);
     }
 }

@@ -16,6 +16,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -32,12 +33,13 @@ final class StatusReports {
         List<String> attention = new ArrayList<>(outageAdvice);
         Map<String, NodeStatus> liveStatuses = new HashMap<>();
         List<Node> nodes = new ArrayList<>();
+        StopCheck stopCheck = new StopCheck(status);
         for (NodeReport report : status.reports()) {
-            NodeStatus nodeStatus = report.isUp() ? report.status() : null;
+            NodeStatus nodeStatus = report.isUp() ? report.findStatus() : null;
             if (nodeStatus != null) {
                 liveStatuses.put(report.node().name(), nodeStatus);
             }
-            nodes.add(describeNode(map, report, nodeStatus, attention));
+            nodes.add(describeNode(map, report, nodeStatus, stopCheck.canStop(report.node()), attention));
         }
         if (!map.isPlaced()) {
             attention.add(
@@ -57,11 +59,37 @@ final class StatusReports {
         }
         Partition metadata = describePartition(map.metadata(), liveStatuses);
         attention.addAll(new PlacementAdvice(map, liveStatuses.keySet(), configuredVoters).listNotices());
-        return new StatusReport(status.metadataLeader(), nodes, metadata, partitions, map.shards(), attention);
+        int featureVersion = map.featureVersion().getNumber();
+        if (map.isPlaced()) {
+            describeUpgrade(featureVersion, nodes).ifPresent(attention::add);
+        }
+        return new StatusReport(
+                status.metadataLeader(), featureVersion, nodes, metadata, partitions, map.shards(), attention);
+    }
+
+    private static Optional<String> describeUpgrade(int featureVersion, List<Node> nodes) {
+        List<String> remaining = nodes.stream()
+                .filter(node ->
+                        node.featureVersions() == null || node.featureVersions().max() <= featureVersion)
+                .map(Node::name)
+                .toList();
+        if (remaining.size() == nodes.size()) {
+            return Optional.empty();
+        }
+        return Optional.of(
+                remaining.isEmpty()
+                        ? "All nodes support a feature version above %d. Run `cluster upgrade finalize` once you need no rollback."
+                                .formatted(featureVersion)
+                        : "An upgrade is in progress. Restart %s with the new release, one at a time."
+                                .formatted(remaining));
     }
 
     private static Node describeNode(
-            ClusterMap map, NodeReport report, @Nullable NodeStatus liveStatus, List<String> attention) {
+            ClusterMap map,
+            NodeReport report,
+            @Nullable NodeStatus liveStatus,
+            boolean canStop,
+            List<String> attention) {
         NodeInfo node = report.node();
         NodeStatus status = Objects.requireNonNullElse(liveStatus, NodeStatus.of(false));
         Decommission.State decommission = map.findDecommissionState(node.name());
@@ -85,7 +113,11 @@ final class StatusReports {
                 describeState(decommission, liveStatus),
                 status.replicas().stream().filter(NodeStatus.Replica::leader).count(),
                 status.replicas().size(),
-                status.indexLag());
+                status.indexLag(),
+                report.heartbeat() == null || report.isDown()
+                        ? null
+                        : report.heartbeat().featureVersions(),
+                canStop);
     }
 
     private static String describeState(Decommission.@Nullable State decommission, @Nullable NodeStatus liveStatus) {

@@ -21,6 +21,7 @@ import io.stratagraph.front.server.wire.MalformedRequestException;
 import io.stratagraph.front.server.wire.WireFormat;
 import io.stratagraph.front.server.wire.WireRequest;
 import io.stratagraph.model.StratagraphException;
+import io.stratagraph.model.VersionRange;
 import io.stratagraph.protocol.admin.AdminProtocol;
 import io.stratagraph.protocol.admin.Json;
 import java.nio.charset.StandardCharsets;
@@ -170,13 +171,15 @@ final class HttpHandler extends ChannelInboundHandlerAdapter {
 
         private void runAdminOperation(Role role, String name) {
             AdminOperation operation = connection.getLane().adminOperations().get(name);
-            String version = request.headers().get(AdminProtocol.VERSION_HEADER, AdminProtocol.VERSION);
+            String version = request.headers().get(AdminProtocol.VERSION_HEADER, AdminProtocol.VERSIONS.toString());
             String clusterId = request.headers().get(AdminProtocol.CLUSTER_ID_HEADER);
-            if (!version.equals(AdminProtocol.VERSION)) {
+            if (VersionRange.tryParse(version)
+                    .filter(AdminProtocol.VERSIONS::overlaps)
+                    .isEmpty()) {
                 sendFailure(ClientError.invalidHttpRequest(
                         HttpResponseStatus.NOT_FOUND,
                         "the command has protocolVersion=%s, and the server %s; use the command of the server's release"
-                                .formatted(version, AdminProtocol.VERSION)));
+                                .formatted(version, AdminProtocol.VERSIONS)));
             } else if (operation == null) {
                 sendFailure(ClientError.invalidHttpRequest(HttpResponseStatus.NOT_FOUND, "unknown operation " + name));
             } else if (!role.includes(operation.requiredRole())) {

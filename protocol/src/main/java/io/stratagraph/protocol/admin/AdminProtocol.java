@@ -1,5 +1,6 @@
 package io.stratagraph.protocol.admin;
 
+import io.stratagraph.model.VersionRange;
 import io.stratagraph.model.schema.SchemaSpec;
 import io.stratagraph.protocol.audit.AuditReport;
 import io.stratagraph.protocol.cluster.MajorityRecovery;
@@ -9,11 +10,12 @@ import io.stratagraph.protocol.cluster.MetadataProtocol.DecommissionProgress;
 public final class AdminProtocol {
     /**
      * Covers the bodies of all operations. A backup stores responses as they are, so they must have its format. A new
-     * field of a JSON response needs no new version, since clients ignore unknown fields.
+     * field of a JSON response needs no new version, since clients ignore unknown fields. Any other change gets a new
+     * operation and a new version, and the minimum rises when old operations are removed.
      */
-    public static final String VERSION = "2";
+    public static final VersionRange VERSIONS = new VersionRange(2, 2);
 
-    /** Optional, so that curl can call an operation. */
+    /** The caller's versions, which must overlap the server's. Optional, so that curl can call an operation. */
     public static final String VERSION_HEADER = "Stratagraph-Admin-Version";
 
     /** Optional. A server of another cluster refuses the request with status 421. */
@@ -31,6 +33,9 @@ public final class AdminProtocol {
             new AdminMethod<>("outages", Void.class, MajorityRecovery.Progress.class);
     public static final AdminMethod<MajorityRecovery.Request, MajorityRecovery.Progress> RECOVER_PARTITIONS =
             new AdminMethod<>("recover", MajorityRecovery.Request.class, MajorityRecovery.Progress.class);
+
+    public static final AdminMethod<Void, UpgradeResult> FINALIZE_UPGRADE =
+            new AdminMethod<>("upgrade/finalize", Void.class, UpgradeResult.class);
 
     /** Takes the node's name. */
     public static final AdminMethod<String, DecommissionProgress> DECOMMISSION_NODE =
@@ -53,6 +58,9 @@ public final class AdminProtocol {
             new AdminMethod<>("graph/verify", Void.class, AuditReport.class);
     public static final AdminMethod<Void, AuditReport> REPAIR_GRAPH =
             new AdminMethod<>("graph/repair", Void.class, AuditReport.class);
+
+    /** The feature version that is active after a finalization. */
+    public record UpgradeResult(int featureVersion) {}
 
     /** The content of a schema file, and how to apply it. */
     public record ApplyRequest(SchemaSpec schema, ApplyOptions options) {}

@@ -1,5 +1,6 @@
 package io.stratagraph.protocol.admin;
 
+import io.stratagraph.model.VersionRange;
 import io.stratagraph.protocol.cluster.ShardPlacement;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -7,16 +8,24 @@ import org.jspecify.annotations.Nullable;
 /**
  * The result of {@code cluster status}.
  *
+ * @param featureVersion the active one
  * @param attention sentences that each say what is wrong and what to do
  */
 public record StatusReport(
         String metadataLeader,
+        int featureVersion,
         List<Node> nodes,
         Partition metadataPartition,
         List<Partition> partitions,
         List<ShardPlacement> shards,
         List<String> attention) {
-    /** One node, whose {@code state} is {@code ready}, {@code starting}, {@code draining}, {@code down} or {@code lost}. */
+    /**
+     * One node.
+     *
+     * @param state {@code ready}, {@code starting}, {@code draining}, {@code down} or {@code lost}
+     * @param featureVersions those that its release supports; null while it is down
+     * @param canStop whether each of its partitions keeps an active majority without it, and its shards and clients a ready node
+     */
     public record Node(
             String name,
             String role,
@@ -26,7 +35,9 @@ public record StatusReport(
             String state,
             long leaderCount,
             int replicaCount,
-            long indexLag) {}
+            long indexLag,
+            @Nullable VersionRange featureVersions,
+            boolean canStop) {}
 
     /** One partition; {@code retiring} are the replicas that are being replaced. */
     public record Partition(

@@ -71,8 +71,8 @@ public final class ClusterView implements AutoCloseable {
 
     /** Registers the node and reports {@code statusSupplier} in heartbeats. One view per process does so. */
     public void start(Supplier<NodeStatus> statusSupplier) {
-        startHeartbeats(() ->
-                CompletableFuture.completedFuture(new Heartbeat(config.node(), statusSupplier.get(), map.version())));
+        startHeartbeats(
+                () -> CompletableFuture.completedFuture(Heartbeat.of(config, statusSupplier.get(), map.version())));
     }
 
     /** Like {@link #start(Supplier)}, for a status that is collected from several loops. */
@@ -94,6 +94,9 @@ public final class ClusterView implements AutoCloseable {
                         runtime.failNode(refusal.getDetail(), null);
                         return;
                     }
+                    if (error != null && !isReady) {
+                        checkFeatureVersion();
+                    }
                     if (error != null || mapVersion > map.version()) {
                         getTimestamp();
                     }
@@ -101,6 +104,20 @@ public final class ClusterView implements AutoCloseable {
                             heartbeat.status().ready() && error == null ? HEARTBEAT_NANOS : STARTING_HEARTBEAT_NANOS;
                     runtime.getLoop().schedule(delayNanos, () -> startHeartbeats(heartbeatSupplier));
                 });
+    }
+
+    /** A release that is too old cannot decode the map, so it asks for the version alone in order to exit with the reason. */
+    @SuppressWarnings("NullAway") // null is the only value of Void.
+    private void checkFeatureVersion() {
+        for (NodeAddress voter : config.metadataVoters().values()) {
+            runtime.getRpc()
+                    .call(voter, MetadataProtocol.GET_FEATURE_VERSION, null, HEARTBEAT_NANOS)
+                    .thenAccept(version -> {
+                        if (version > config.featureVersions().max()) {
+                            FeatureVersionFile.requireSupport(runtime, config, version);
+                        }
+                    });
+        }
     }
 
     /** Fetches the first placed map without registering the node. Later maps arrive with timestamps. */
@@ -250,6 +267,16 @@ public final class ClusterView implements AutoCloseable {
         candidates.addAll(map.metadata().replicas());
         candidates.addAll(hintedReplicas);
         return candidates;
+    }
+
+    /** Returns whether {@code newMap} may be installed now. If not, the node records its feature version or exits. */
+    boolean admitsFormat(@Nullable ClusterMap newMap) {
+        if (newMap == null || !newMap.isPlaced()) {
+            return true;
+        }
+        int version = newMap.featureVersion().getNumber();
+        return FeatureVersionFile.requireSupport(runtime, config, version)
+                && runtime.getRpc().getMembership().getFormatGate().tryAdmit(version);
     }
 
     /** Takes the addresses of unknown nodes from a map that is not confirmed, to reach the voters that can confirm it. */

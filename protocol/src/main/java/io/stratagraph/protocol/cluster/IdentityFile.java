@@ -3,16 +3,12 @@ package io.stratagraph.protocol.cluster;
 import io.stratagraph.model.ClusterId;
 import io.stratagraph.model.codec.Codec;
 import io.stratagraph.model.codec.typed.Codecs;
-import io.stratagraph.runtime.DiskFile;
 import io.stratagraph.runtime.NodeRuntime;
-import java.nio.ByteBuffer;
-import java.util.Arrays;
-import java.util.zip.CRC32C;
 
 /** The file that binds a data directory to one node of one cluster. */
 public final class IdentityFile {
     private static final String NAME = "identity";
-    private static final String TEMPORARY_NAME = "identity.tmp";
+
     private static final int FORMAT_VERSION = 1;
     private static final Codec<Identity> CODEC =
             Codecs.forType(Identity.class).withFormatVersion("identity file", FORMAT_VERSION);
@@ -21,23 +17,28 @@ public final class IdentityFile {
 
     private final NodeRuntime runtime;
     private final NodeInfo node;
+    private final RecordFile<Identity> file;
     private final boolean existed;
 
     /**
-     * Joins the cluster that the file names, if there is a file. Call it before anything else opens the directory.
+     * Joins the cluster that the file names, if there is a file, and opens the {@link FeatureVersionFile}. Call it before
+     * anything else opens the directory.
      *
-     * @throws IllegalStateException after taking the node out of service, if the file is damaged or names another node
+     * @throws IllegalStateException after taking the node out of service, if a file is damaged, or names another node or an
+     *     unsupported version
      */
-    public IdentityFile(NodeRuntime runtime, NodeInfo node) {
+    public IdentityFile(NodeRuntime runtime, NodeConfig config) {
         this.runtime = runtime;
-        this.node = node;
-        this.existed = runtime.getDisk().listFiles().contains(NAME);
-        if (!existed) {
+        this.node = config.node();
+        this.file = new RecordFile<>(runtime, NAME, CODEC);
+        FeatureVersionFile.open(runtime, config);
+        Identity stored = file.readValue().orElse(null);
+        this.existed = stored != null;
+        if (stored == null) {
             return;
         }
-        Identity stored = readIdentity();
         if (!stored.nodeName().equals(node.name()) || stored.role() != node.role()) {
-            throw failNode(
+            throw file.failNode(
                     "The data directory belongs to node=%s with role=%s of clusterId=%s, not to node=%s with role=%s. Correct --data-directory or --name; nothing was changed."
                             .formatted(stored.nodeName(), stored.role(), stored.clusterId(), node.name(), node.role()));
         }
@@ -56,40 +57,7 @@ public final class IdentityFile {
         }
     }
 
-    private Identity readIdentity() {
-        try (DiskFile file = runtime.getDisk().open(NAME)) {
-            byte[] content = new byte[Math.toIntExact(file.getSize())];
-            file.read(0, content, 0, content.length);
-            byte[] payload = Arrays.copyOf(content, Math.max(0, content.length - Integer.BYTES));
-            if (!Arrays.equals(content, appendChecksum(payload))) {
-                throw failNode("file=%s has a wrong checksum. Empty the data directory; the node then rebuilds it."
-                        .formatted(NAME));
-            }
-            return CODEC.fromBytes(payload);
-        }
-    }
-
     private void writeIdentity(ClusterId clusterId) {
-        byte[] content = appendChecksum(CODEC.toBytes(new Identity(clusterId, node.name(), node.role())));
-        DiskFile file = runtime.getDisk().open(TEMPORARY_NAME);
-        file.truncate(0);
-        file.writeAndSync(0, content, content.length).thenRun(() -> {
-            file.close();
-            runtime.getDisk().rename(TEMPORARY_NAME, NAME);
-        });
-    }
-
-    private static byte[] appendChecksum(byte[] payload) {
-        CRC32C checksum = new CRC32C();
-        checksum.update(payload);
-        return ByteBuffer.allocate(payload.length + Integer.BYTES)
-                .put(payload)
-                .putInt((int) checksum.getValue())
-                .array();
-    }
-
-    private IllegalStateException failNode(String message) {
-        runtime.failNode(message, null);
-        return new IllegalStateException(message);
+        file.writeValue(new Identity(clusterId, node.name(), node.role()));
     }
 }

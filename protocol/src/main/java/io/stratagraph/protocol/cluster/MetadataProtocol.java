@@ -1,5 +1,6 @@
 package io.stratagraph.protocol.cluster;
 
+import io.stratagraph.model.VersionRange;
 import io.stratagraph.model.schema.Schema;
 import io.stratagraph.runtime.RpcMethod;
 import io.stratagraph.runtime.work.WorkClass;
@@ -29,6 +30,14 @@ public final class MetadataProtocol {
     public static final RpcMethod<String, DecommissionProgress> DECOMMISSION = RpcMethod.of(
                     30, "decommission", String.class, DecommissionProgress.class)
             .withWorkClass(WorkClass.COMMIT);
+
+    /** Raises the feature version to the highest that all nodes support, and returns it. Refused while they differ. */
+    public static final RpcMethod<Void, Integer> FINALIZE_UPGRADE =
+            RpcMethod.of(24, "finalizeUpgrade", Void.class, Integer.class).withWorkClass(WorkClass.COMMIT);
+
+    /** Returns the feature version that a storage node has recorded, or 0. Every later release keeps this method. */
+    public static final RpcMethod<Void, Integer> GET_FEATURE_VERSION =
+            RpcMethod.of(25, "getFeatureVersion", Void.class, Integer.class).withWorkClass(WorkClass.COMMIT);
 
     private MetadataProtocol() {}
 
@@ -77,5 +86,9 @@ public final class MetadataProtocol {
     }
 
     /** Sent by every node about once a second. {@code status} describes the node under the map of {@code mapVersion}. */
-    public record Heartbeat(NodeInfo node, NodeStatus status, long mapVersion) {}
+    public record Heartbeat(NodeInfo node, VersionRange featureVersions, NodeStatus status, long mapVersion) {
+        public static Heartbeat of(NodeConfig config, NodeStatus status, long mapVersion) {
+            return new Heartbeat(config.node(), config.featureVersions(), status, mapVersion);
+        }
+    }
 }

@@ -259,7 +259,10 @@ final class TimestampClient {
                 view.addReplicaHints(response.replicaHints());
                 for (Reply reply : replies) {
                     Grant grant = reply.response.grant();
-                    if (grant != null && !isSuperseded(grant) && isConfirmed(grant, reply.response.term())) {
+                    if (grant != null
+                            && !isSuperseded(grant)
+                            && isConfirmed(grant, reply.response.term())
+                            && view.admitsFormat(grant.map())) {
                         acceptGrant(reply.nodeName, grant);
                         return;
                     }

@@ -264,13 +264,22 @@ public final class DefaultRaftHost implements RaftHost {
 
     private void receiveMessage(RpcPeer connection, Envelope envelope) {
         HostedGroup group = groups.get(envelope.message().groupId());
-        if (transport.acceptEnvelope(connection, envelope) && group != null) {
+        if (transport.acceptEnvelope(connection, envelope)
+                && group != null
+                && admitsFormat(envelope.featureVersion())) {
             group.receive(envelope.sender(), envelope.stallTicks(), envelope.message());
         }
     }
 
     private CompletableFuture<Boolean> receiveOffer(SnapshotOffer offer) {
-        return callGroup(offer.groupId(), group -> CompletableFuture.completedFuture(group.onSnapshotOffer(offer)));
+        return callGroup(
+                offer.groupId(),
+                group -> CompletableFuture.completedFuture(
+                        admitsFormat(offer.featureVersion()) && group.onSnapshotOffer(offer)));
+    }
+
+    private boolean admitsFormat(int featureVersion) {
+        return runtime.getRpc().getMembership().getFormatGate().tryAdmit(featureVersion);
     }
 
     private CompletableFuture<Boolean> receiveFragment(SnapshotFragment fragment) {

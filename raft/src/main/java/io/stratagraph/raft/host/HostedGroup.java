@@ -254,6 +254,7 @@ final class HostedGroup implements RaftGroup, ReplicaEffects {
                 replica.getName(),
                 leader.getTerm(),
                 replica.getIncarnation(),
+                runtime.getRpc().getMembership().getFormatGate().getAdmittedVersion(),
                 log.describePrefix(index));
         LOGGER.info("Sending a snapshot of group {} at index={} to {}", getGroupId(), index, nodeName);
         CompletableFuture<Boolean> transfer = new SnapshotSender(

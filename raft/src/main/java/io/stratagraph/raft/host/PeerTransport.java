@@ -2,6 +2,7 @@ package io.stratagraph.raft.host;
 
 import io.stratagraph.raft.core.Message;
 import io.stratagraph.raft.host.RaftMethods.Envelope;
+import io.stratagraph.runtime.FormatGate;
 import io.stratagraph.runtime.NodeAddress;
 import io.stratagraph.runtime.Rpc;
 import io.stratagraph.runtime.RpcPeer;
@@ -33,6 +34,7 @@ final class PeerTransport {
     }
 
     private final Rpc rpc;
+    private final FormatGate formatGate;
     private final String nodeName;
     private final NodeAddress address;
     private final Function<String, @Nullable NodeAddress> addressResolver;
@@ -41,6 +43,7 @@ final class PeerTransport {
     PeerTransport(
             Rpc rpc, String nodeName, NodeAddress address, Function<String, @Nullable NodeAddress> addressResolver) {
         this.rpc = rpc;
+        this.formatGate = rpc.getMembership().getFormatGate();
         this.nodeName = nodeName;
         this.address = address;
         this.addressResolver = addressResolver;
@@ -50,7 +53,10 @@ final class PeerTransport {
     void send(String receiver, Message message, int stallTicks) {
         NodeAddress target = getAddress(receiver);
         if (target != null) {
-            rpc.send(target, RaftMethods.DELIVER, new Envelope(nodeName, receiver, address, stallTicks, message));
+            rpc.send(
+                    target,
+                    RaftMethods.DELIVER,
+                    new Envelope(nodeName, receiver, address, stallTicks, formatGate.getAdmittedVersion(), message));
         }
     }
 

@@ -30,11 +30,25 @@ final class RaftMethods {
      * @param receiver guards against another node that now has the receiver's address
      * @param senderAddress lets a node with an empty disk answer a leader that it has never heard of
      * @param stallTicks the sender's {@link StallMonitor#getStallTicks}
+     * @param featureVersion bounds the formats of the entries; see {@link io.stratagraph.runtime.FormatGate}
      */
-    record Envelope(String sender, String receiver, NodeAddress senderAddress, int stallTicks, Message message) {}
+    record Envelope(
+            String sender,
+            String receiver,
+            NodeAddress senderAddress,
+            int stallTicks,
+            int featureVersion,
+            Message message) {}
 
+    /** {@code featureVersion} bounds the formats in the snapshot. The receiver checks it before it deletes its state. */
     record SnapshotOffer(
-            int groupId, long transferId, String leaderName, long term, long leaderIncarnation, LogBase base) {}
+            int groupId,
+            long transferId,
+            String leaderName,
+            long term,
+            long leaderIncarnation,
+            int featureVersion,
+            LogBase base) {}
 
     /**
      * A part of a chunk of the state machine's snapshot. An empty chunk completes the snapshot.

@@ -33,11 +33,17 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** What the leader of the metadata partition does during one term: timestamps, heartbeats and changes of the map. */
 final class MetadataLeader {
+    private static final Logger LOG = LoggerFactory.getLogger(MetadataLeader.class);
+    private static final long GATE_POLL_NANOS = TimeUnit.MILLISECONDS.toNanos(2);
+
     private record MapUpdate(UnaryOperator<ClusterMap> function, CompletableFuture<ClusterMap> result) {}
 
     private final EventLoop loop;
@@ -196,9 +202,43 @@ final class MetadataLeader {
         if (map.findDecommissionState(nodeName) != null || !isUp(map, nodeName)) {
             return advanceDecommission(nodeName);
         }
-        return livenessChecks
-                .computeIfAbsent(nodeName, ignored -> new CompletableFuture<>())
-                .thenCompose(ignored -> advanceDecommission(nodeName));
+        return checkLiveness(nodeName).thenCompose(ignored -> advanceDecommission(nodeName));
+    }
+
+    /** Decides on heartbeats that arrive after the request, because a node may just have returned to the older release. */
+    CompletableFuture<Integer> finalizeUpgrade() {
+        if (!stateSupplier.get().map().clusterId().isAssigned()) {
+            throw StratagraphException.retryable("The cluster has no partitions yet");
+        }
+        return Futures.collectAll(listMemberReports().stream()
+                        .map(report -> checkLiveness(report.node().name()))
+                        .toList())
+                .thenCompose(_ -> {
+                    List<NodeReport> reports = listMemberReports();
+                    UpgradeRules.requireUniformRelease(reports);
+                    FeatureVersion version = UpgradeRules.findCommonVersion(config, reports);
+                    LOG.info("Finalizing featureVersion={} on request", version.getNumber());
+                    return updateMap(
+                            map -> map.featureVersion().includes(version) ? map : map.withFeatureVersion(version));
+                })
+                .thenApply(map -> map.featureVersion().getNumber());
+    }
+
+    private List<NodeReport> listMemberReports() {
+        ClusterMap map = stateSupplier.get().map();
+        return map.nodes().stream()
+                .filter(node -> !isExpelled(map, node.name()))
+                .map(placement::createReport)
+                .toList();
+    }
+
+    private CompletableFuture<Void> checkLiveness(String nodeName) {
+        return livenessChecks.computeIfAbsent(nodeName, _ -> new CompletableFuture<>());
+    }
+
+    private boolean isDownOrRemoved(ClusterMap map, String nodeName) {
+        NodeInfo node = map.findNode(nodeName);
+        return node == null || placement.createReport(node).isDown();
     }
 
     private boolean isUp(ClusterMap map, String nodeName) {
@@ -218,7 +258,7 @@ final class MetadataLeader {
         ClusterMap map = stateSupplier.get().map();
         NodeInfo node = map.findNode(nodeName);
         NodeReport report = node == null ? null : placement.createReport(node);
-        boolean isDown = report != null && report.silentMillis() >= NodeReport.DOWN_MILLIS;
+        boolean isDown = report != null && report.isDown();
         if (report != null && !report.isUp() && !isDown) {
             throw StratagraphException.retryable("It is not yet known whether node=%s runs".formatted(nodeName));
         }
@@ -246,7 +286,7 @@ final class MetadataLeader {
             replaceMap(map, next);
         }
         livenessChecks.keySet().stream()
-                .filter(name -> !isUp(map, name))
+                .filter(name -> isDownOrRemoved(map, name))
                 .toList()
                 .forEach(this::finishLivenessCheck);
     }
@@ -276,8 +316,7 @@ final class MetadataLeader {
         }
         map = initializeIdAndFeatureVersion(map);
         updateInFlight = true;
-        CompletableFuture<ClusterMap> stored = replicateCommand(
-                        new MetadataCommand.ReplaceMap(map.withVersion(map.version() + 1)))
+        CompletableFuture<ClusterMap> stored = replicateMap(map.withVersion(map.version() + 1))
                 .thenApply(index -> stateSupplier.get().map());
         updates.forEach(update -> Futures.forward(stored, update.result));
         stored.whenComplete((ignored, error) -> {
@@ -286,13 +325,29 @@ final class MetadataLeader {
         });
     }
 
+    /** Waits until this node has recorded the feature version of {@code map}, before its log holds it. */
+    private CompletableFuture<Long> replicateMap(ClusterMap map) {
+        return closed
+                        || !map.isPlaced()
+                        || membership
+                                .getFormatGate()
+                                .tryAdmit(map.featureVersion().getNumber())
+                ? replicateCommand(new MetadataCommand.ReplaceMap(map))
+                : loop.delay(GATE_POLL_NANOS).thenCompose(_ -> replicateMap(map));
+    }
+
     /**
      * Completes the first placement, or a map of release 0.1.0. No node of that release can connect to this one, so the
      * upgrade from it needs no finalization by the operator.
      */
     private ClusterMap initializeIdAndFeatureVersion(ClusterMap map) {
         return needsInitialization(map)
-                ? map.withClusterId(chooseClusterId()).withFeatureVersion(FeatureVersion.VALUE_EQUALITY)
+                ? map.withClusterId(chooseClusterId())
+                        .withFeatureVersion(UpgradeRules.findCommonVersion(
+                                config,
+                                map.nodes().stream()
+                                        .map(placement::createReport)
+                                        .toList()))
                 : map;
     }
 

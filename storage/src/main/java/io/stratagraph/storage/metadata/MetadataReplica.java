@@ -1,5 +1,6 @@
 package io.stratagraph.storage.metadata;
 
+import io.stratagraph.model.FeatureVersion;
 import io.stratagraph.protocol.cluster.ClusterMap;
 import io.stratagraph.protocol.cluster.ClusterView;
 import io.stratagraph.raft.KeyValueSnapshots;
@@ -109,7 +110,15 @@ final class MetadataReplica implements StateMachine {
 
     @Override
     public void apply(long index, long term, byte[] command) {
+        FeatureVersion previousVersion = state.map().featureVersion();
         state = state.apply(index, command);
+        int version = state.map().featureVersion().getNumber();
+        int admittedVersion = runtime.getRpc().getMembership().getFormatGate().getAdmittedVersion();
+        if (version > previousVersion.getNumber() && version > admittedVersion) {
+            throw new IllegalStateException(
+                    "The metadata log holds featureVersion=%d at index=%d, above the data directory's featureVersion=%d"
+                            .formatted(version, index, admittedVersion));
+        }
         if (!state.map().isPlaced()
                 && command.length > 0
                 && MetadataCommand.CODEC.fromBytes(command) instanceof MetadataCommand.DeleteGroup) {

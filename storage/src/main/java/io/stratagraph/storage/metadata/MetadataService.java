@@ -123,6 +123,8 @@ public final class MetadataService {
                 (peer, request) ->
                         CompletableFuture.completedFuture(requireLeader().getStatus()));
         rpc.register(
+                MetadataProtocol.FINALIZE_UPGRADE, (_, _) -> requireLeader().finalizeUpgrade());
+        rpc.register(
                 MetadataProtocol.DECOMMISSION,
                 (peer, nodeName) -> requireLeader().decommissionNode(nodeName));
     }

@@ -62,7 +62,7 @@ public final class PlacementController {
     public NodeReport createReport(NodeInfo node) {
         ReceivedHeartbeat received = heartbeats.get(node.name());
         long silentTicks = tickCount - (received == null ? 0 : received.tick());
-        return new NodeReport(node, silentTicks * TICK.toMillis(), findStatus(node.name()));
+        return new NodeReport(node, silentTicks * TICK.toMillis(), received == null ? null : received.heartbeat());
     }
 
     /** Advances time by one {@link #TICK} and returns the map that should follow {@code map}, or {@code map} itself. */

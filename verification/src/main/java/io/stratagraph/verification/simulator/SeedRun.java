@@ -50,6 +50,7 @@ public final class SeedRun {
     private static final int MAX_FAULT_COUNT = 12;
     private static final int BURST_COUNT = 48;
     private static final int MAX_BURST_SIZE = 10;
+    private static final int UPGRADE_SEED_INTERVAL = 8;
     private static final long BURST_NANOS = TimeUnit.MILLISECONDS.toNanos(8);
     private static final long INSPECTION_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
     private static final int MIN_PROGRESS_REQUEST_COUNT = 10;
@@ -99,6 +100,8 @@ public final class SeedRun {
     /** Throws an {@link AssertionError} if a promise is broken. */
     public Result run() {
         log.accept("phase: start of " + cluster.getLayout());
+        RollingUpgrade upgrade =
+                !losesMajority && random.nextInt(UPGRADE_SEED_INTERVAL) == 0 ? new RollingUpgrade(cluster) : null;
         cluster.waitUntilReady(RECOVERY_TIMEOUT);
         schemaOperator.installSchema();
         waitForSchema();
@@ -111,10 +114,18 @@ public final class SeedRun {
             executeOperation(workload.readEverything());
         }
 
+        if (upgrade != null) {
+            log.accept("phase: rolling upgrade");
+            upgrade.restartNodes(this::sendRandomRequest, Duration.ofSeconds(3));
+        }
         FaultInjector faults = runWithFaults();
         log.accept("phase: recovery");
         cluster.waitUntilEmpty("these requests have not ended", RECOVERY_TIMEOUT, clients::getRunningRequests);
         cluster.waitUntilEmpty("these nodes are not removed", RECOVERY_TIMEOUT, faults::getLeavingNodes);
+        if (upgrade != null) {
+            cluster.waitUntilReady(RECOVERY_TIMEOUT);
+            upgrade.finishUpgrade();
+        }
         indexChecker.waitUntilExact();
         cluster.waitUntilReady(RECOVERY_TIMEOUT);
         waitForSchema();

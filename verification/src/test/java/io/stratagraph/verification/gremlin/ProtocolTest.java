@@ -321,6 +321,12 @@ class ProtocolTest {
         assertThat(http.post("/admin/status", "", "Stratagraph-Admin-Version", "1")
                         .body())
                 .contains("protocolVersion=1, and the server 2");
+        assertThat(http.post("/admin/status", "", "Stratagraph-Admin-Version", "2-x")
+                        .body())
+                .contains("protocolVersion=2-x");
+        assertThat(http.post("/admin/status", "", "Stratagraph-Admin-Version", "1-3")
+                        .body())
+                .contains("metadata_leader");
     }
 
     @Test

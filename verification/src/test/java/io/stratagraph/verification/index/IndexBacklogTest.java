@@ -95,7 +95,7 @@ class IndexBacklogTest {
 
     private List<String> listProblems() {
         return front.run(() -> front.view.callMetadataLeader(MetadataProtocol.GET_STATUS, null)).reports().stream()
-                .flatMap(report -> report.status().problems().stream())
+                .flatMap(report -> report.findStatus().problems().stream())
                 .toList();
     }
 

@@ -200,7 +200,7 @@ class SchemaChangeTest {
         cluster.runForSeconds(2);
         ClusterStatus status = front.run(() -> front.view.callMetadataLeader(MetadataProtocol.GET_STATUS, null));
         assertThat(status.reports())
-                .allSatisfy(report -> assertThat(report.status().problems()).isEmpty());
+                .allSatisfy(report -> assertThat(report.findStatus().problems()).isEmpty());
     }
 
     @Test

@@ -2,6 +2,7 @@ package io.stratagraph.verification.simulator.cluster;
 
 import io.stratagraph.front.transaction.TransactionManager;
 import io.stratagraph.index.IndexNode;
+import io.stratagraph.model.VersionRange;
 import io.stratagraph.protocol.cluster.ClusterView;
 import io.stratagraph.protocol.cluster.NodeConfig;
 import io.stratagraph.protocol.cluster.NodeRole;
@@ -19,7 +20,7 @@ public final class ClusterNode {
     private static final int MAX_STORAGE_LOOP_COUNT = 3;
 
     private final SimulatedNode machine;
-    private final NodeConfig config;
+    private NodeConfig config;
     private final SimulatedLayout layout;
     private final RandomGenerator random;
     private BooleanSupplier readiness = () -> false;
@@ -36,6 +37,12 @@ public final class ClusterNode {
 
     ClusterNode copyTo(SimulatedNode otherMachine) {
         return new ClusterNode(otherMachine, config, layout, random);
+    }
+
+    /** Makes the next process one of a release that supports {@code featureVersions}. */
+    public void installRelease(VersionRange featureVersions) {
+        config = new NodeConfig(
+                config.node(), config.metadataVoters(), config.shape(), config.cacheBytes(), featureVersions);
     }
 
     /** Starts a process unless one is running or the node is retired. A storage node draws its loop count anew. */

@@ -1,0 +1,30 @@
+# Rolling upgrades
+
+## Problem
+
+Release 0.1.0 demanded an equal wire version, and an unknown log entry stopped a follower, so every format change needed a
+full stop. A rollback is safe only while no node has stored a newer format, and an older release must know when that has happened.
+
+## Options for recording the version
+
+| Option | Result |
+| --- | --- |
+| Record it when a node installs the map | Rejected. A follower logs the map, or a partition's `RaiseFeatureVersion`, before it can install that map |
+| Ask every node to record it, then raise it | Rejected. It misses a node that joins later or returns with an old disk |
+| Store it in the identity file | Rejected. A directory of 0.1.0 gets its identity only after its first map has been checked, and that map must wait for the record |
+| Every Raft message, snapshot offer and map names a version, and the receiver drops it until a file of its own names that version | Chosen. It costs one byte per Raft message, and the messages of two syncs, once per upgrade |
+
+Nodes exchange version numbers and not the enum, because an older release cannot decode a later constant. For the same reason it
+cannot decode the map at all, so a front server or an empty node asks for the number alone in order to exit with the cause.
+
+The finalization decides on heartbeats that arrive after the request. A node that is rolled back in the remaining milliseconds
+exits at the first message of the new version.
+
+## Tests
+
+One simulator seed in eight starts at feature version 1, restarts its nodes, and finalizes during the faults. The first run failed
+6 of 100 seeds: I had assumed that only the first loop sees a new version first, but a data loop can get it from a leader, and
+then called the first loop through a method that is not thread-safe. After that fix 600 seeds passed.
+
+`RollingUpgradeTest` compiles `verification/next-release.patch` and rolls real processes. Its first run failed in the harness,
+which restarted a front server with the older build after the finalization; the node refused, as it should.

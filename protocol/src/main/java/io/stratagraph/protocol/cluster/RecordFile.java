@@ -1,0 +1,67 @@
+package io.stratagraph.protocol.cluster;
+
+import io.stratagraph.model.codec.Codec;
+import io.stratagraph.runtime.DiskFile;
+import io.stratagraph.runtime.NodeRuntime;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.zip.CRC32C;
+
+/** A small file of the data directory that holds one value and its CRC-32C, and is replaced atomically. */
+final class RecordFile<T> {
+    private final NodeRuntime runtime;
+    private final String name;
+    private final Codec<T> codec;
+
+    RecordFile(NodeRuntime runtime, String name, Codec<T> codec) {
+        this.runtime = runtime;
+        this.name = name;
+        this.codec = codec;
+    }
+
+    /** Returns the value, if the file exists. A damaged file takes the node out of service. */
+    Optional<T> readValue() {
+        if (!runtime.getDisk().listFiles().contains(name)) {
+            return Optional.empty();
+        }
+        try (DiskFile file = runtime.getDisk().open(name)) {
+            byte[] content = new byte[Math.toIntExact(file.getSize())];
+            file.read(0, content, 0, content.length);
+            byte[] payload = Arrays.copyOf(content, Math.max(0, content.length - Integer.BYTES));
+            if (!Arrays.equals(content, appendChecksum(payload))) {
+                throw failNode("file=%s has a wrong checksum. Empty the data directory; the node then rebuilds it."
+                        .formatted(name));
+            }
+            return Optional.of(codec.fromBytes(payload));
+        }
+    }
+
+    /** Completes when {@code value} is durable. Writes must not overlap. */
+    CompletableFuture<Void> writeValue(T value) {
+        byte[] content = appendChecksum(codec.toBytes(value));
+        String temporaryName = name + ".tmp";
+        DiskFile file = runtime.getDisk().open(temporaryName);
+        file.truncate(0);
+        return file.writeAndSync(0, content, content.length).thenCompose(_ -> {
+            file.close();
+            return runtime.getDisk().rename(temporaryName, name);
+        });
+    }
+
+    /** Takes the node out of service because of the file's content, and returns the exception that ends its start. */
+    IllegalStateException failNode(String message) {
+        runtime.failNode(message, null);
+        return new IllegalStateException(message);
+    }
+
+    private static byte[] appendChecksum(byte[] payload) {
+        CRC32C checksum = new CRC32C();
+        checksum.update(payload);
+        return ByteBuffer.allocate(payload.length + Integer.BYTES)
+                .put(payload)
+                .putInt((int) checksum.getValue())
+                .array();
+    }
+}
