@@ -134,7 +134,7 @@ public final class CallDispatcher {
             Entry<?, ?> entry = entries[header.methodId()];
             if (entry == null) {
                 sendError(RpcException.createNoHandler(header.methodId()));
-            } else if (header.workClass().compareTo(WorkClass.SHORT_READ) < 0 || loop.getNanos() - deadlineNanos <= 0) {
+            } else if (!header.workClass().isDeferrable() || loop.getNanos() - deadlineNanos <= 0) {
                 // Otherwise the caller has timed out, and a read for nobody would only prolong the overload.
                 runHandler(entry, payload);
             }

@@ -3,7 +3,6 @@ package io.stratagraph.runtime.net;
 import io.stratagraph.runtime.Cancellable;
 import io.stratagraph.runtime.EventLoop;
 import io.stratagraph.runtime.RpcException;
-import io.stratagraph.runtime.work.WorkClass;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -82,7 +81,7 @@ final class PendingCalls {
         return true;
     }
 
-    /** Passes {@code response} to its call, unless that has ended. A background call yields to other work first. */
+    /** Passes {@code response} to its call, unless that has ended. A read's response is queued in its class. */
     void deliverResponse(OutboundConnection connection, Envelopes.Response response) {
         int slot = getSlot(response.callId());
         OutboundCall<?> call = slot < slots.size() ? slots.get(slot) : null;
@@ -92,8 +91,8 @@ final class PendingCalls {
         if (response.status() != Envelopes.Status.PARTIAL) {
             removeCall(call);
         }
-        if (call.header.workClass() == WorkClass.BACKGROUND) {
-            loop.execute(WorkClass.BACKGROUND, () -> call.acceptResponse(response));
+        if (call.header.workClass().isDeferrable()) {
+            loop.execute(call.header.workClass(), () -> call.acceptResponse(response));
         } else {
             call.acceptResponse(response);
         }

@@ -9,5 +9,10 @@ public enum WorkClass {
     /** A request that has done little work so far. */
     SHORT_READ,
     /** A request that has done much work, and all maintenance. */
-    BACKGROUND
+    BACKGROUND;
+
+    /** Returns whether only the work's own caller waits for it, so that it may be delayed, and dropped after its deadline. */
+    public boolean isDeferrable() {
+        return compareTo(SHORT_READ) >= 0;
+    }
 }
