@@ -43,12 +43,20 @@ public final class RpcTransport implements AutoCloseable {
     private final Map<Long, InboundConnection> inbound = new ConcurrentHashMap<>();
     private final AtomicLong nextConnectionId = new AtomicLong();
     private final AtomicLong outboundCount = new AtomicLong();
+private final boolean hasControlLoop;
     private volatile long nextWarningNanos = System.nanoTime();
     private volatile @Nullable Channel listener;
     private volatile boolean isStopped;
 
-    /** The send interval never exceeds {@code maxIntervalNanos}; 0 disables pacing. */
-    public RpcTransport(TransportSecurity security, RpcMetrics metrics, long maxIntervalNanos) {
+    /**
+ * Creates a transport without endpoints.
+ *
+ * @param maxIntervalNanos the longest send interval; 0 disables pacing
+ * @param hasControlLoop whether the first loop gets few requests. It then owns no socket, since it would wake for each
+ *     frame only to pass it on, and does not count toward the node's utilization
+ */
+public RpcTransport(TransportSecurity security, RpcMetrics metrics, long maxIntervalNanos, boolean hasControlLoop) {
+this.hasControlLoop = hasControlLoop;
         this.security = security;
         this.metrics = metrics;
         this.pacer = new SendPacer(
@@ -81,9 +89,7 @@ public final class RpcTransport implements AutoCloseable {
      */
     public NodeAddress listen(NodeAddress address, List<NettyLoop> newIoLoops) {
         ioLoops.addAll(newIoLoops);
-        List<NettyLoop> socketLoops = ioLoops.isEmpty()
-                ? endpoints.stream().map(endpoint -> endpoint.loop).toList()
-                : ioLoops;
+        List<NettyLoop> socketLoops = ioLoops.isEmpty() ? listWorkerLoops() : ioLoops;
         Channel bound =
                 NettyTransport.listenWithoutRegistering(socketLoops.getFirst().getNettyLoop(), address, channel -> {
                     long connectionId = nextConnectionId.getAndIncrement();
@@ -180,7 +186,8 @@ public final class RpcTransport implements AutoCloseable {
         if (previous != null && previous.isOpen()) {
             return previous;
         }
-        NettyLoop socketLoop = endpoints.get(Math.floorMod(outboundCount.getAndIncrement(), endpoints.size())).loop;
+        List<NettyLoop> loops = listWorkerLoops();
+NettyLoop socketLoop = loops.get(Math.floorMod(outboundCount.getAndIncrement(), loops.size()));
         OutboundConnection connection =
                 new OutboundConnection(this, socketLoop, destination.address(), destination.kind());
         long delayNanos = previous == null || previous.isEstablished() ? 0 : RECONNECT_DELAY_NANOS;
@@ -189,9 +196,11 @@ public final class RpcTransport implements AutoCloseable {
     }
 
     private long getMeanLoopCpuNanos() {
-        return endpoints.stream()
-                        .mapToLong(endpoint -> endpoint.loop.getCpuNanos())
-                        .sum()
-                / endpoints.size();
-    }
+List<NettyLoop> loops = listWorkerLoops();
+return loops.stream().mapToLong(NettyLoop::getCpuNanos).sum() / loops.size();
+}
+
+private List<NettyLoop> listWorkerLoops() {
+return endpoints.stream().skip(hasControlLoop ? 1 : 0).map(endpoint -> endpoint.loop).toList();
+}
 }
