@@ -1,5 +1,6 @@
 package io.stratagraph.raft;
 
+import io.stratagraph.runtime.Disk;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.stratagraph.raft.SimulatedRaftCluster.Member;
@@ -33,6 +34,22 @@ class ReplicaRepairTest {
 
         assertThat(getMember(2).getGroup(0).isActive()).isTrue();
         assertThat(cluster.histories.getFirst().installCount).isEqualTo(1);
+    }
+
+    @Test
+    void freesTheLogOfARebuildWithoutFurtherWrites() {
+        startCluster(1, 3, 1);
+        writeFor(Duration.ofSeconds(10), 60_000);
+        snapshotDelay = Duration.ofHours(1);
+        wipeMember(getMember(2));
+        writeFor(Duration.ofSeconds(10), 60_000);
+        Disk disk = cluster.waitForLeader(0).runtime.getDisk();
+        assertThat(disk.listFiles()).hasSizeGreaterThan(40);
+
+        snapshotDelay = Duration.ZERO;
+        simulation.runFor(Duration.ofSeconds(10));
+
+        assertThat(disk.listFiles()).hasSizeLessThan(15);
     }
 
     @Property(tries = 10, seed = "1")

@@ -22,7 +22,7 @@ final class SimulatedRaftCluster {
         final SimulatedNode node;
         final HashChainStateMachine[] stateMachines = new HashChainStateMachine[histories.size()];
         RaftHost host;
-        private NodeRuntime runtime;
+        NodeRuntime runtime;
         private KeyValueStore store;
 
         Member(SimulatedNode node) {

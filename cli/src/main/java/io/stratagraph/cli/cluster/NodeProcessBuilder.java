@@ -52,9 +52,8 @@ final class NodeProcessBuilder {
     /** Returns the data loops for a storage node's share of the host. An index node counts half as much as another. */
     static int computeStorageLoopCount(int frontCount, int storageCount, int indexCount) {
         float nodeCount = Math.max(1, frontCount + storageCount + indexCount / 2f);
-        // Loopback frames are about 1 ms apart, and at that rate a second loop nearly doubles the CPU per operation. A
-        // local
-        // node therefore gets half as many loops as a machine of its size; see journal/shared-connections.md.
+        // Loopback frames are about 1 ms apart, and at that rate a second loop nearly doubles the CPU per operation.
+        // A local node therefore gets half the loops of a machine of its size; see journal/shared-connections.md.
         return StorageLoops.computeDataLoopCount((int) (Runtime.getRuntime().availableProcessors() / nodeCount / 2));
     }
 

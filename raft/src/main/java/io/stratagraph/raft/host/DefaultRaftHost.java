@@ -252,7 +252,11 @@ public final class DefaultRaftHost implements RaftHost {
             List.copyOf(groups.values())
                     .forEach(group -> group.compactLog(position, forcedPosition, rebuildPosition, isCheckpointTick));
         }
-        if (isCheckpointTick) {
+        if (isCheckpointTick && writeAheadLog.getByteCount() > options.maxRetainedLogBytes()) {
+// Frees what a rebuild has needed, even if no write follows.
+writeAheadLog.dropUnusedSegments();
+}
+if (isCheckpointTick) {
             metrics.update(getGroups(), writeAheadLog.getByteCount());
         }
     }

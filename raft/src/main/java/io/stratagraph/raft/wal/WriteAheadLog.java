@@ -117,6 +117,14 @@ public final class WriteAheadLog implements AutoCloseable {
         return 0;
     }
 
+    /** Ends the current segment early if that drops others. Repeat the call: the first one only allocates the next segment. */
+    public void dropUnusedSegments() {
+        if (current != null && segments.headMap(current.startPosition).values().stream().anyMatch(this::isUnused)) {
+            currentCapacity = 0;
+            groupLogs.values().forEach(this::markDirty);
+        }
+    }
+
     /** Returns whether the next frame holds a change of a group that passes {@code groupFilter}. */
     public boolean hasChanges(IntPredicate groupFilter) {
         for (GroupLog log : dirtyLogs) {
@@ -222,7 +230,7 @@ public final class WriteAheadLog implements AutoCloseable {
     /** Makes {@code next} the current segment and returns the segments that its manifest omits. */
     private List<Segment> switchSegment(Segment next) {
         List<Segment> dropped = segments.values().stream()
-                .filter(segment -> groupLogs.values().stream().noneMatch(log -> log.hasEntriesIn(segment)))
+                .filter(this::isUnused)
                 .toList();
         dropped.forEach(segment -> segments.remove(segment.startPosition));
         Records.writeManifest(
@@ -239,7 +247,11 @@ public final class WriteAheadLog implements AutoCloseable {
         return dropped;
     }
 
-    private CompletableFuture<Void> writeFrame(Segment segment) {
+    private boolean isUnused(Segment segment) {
+return groupLogs.values().stream().noneMatch(log -> log.hasEntriesIn(segment));
+}
+
+private CompletableFuture<Void> writeFrame(Segment segment) {
         Frames.writeHeader(buffer.getBuffer(), buffer.getSize(), segment.sequence, segment.length);
         while (buffer.getSize() % Frames.ALIGNMENT != 0) {
             buffer.writeByte(0);

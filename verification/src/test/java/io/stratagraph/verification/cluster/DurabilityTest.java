@@ -52,7 +52,7 @@ class DurabilityTest {
                 assertThat(progressed).isTrue();
             }
 
-            cluster.getCluster().start();
+            TestCluster.restartWithStorageLoops(cluster.getCluster().getDirectory(), 3);
 
             GraphTraversalSource g = cluster.connect(1);
             List<Object> stored = g.V().hasLabel("card").id().toList();
@@ -61,6 +61,12 @@ class DurabilityTest {
             assertThat(g.V().hasLabel("card").outE("paid").count().next()).isEqualTo(stored.size());
             assertThat(g.V().has("card", "status", "new").id().toList()).containsExactlyInAnyOrderElementsOf(stored);
             cluster.runSuccessfully("index", "verify");
+
+// A process restart does not wait for the node that is down.
+cluster.getCluster().killNode("storage3");
+cluster.getCluster().killNode("storage2");
+cluster.getCluster().startNode("storage2");
+assertThat(g.V().hasLabel("card").property("status", "checked").count().next()).isEqualTo(stored.size());
         }
     }
 }

@@ -15,7 +15,7 @@ final class StoredClusters {
 
     private StoredClusters() {}
 
-    /** Extracts the archive of {@code release} into {@code directory}, and starts it on free ports. */
+    /** Extracts the archive of {@code release} into {@code directory}, and starts it on free ports. Its logs are divided among two loops. */
     static TestCluster startCopy(Path release, Path directory) throws IOException, InterruptedException {
         Process tar = new ProcessBuilder(
                         "tar", "-xzf", release.resolve("cluster.tar.gz").toString(), "-C", directory.toString())
@@ -26,7 +26,7 @@ final class StoredClusters {
         Files.writeString(clusterDirectory.resolve("secret"), UUID.randomUUID().toString());
         assignFreePorts(clusterDirectory.resolve("cluster.json"));
 
-        return TestCluster.start(LocalCluster.open(clusterDirectory));
+        return TestCluster.restartWithStorageLoops(clusterDirectory, 2);
     }
 
     private static void assignFreePorts(Path clusterFile) throws IOException {
