@@ -1,9 +1,9 @@
 package io.stratagraph.raft;
 
-import io.stratagraph.runtime.Disk;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.stratagraph.raft.SimulatedRaftCluster.Member;
+import io.stratagraph.runtime.Disk;
 import io.stratagraph.runtime.RpcMethod;
 import io.stratagraph.simulation.Simulation;
 import java.time.Duration;

@@ -69,7 +69,7 @@ final class Elector {
             return;
         }
         currentTick++;
-        if (currentTick >= campaignTick + getOverloadTicks()) {
+        if (currentTick >= campaignTick && currentTick >= campaignTick + getOverloadTicks()) {
             if (election != null && election.getKind() == Kind.DATA_LOSS) {
                 election = null;
             }

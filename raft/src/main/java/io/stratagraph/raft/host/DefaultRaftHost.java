@@ -23,7 +23,9 @@ import io.stratagraph.runtime.RpcPeer;
 import io.stratagraph.runtime.work.WorkClass;
 import java.util.ArrayDeque;
 import java.util.List;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -31,7 +33,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Drives the replicas of one loop. Events only mark groups; at the end of the loop iteration {@link #flush} sends their
  * responses and starts one sync for all of them. Appends are built when the transport's frame for the follower is due,
- * so they hold as many entries as possible and wait for no timer of their own.
+ * so they hold as many entries as possible.
  *
  * <p>Any exception from a replica, the log or a state machine takes the node out of service: it must not continue with
  * a state that may differ from that of its peers.
@@ -48,6 +50,11 @@ public final class DefaultRaftHost implements RaftHost {
     private final PeerTransport transport;
     private final StallMonitor stallMonitor;
     private final SyncPacer syncPacer;
+
+    /** Followers sync at a least distance, so appends keep it too while the transport's own interval is shorter. */
+    private final SyncPacer appendPacer;
+
+    private final Set<String> appendReceivers = new TreeSet<>();
     private final RaftMetrics metrics;
     private final RestartRecords restartRecords;
     private final TreeMap<Integer, HostedGroup> groups = new TreeMap<>();
@@ -82,6 +89,7 @@ public final class DefaultRaftHost implements RaftHost {
         this.restartRecords = new RestartRecords(runtime, nodeName);
         this.stallMonitor = new StallMonitor(loop.getNanos());
         this.syncPacer = new SyncPacer(loop, rpc::getSendIntervalNanos, this::scheduleFlush);
+        this.appendPacer = new SyncPacer(loop, () -> 0, this::scheduleFlush);
         this.metrics = new RaftMetrics(runtime.getMeterRegistry(), runtime.getLoopIndex());
         try {
             this.writeAheadLog = new WriteAheadLog(
@@ -171,7 +179,8 @@ public final class DefaultRaftHost implements RaftHost {
 
     /** Has every leader add an append to the next frame for {@code receiver}. */
     void requestAppends(String receiver) {
-        transport.runBeforeFrame(receiver, name -> runGuarded(() -> sendEntries(name)));
+        appendReceivers.add(receiver);
+        scheduleFlush();
     }
 
     void enqueueFlush(HostedGroup group) {
@@ -218,6 +227,12 @@ public final class DefaultRaftHost implements RaftHost {
         if (isStopped) {
             return;
         }
+        boolean isTransportPacing = runtime.getRpc().getSendIntervalNanos() >= SyncPacer.MIN_INTERVAL_NANOS;
+        if (!appendReceivers.isEmpty() && (isTransportPacing || appendPacer.tryAcquire(true))) {
+            appendReceivers.forEach(
+                    receiver -> transport.runBeforeFrame(receiver, name -> runGuarded(() -> sendEntries(name))));
+            appendReceivers.clear();
+        }
         if (writeAheadLog.canStartSync() && syncPacer.tryAcquire(writeAheadLog.hasChanges(this::isSyncUrgent))) {
             metrics.countSync();
             writeAheadLog.startSync();
@@ -253,10 +268,10 @@ public final class DefaultRaftHost implements RaftHost {
                     .forEach(group -> group.compactLog(position, forcedPosition, rebuildPosition, isCheckpointTick));
         }
         if (isCheckpointTick && writeAheadLog.getByteCount() > options.maxRetainedLogBytes()) {
-// Frees what a rebuild has needed, even if no write follows.
-writeAheadLog.dropUnusedSegments();
-}
-if (isCheckpointTick) {
+            // Frees what a rebuild has needed, even if no write follows.
+            writeAheadLog.dropUnusedSegments();
+        }
+        if (isCheckpointTick) {
             metrics.update(getGroups(), writeAheadLog.getByteCount());
         }
     }

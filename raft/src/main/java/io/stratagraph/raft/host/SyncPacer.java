@@ -7,14 +7,14 @@ import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Decides when a log syncs. A sync has a high fixed cost, so under load syncs keep a distance that follows the transport's
+ * Decides when a log syncs, or when appends leave that make other logs sync. A sync has a high fixed cost, so under load syncs keep a distance that follows the transport's
  * send interval. After an idle period, a burst of them is not delayed. See journal/storage-loops.md.
  *
  * <p>A leader's own entries may wait for a whole interval, because the append and its response wait for their frames
  * meanwhile. A follower's sync delays the commit, so it waits only for a fraction.
  */
 final class SyncPacer {
-    private static final long MIN_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(2);
+    static final long MIN_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(2);
     private static final int URGENT_SYNCS_PER_INTERVAL = 2;
     private static final long BURST_NANOS = 8 * MIN_INTERVAL_NANOS;
 

@@ -119,7 +119,8 @@ public final class WriteAheadLog implements AutoCloseable {
 
     /** Ends the current segment early if that drops others. Repeat the call: the first one only allocates the next segment. */
     public void dropUnusedSegments() {
-        if (current != null && segments.headMap(current.startPosition).values().stream().anyMatch(this::isUnused)) {
+        if (current != null
+                && segments.headMap(current.startPosition).values().stream().anyMatch(this::isUnused)) {
             currentCapacity = 0;
             groupLogs.values().forEach(this::markDirty);
         }
@@ -229,9 +230,8 @@ public final class WriteAheadLog implements AutoCloseable {
 
     /** Makes {@code next} the current segment and returns the segments that its manifest omits. */
     private List<Segment> switchSegment(Segment next) {
-        List<Segment> dropped = segments.values().stream()
-                .filter(this::isUnused)
-                .toList();
+        List<Segment> dropped =
+                segments.values().stream().filter(this::isUnused).toList();
         dropped.forEach(segment -> segments.remove(segment.startPosition));
         Records.writeManifest(
                 buffer,
@@ -248,10 +248,10 @@ public final class WriteAheadLog implements AutoCloseable {
     }
 
     private boolean isUnused(Segment segment) {
-return groupLogs.values().stream().noneMatch(log -> log.hasEntriesIn(segment));
-}
+        return groupLogs.values().stream().noneMatch(log -> log.hasEntriesIn(segment));
+    }
 
-private CompletableFuture<Void> writeFrame(Segment segment) {
+    private CompletableFuture<Void> writeFrame(Segment segment) {
         Frames.writeHeader(buffer.getBuffer(), buffer.getSize(), segment.sequence, segment.length);
         while (buffer.getSize() % Frames.ALIGNMENT != 0) {
             buffer.writeByte(0);

@@ -43,20 +43,20 @@ public final class RpcTransport implements AutoCloseable {
     private final Map<Long, InboundConnection> inbound = new ConcurrentHashMap<>();
     private final AtomicLong nextConnectionId = new AtomicLong();
     private final AtomicLong outboundCount = new AtomicLong();
-private final boolean hasControlLoop;
+    private final boolean hasControlLoop;
     private volatile long nextWarningNanos = System.nanoTime();
     private volatile @Nullable Channel listener;
     private volatile boolean isStopped;
 
     /**
- * Creates a transport without endpoints.
- *
- * @param maxIntervalNanos the longest send interval; 0 disables pacing
- * @param hasControlLoop whether the first loop gets few requests. It then owns no socket, since it would wake for each
- *     frame only to pass it on, and does not count toward the node's utilization
- */
-public RpcTransport(TransportSecurity security, RpcMetrics metrics, long maxIntervalNanos, boolean hasControlLoop) {
-this.hasControlLoop = hasControlLoop;
+     * Creates a transport without endpoints.
+     *
+     * @param maxIntervalNanos the longest send interval; 0 disables pacing
+     * @param hasControlLoop whether the first loop gets few requests. It then owns no socket, since it would wake for each
+     *     frame only to pass it on, and does not count toward the node's utilization
+     */
+    public RpcTransport(TransportSecurity security, RpcMetrics metrics, long maxIntervalNanos, boolean hasControlLoop) {
+        this.hasControlLoop = hasControlLoop;
         this.security = security;
         this.metrics = metrics;
         this.pacer = new SendPacer(
@@ -187,7 +187,7 @@ this.hasControlLoop = hasControlLoop;
             return previous;
         }
         List<NettyLoop> loops = listWorkerLoops();
-NettyLoop socketLoop = loops.get(Math.floorMod(outboundCount.getAndIncrement(), loops.size()));
+        NettyLoop socketLoop = loops.get(Math.floorMod(outboundCount.getAndIncrement(), loops.size()));
         OutboundConnection connection =
                 new OutboundConnection(this, socketLoop, destination.address(), destination.kind());
         long delayNanos = previous == null || previous.isEstablished() ? 0 : RECONNECT_DELAY_NANOS;
@@ -196,11 +196,14 @@ NettyLoop socketLoop = loops.get(Math.floorMod(outboundCount.getAndIncrement(), 
     }
 
     private long getMeanLoopCpuNanos() {
-List<NettyLoop> loops = listWorkerLoops();
-return loops.stream().mapToLong(NettyLoop::getCpuNanos).sum() / loops.size();
-}
+        List<NettyLoop> loops = listWorkerLoops();
+        return loops.stream().mapToLong(NettyLoop::getCpuNanos).sum() / loops.size();
+    }
 
-private List<NettyLoop> listWorkerLoops() {
-return endpoints.stream().skip(hasControlLoop ? 1 : 0).map(endpoint -> endpoint.loop).toList();
-}
+    private List<NettyLoop> listWorkerLoops() {
+        return endpoints.stream()
+                .skip(hasControlLoop ? 1 : 0)
+                .map(endpoint -> endpoint.loop)
+                .toList();
+    }
 }

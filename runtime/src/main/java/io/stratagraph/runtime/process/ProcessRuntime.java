@@ -95,7 +95,11 @@ public final class ProcessRuntime implements AutoCloseable {
     /** Starts the loops of a node, and returns the runtime of the first. A front server has no {@code dataDirectory}. */
     public NettyRuntime createRuntime(String name, @Nullable Path dataDirectory, int loopCount) {
         NodeResources node = new NodeResources(
-                new RpcTransport(security, rpcMetrics, options.maxSendInterval().toNanos(), dataDirectory != null && loopCount > 1),
+                new RpcTransport(
+                        security,
+                        rpcMetrics,
+                        options.maxSendInterval().toNanos(),
+                        dataDirectory != null && loopCount > 1),
                 dataDirectory == null ? null : new DataDirectory(dataDirectory, registry),
                 new CopyOnWriteArrayList<>());
         nodes.add(node);

@@ -62,11 +62,15 @@ class DurabilityTest {
             assertThat(g.V().has("card", "status", "new").id().toList()).containsExactlyInAnyOrderElementsOf(stored);
             cluster.runSuccessfully("index", "verify");
 
-// A process restart does not wait for the node that is down.
-cluster.getCluster().killNode("storage3");
-cluster.getCluster().killNode("storage2");
-cluster.getCluster().startNode("storage2");
-assertThat(g.V().hasLabel("card").property("status", "checked").count().next()).isEqualTo(stored.size());
+            // A process restart does not wait for the node that is down.
+            cluster.getCluster().killNode("storage3");
+            cluster.getCluster().killNode("storage2");
+            cluster.getCluster().startNode("storage2");
+            assertThat(g.V().hasLabel("card")
+                            .property("status", "checked")
+                            .count()
+                            .next())
+                    .isEqualTo(stored.size());
         }
     }
 }

@@ -2,7 +2,6 @@ package io.stratagraph.verification.cluster;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.stratagraph.cli.cluster.LocalCluster;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

@@ -52,8 +52,10 @@ public final class TestCluster implements AutoCloseable {
     }
 
     /** Starts the stopped cluster in {@code clusterDirectory} with {@code loopCount} data loops per storage node. */
-    static TestCluster restartWithStorageLoops(Path clusterDirectory, int loopCount) throws IOException, InterruptedException {
-        CommandResult result = runWithoutEndpoint(Stream.of("cluster", "start", "--directory=" + clusterDirectory, "--node-option=--storage-loops=" + loopCount));
+    static TestCluster restartWithStorageLoops(Path clusterDirectory, int loopCount)
+            throws IOException, InterruptedException {
+        CommandResult result = runWithoutEndpoint(Stream.of(
+                "cluster", "start", "--directory=" + clusterDirectory, "--node-option=--storage-loops=" + loopCount));
         assertThat(result.exitStatus()).as(result.toString()).isZero();
         return start(LocalCluster.open(clusterDirectory));
     }

@@ -22,7 +22,7 @@ class FaultRunTest {
         runFaults(
                 directory,
                 "--duration=25",
-"--node-option=--storage-loops=2",
+                "--node-option=--storage-loops=2",
                 "--faults=empty_and_pause_storage,partition_within_storage,roll_back_and_restart_storage");
     }
 
