@@ -66,7 +66,7 @@ final class ConversionRewriter {
     }
 
     /** {@link Date#toString} drops the milliseconds and depends on the server's time zone. */
-    private static Object convertDates(Object value) {
+    static Object convertDates(Object value) {
         return CanonicalValues.isCanonical(value)
                 ? value
                 : CanonicalValues.mapScalars(

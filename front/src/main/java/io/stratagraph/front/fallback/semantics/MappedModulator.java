@@ -14,7 +14,7 @@ final class MappedModulator extends AbstractLambdaTraversal<Object, Object> {
     private final UnaryOperator<Object> function;
 
     @SuppressWarnings("unchecked")
-    private MappedModulator(Traversal.Admin<?, ?> modulator, UnaryOperator<Object> function) {
+    MappedModulator(Traversal.Admin<?, ?> modulator, UnaryOperator<Object> function) {
         this.bypassTraversal = (Traversal.Admin<Object, Object>) modulator;
         this.function = function;
     }

@@ -20,5 +20,6 @@ public final class ValueSemantics {
         Steps.forEachStep(root, EqualityRewriter::rewriteStep);
         Steps.forEachStep(root, ConversionRewriter::rewriteStep);
         Steps.forEachStep(root, ReductionRewriter::rewriteStep);
+        Steps.forEachStep(root, TextRewriter::rewriteStep);
     }
 }
