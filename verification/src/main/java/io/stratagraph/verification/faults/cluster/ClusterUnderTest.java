@@ -3,6 +3,8 @@ package io.stratagraph.verification.faults.cluster;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import io.stratagraph.cli.cluster.LocalCluster;
+import io.stratagraph.protocol.admin.Json;
+import io.stratagraph.protocol.admin.StatusReport;
 import io.stratagraph.protocol.cluster.NodeRole;
 import io.stratagraph.runtime.NodeAddress;
 import io.stratagraph.server.local.LocalNode;
@@ -144,6 +146,10 @@ public final class ClusterUnderTest implements Deployment, AutoCloseable {
         } while (result.exitStatus() != 0 && System.nanoTime() < deadlineNanos);
         String output = result.requireSuccess().output();
         return new ObjectMapper().readTree(output.substring(output.indexOf('{')));
+    }
+
+    public String findMetadataLeader() throws IOException, InterruptedException {
+        return Json.MAPPER.treeToValue(getStatus(), StatusReport.class).metadataLeader();
     }
 
     /** Sends a signal such as STOP or CONT to those of the nodes that have a process. */

@@ -95,7 +95,7 @@ record NodeFailure(ClusterUnderTest cluster, EventLog log, Victim victim, Mode m
     }
 
     private String pickNode() throws IOException, InterruptedException {
-        String metadataLeader = cluster.getStatus().required("metadata_leader").asText();
+        String metadataLeader = cluster.findMetadataLeader();
         return switch (victim) {
             case METADATA_LEADER -> metadataLeader;
             case STORAGE ->

@@ -51,7 +51,7 @@ final class OperatorActions {
 
     /** The metadata leader dies for good, and its replicas must be rebuilt before the operator does anything. */
     void loseStorageNode() throws Exception {
-        String name = cluster.getStatus().required("metadata_leader").asText();
+        String name = cluster.findMetadataLeader();
         log.printEvent("lose " + name);
         cluster.killNodes(List.of(name));
         cluster.emptyDisk(name);

@@ -1,6 +1,5 @@
 package io.stratagraph.verification.faults.scenario;
 
-import com.fasterxml.jackson.databind.JsonNode;
 import io.stratagraph.protocol.cluster.NodeRole;
 import io.stratagraph.verification.faults.client.Clients;
 import io.stratagraph.verification.faults.cluster.ClusterUnderTest;
@@ -82,8 +81,7 @@ public final class RandomFaults implements Scenario {
                 log.printEvent("next cycle of faults=" + enabledFaults);
                 remainingFaults.addAll(pickRandom(enabledFaults, enabledFaults.size()));
             }
-            JsonNode status = cluster.getStatus();
-            metadataLeader = status.path("metadata_leader").asText();
+            metadataLeader = cluster.findMetadataLeader();
             minorityCount = (cluster.getReplicaCount() - 1) / 2;
             Fault fault = remainingFaults.pop();
             log.printEvent("fault " + fault);
