@@ -190,6 +190,7 @@ class CsvLoaderTest {
                 "~label   | Total,          | a spreadsheet",
                 "x        | 4.11111E+15,a   | a spreadsheet rounded",
                 "x        | ,a              | the ~id field is blank",
+                "~label   | v,a;b           | keep one, put the others into a column such as labels:String[]",
                 "~label   | v,a;b           | has several labels"
             })
     void reportsBadRowWithFileLineAndCause(String column, String row, String expectedCause) throws Exception {
