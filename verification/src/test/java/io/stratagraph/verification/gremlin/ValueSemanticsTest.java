@@ -235,6 +235,7 @@ class ValueSemanticsTest {
 
     @ParameterizedTest
     @CsvSource(delimiterString = " | ", quoteCharacter = '"', textBlock = """
+            g.V('k1').repeat(out()).times(4294967297L) | takes a 32-bit integer
             g.V('k1').repeat(both().groupCount('m')).times(7).dedup().id() | paths through one step
             g.V('k1').repeat(both()).times(7).count() | paths through one step
             g.V('k1').repeat(both()).times(6).count() | paths through one step

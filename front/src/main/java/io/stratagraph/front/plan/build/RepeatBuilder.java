@@ -103,6 +103,7 @@ final class RepeatBuilder {
         if (until != null && isUntilFirst == isBeforeBody) {
             if (until.getOperator().equals("times")) {
                 times = Arguments.toLong(Arguments.getOnlyArgument(until));
+                requireSupport(times == (int) times, "the count of times() exceeds 32 bits");
             } else {
                 untilCondition = new ConditionBuilder(builder).buildCondition(Arguments.getOnlyArgument(until));
             }
