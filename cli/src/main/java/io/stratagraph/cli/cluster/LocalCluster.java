@@ -114,6 +114,7 @@ public final class LocalCluster implements AutoCloseable {
 
     /** Starts the nodes that are down and returns when all nodes serve. */
     public LocalCluster start() throws IOException, InterruptedException {
+        requireNoOtherServer(getNodes());
         launchNodes(node -> true);
         ReadinessWaiter.waitUntilReady(directory, getNodes(), stallCheck);
         return this;
@@ -133,6 +134,7 @@ public final class LocalCluster implements AutoCloseable {
 
     /** Starts one node if it is down and returns when it serves. */
     public void startNode(String name) throws IOException, InterruptedException {
+        requireNoOtherServer(List.of(getNode(name)));
         launchNode(name);
         ReadinessWaiter.waitUntilReady(directory, List.of(getNode(name)), stallCheck);
     }
@@ -198,6 +200,11 @@ public final class LocalCluster implements AutoCloseable {
     @Override
     public void close() throws InterruptedException {
         terminateNodes(getNodes(), true);
+    }
+
+    private void requireNoOtherServer(List<LocalNode> nodes) throws IOException, InterruptedException {
+        ReadinessWaiter.requireNoOtherServer(
+                directory, nodes.stream().filter(node -> node.findProcess().isEmpty()).toList());
     }
 
     private void launchNodes(Predicate<LocalNode> selector) throws IOException {

@@ -21,8 +21,24 @@ final class ReadinessWaiter {
     private static final Duration POLL_INTERVAL = Duration.ofMillis(100);
     private static final Duration STALL_CHECK_INTERVAL = Duration.ofSeconds(5);
     private static final int LOG_TAIL_LINES = 12;
+    private static final int NO_RESPONSE = -1;
 
     private ReadinessWaiter() {}
+
+    /** Fails if another server responds in place of one of {@code stoppedNodes}, and so would make it look ready. */
+    static void requireNoOtherServer(Path directory, List<LocalNode> stoppedNodes) throws IOException, InterruptedException {
+        try (HttpClient http = AdminClient.createHttpBuilder().build()) {
+            for (LocalNode node : stoppedNodes) {
+                // A concurrent command that launches the node changes its pid before it releases the file's lock.
+                if (readHealthStatus(http, node) != NO_RESPONSE
+                        && ClusterFile.update(directory, cluster -> cluster).nodes().contains(node)) {
+                    throw new CommandException(
+                            "node=%s cannot start, because another server uses its port=%d. Stop that server or its cluster, or create a cluster with another --base-port"
+                                    .formatted(node.name(), node.adminPort()));
+                }
+            }
+        }
+    }
 
     /** Fails with the end of a node's log as soon as that node's process has ended. Runs {@code stallCheck}, which may throw, every few seconds. */
     static void waitUntilReady(Path directory, List<LocalNode> nodes, Runnable stallCheck)
@@ -62,13 +78,17 @@ final class ReadinessWaiter {
     }
 
     private static boolean isReady(HttpClient http, LocalNode node) throws InterruptedException {
+        return readHealthStatus(http, node) == 200;
+    }
+
+    private static int readHealthStatus(HttpClient http, LocalNode node) throws InterruptedException {
         HttpRequest request = HttpRequest.newBuilder(URI.create("http://" + node.toAdminAddress() + "/health"))
                 .timeout(REQUEST_TIMEOUT)
                 .build();
         try {
-            return http.send(request, HttpResponse.BodyHandlers.discarding()).statusCode() == 200;
+            return http.send(request, HttpResponse.BodyHandlers.discarding()).statusCode();
         } catch (IOException e) {
-            return false;
+            return NO_RESPONSE;
         }
     }
 
