@@ -8,6 +8,7 @@ import picocli.CommandLine.Command;
         subcommands = {
             BenchLoadCommand.class,
             BenchRunCommand.class,
+            IsolationCommand.class,
             ShapesCommand.class,
             FeaturesCommand.class,
             ContentionCommand.HotKey.class,

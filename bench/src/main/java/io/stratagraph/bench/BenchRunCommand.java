@@ -11,7 +11,6 @@ import io.stratagraph.bench.run.Benchmark;
 import io.stratagraph.bench.run.RateSearch;
 import io.stratagraph.bench.run.RunSettings;
 import io.stratagraph.cli.options.OutputOptions;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -32,43 +31,16 @@ import picocli.CommandLine.Spec;
                 "Send the benchmark's traffic at a fixed rate and check every answer. Exits with 1 on a wrong answer.")
 @SuppressWarnings("NullAway.Init")
 final class BenchRunCommand implements Callable<Integer> {
-    private static final int MAX_SECONDS = 24 * 3600;
-
     /** The runs of a rate search, and the fastest one within the limits. */
     record SearchReport(@Nullable RunReport best, List<RunReport> runs) {}
-
-    @Option(
-            names = "--rate",
-            required = true,
-            paramLabel = "R",
-            description = "Operations per second, of all generators together.")
-    private int rate;
-
-    @Option(names = "--duration", paramLabel = "SECONDS", description = "The measured interval.")
-    private int durationSeconds = 60;
-
-    @Option(names = "--warm-up", paramLabel = "SECONDS", description = "Traffic before the measured interval.")
-    private int warmUpSeconds = 10;
-
-    @Option(names = "--seed", description = "The seed of the traffic. Each run on a graph sends new requests anyway.")
-    private long seed = 1;
 
     @Option(
             names = "--find-max-rate",
             description = "Starting at --rate, search for the highest rate within the limits.")
     private boolean findsMaxRate;
 
-    @Option(
-            names = "--latency-limit-ms",
-            paramLabel = "MS",
-            description = "One p99 limit in place of 20 for reads and 30 for writes.")
-    private @Nullable Integer latencyLimitMillis;
-
     @Option(names = "--windows", description = "Also report each second's percentiles and failures.")
     private boolean recordsWindows;
-
-    @Option(names = "--driver", description = "lean, or stock for TinkerPop's Java driver.")
-    private RunSettings.Driver driver = RunSettings.Driver.LEAN;
 
     @Option(names = "--generator-index", paramLabel = "I", description = "This process's number, from 0.")
     private int generatorIndex;
@@ -78,27 +50,6 @@ final class BenchRunCommand implements Callable<Integer> {
             paramLabel = "N",
             description = "Processes that share the run, all with the same options.")
     private int generatorCount = 1;
-
-    @Option(names = "--threads", paramLabel = "N", description = "Sending threads; 0 chooses by the rate.")
-    private int threadCount;
-
-    @Option(
-            names = "--connections",
-            paramLabel = "N",
-            description = "Connections per endpoint, at least one per thread.")
-    private int connectionsPerEndpoint = 8;
-
-    @Option(
-            names = "--timeout-ms",
-            paramLabel = "MS",
-            description = "When a request fails, counted from its intended send time.")
-    private int timeoutMillis = 5_000;
-
-    @Option(names = "--retries", paramLabel = "N", description = "Resends after a retryable error.")
-    private int maxRetryCount = 3;
-
-    @Option(names = "--final-checks", paramLabel = "N", description = "Answers to check exactly after the writes.")
-    private int finalCheckCount = 10_000;
 
     @Option(
             names = "--pids",
@@ -113,6 +64,9 @@ final class BenchRunCommand implements Callable<Integer> {
     private boolean ignoresWrongAnswers;
 
     @Mixin
+    private TrafficOptions traffic;
+
+    @Mixin
     private ServerOptions serverOptions;
 
     @Mixin
@@ -124,41 +78,21 @@ final class BenchRunCommand implements Callable<Integer> {
     @Override
     public Integer call() throws InterruptedException {
         validateOptions();
-        RunSettings settings = new RunSettings(
-                serverOptions.toServers(),
-                driver,
-                seed,
-                warmUpSeconds,
-                durationSeconds,
-                generatorIndex,
-                generatorCount,
-                threadCount,
-                connectionsPerEndpoint,
-                Duration.ofMillis(timeoutMillis),
-                maxRetryCount,
-                finalCheckCount,
-                recordsWindows);
+        RunSettings settings =
+                traffic.toSettings(serverOptions.toServers(), generatorIndex, generatorCount, recordsWindows);
         try (Benchmark benchmark = new Benchmark(settings, createMonitor(), output::printProgress)) {
             if (findsMaxRate) {
                 return findMaxRate(benchmark);
             }
-            RunReport report = runOnce(benchmark, rate);
+            RunReport report = runOnce(benchmark, traffic.getRate());
             output.printResult(report, ReportFormatter.formatReport(report));
             return isFailed(report) ? 1 : 0;
         }
     }
 
     private void validateOptions() {
-        requireWithin(command, "--rate", rate, 1, 100_000_000);
-        requireWithin(command, "--duration", durationSeconds, 1, MAX_SECONDS);
-        requireWithin(command, "--warm-up", warmUpSeconds, 0, MAX_SECONDS);
         requireWithin(command, "--generator-count", generatorCount, 1, RunSettings.MAX_GENERATOR_COUNT);
         requireWithin(command, "--generator-index", generatorIndex, 0, generatorCount - 1L);
-        requireWithin(command, "--threads", threadCount, 0, 1024);
-        requireWithin(command, "--connections", connectionsPerEndpoint, 1, 1024);
-        requireWithin(command, "--timeout-ms", timeoutMillis, 1, 120_000);
-        requireWithin(command, "--retries", maxRetryCount, 0, 1000);
-        requireWithin(command, "--final-checks", finalCheckCount, 0, 10_000_000);
         if (findsMaxRate && generatorCount > 1) {
             throw new ParameterException(command.commandLine(), "--find-max-rate needs --generator-count=1");
         }
@@ -175,11 +109,7 @@ final class BenchRunCommand implements Callable<Integer> {
     }
 
     private RunReport runOnce(Benchmark benchmark, int runRate) throws InterruptedException {
-        Integer limitMillis = latencyLimitMillis;
-        return RunReport.create(
-                benchmark.run(runRate),
-                ignoresWrongAnswers,
-                category -> limitMillis == null ? category.getLatencyLimitMillis() : limitMillis);
+        return RunReport.create(benchmark.run(runRate), ignoresWrongAnswers, traffic::getLatencyLimitMillis);
     }
 
     private boolean isFailed(RunReport report) {
@@ -187,10 +117,10 @@ final class BenchRunCommand implements Callable<Integer> {
     }
 
     private int findMaxRate(Benchmark benchmark) throws InterruptedException {
-        RateSearch search = new RateSearch(rate);
+        RateSearch search = new RateSearch(traffic.getRate());
         List<RunReport> runs = new ArrayList<>();
         RunReport best = null;
-        for (OptionalInt nextRate = OptionalInt.of(rate); nextRate.isPresent(); ) {
+        for (OptionalInt nextRate = OptionalInt.of(traffic.getRate()); nextRate.isPresent(); ) {
             RunReport report = runOnce(benchmark, nextRate.getAsInt());
             runs.add(report);
             output.printProgress(ReportFormatter.formatHeadline(report));

@@ -62,6 +62,7 @@ final class LeanConnection {
 
     private boolean hasUnflushedWrites;
     private boolean isClosed;
+    private boolean discardsResults;
 
     LeanConnection(EventLoop loop, Servers servers, NodeAddress endpoint) {
         this.servers = servers;
@@ -99,6 +100,17 @@ final class LeanConnection {
             hasUnflushedWrites = false;
             channel.flush();
         }
+    }
+
+    void setReading(boolean isReading) {
+        if (channel != null) {
+            channel.config().setAutoRead(isReading);
+        }
+    }
+
+    void drainResponses() {
+        discardsResults = true;
+        setReading(true);
     }
 
     void close() {
@@ -180,7 +192,7 @@ final class LeanConnection {
         if (request == null) {
             return;
         }
-        if (response.getResult().getData() instanceof List<?> batch) {
+        if (!discardsResults && response.getResult().getData() instanceof List<?> batch) {
             batch.forEach(result -> Traversers.addExpanded(result, request.results()));
         }
         switch (code) {

@@ -65,6 +65,16 @@ public final class LeanSender implements Sender {
         connections.forEach(LeanConnection::flush);
     }
 
+    /** Stops reading from the open connections, like a client that hangs. */
+    public void pauseReading() {
+        connections.forEach(connection -> connection.setReading(false));
+    }
+
+    /** Resumes reading, and from now on completes each request without its results. */
+    public void drainResponses() {
+        connections.forEach(LeanConnection::drainResponses);
+    }
+
     @Override
     public void close() {
         connections.forEach(LeanConnection::close);

@@ -68,6 +68,7 @@ public final class ClusterMonitor implements ResourceMonitor {
                 cpuSeconds,
                 totals.getOrDefault("stratagraph_front_key_reads_total", 0.0),
                 totals.getOrDefault("process_resident_memory_bytes", 0.0),
-                totals.getOrDefault("stratagraph_data_directory_bytes", 0.0));
+                totals.getOrDefault("stratagraph_data_directory_bytes", 0.0),
+                totals.getOrDefault("stratagraph_raft_elections_won_total", 0.0).longValue());
     }
 }

@@ -34,6 +34,7 @@ public final class ProcessMonitor implements ResourceMonitor {
                         cpuTime.toNanos() / 1e9,
                         0,
                         readResidentBytes(pid),
+                        0,
                         0))
                 .ifPresent(value -> counters.put(name, value)));
         return counters;

@@ -6,7 +6,7 @@ import java.util.Map;
 /** Reads the resource counters of the server processes. */
 public interface ResourceMonitor {
     /**
-     * The counters of one process. {@code cpuSeconds} and {@code keyReadCount} only grow while the process lives.
+     * The counters of one process. {@code cpuSeconds} and the counts only grow while the process lives.
      *
      * @param sampleNanos the value of {@link System#nanoTime()} when the counters were read
      */
@@ -16,7 +16,8 @@ public interface ResourceMonitor {
             double cpuSeconds,
             double keyReadCount,
             double residentBytes,
-            double diskBytes) {}
+            double diskBytes,
+            long electionCount) {}
 
     /** The counters of the processes that answered, by name, and the CPU time of the load generator. */
     record Sample(Map<String, ProcessCounters> processes, long sampleNanos, double generatorCpuSeconds) {}

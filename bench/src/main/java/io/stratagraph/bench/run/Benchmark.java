@@ -59,13 +59,22 @@ public final class Benchmark implements AutoCloseable {
         this.generatedIndexes = new GeneratedIndexes(dataset);
     }
 
+    public Dataset getDataset() {
+        return dataset;
+    }
+
     /** Runs the warm-up, the measured interval and the final checks at {@code rate}, the total of all generators. */
     public RunResult run(int rate) throws InterruptedException {
+        return run(rate, () -> {});
+    }
+
+    /** Also calls {@code onMeasurementStart}, which must not block, when the warm-up ends. */
+    public RunResult run(int rate, Runnable onMeasurementStart) throws InterruptedException {
         Measurements measurements = new Measurements(settings.recordsWindows());
         long operationCount = (long) rate * (settings.warmUpSeconds() + settings.durationSeconds());
         WriteLog writes = history.replayWrites(new Schedule(
                 settings.seed(), history.getNextWrite(), 0, rate, operationCount, settings.generatorCount()));
-        ResourceUsage usage = sendTraffic(writes, measurements);
+        ResourceUsage usage = sendTraffic(writes, measurements, onMeasurementStart);
         AnswerChecker checker = new AnswerChecker(generatedIndexes, history.collectOutcomes(writes));
         progress.accept("Checking %,d answers after the writes".formatted(settings.finalCheckCount()));
         int answeredCount = new FinalChecks(stockSender, checker)
@@ -80,7 +89,8 @@ public final class Benchmark implements AutoCloseable {
                 usage);
     }
 
-    private ResourceUsage sendTraffic(WriteLog writes, Measurements measurements) throws InterruptedException {
+    private ResourceUsage sendTraffic(WriteLog writes, Measurements measurements, Runnable onMeasurementStart)
+            throws InterruptedException {
         Schedule plan = writes.getLastSchedule();
         int rate = plan.rate();
         WriteOutcomes outcomes = history.collectOutcomes(writes);
@@ -102,6 +112,7 @@ public final class Benchmark implements AutoCloseable {
                     loops.stream().map(SendLoop::start).toList();
             EpochClock.sleepUntil(schedule.getSendMicros((long) rate * settings.warmUpSeconds()));
             ResourceMonitor.Sample startSample = monitor.takeSample();
+            onMeasurementStart.run();
             EpochClock.sleepUntil(schedule.getSendMicros(plan.operationCount()));
             usage = ResourceUsage.between(monitor.getProcessNames(), startSample, monitor.takeSample());
             results.forEach(result -> measurements.add(result.join()));

@@ -204,7 +204,8 @@ public final class LocalCluster implements AutoCloseable {
 
     private void requireNoOtherServer(List<LocalNode> nodes) throws IOException, InterruptedException {
         ReadinessWaiter.requireNoOtherServer(
-                directory, nodes.stream().filter(node -> node.findProcess().isEmpty()).toList());
+                directory,
+                nodes.stream().filter(node -> node.findProcess().isEmpty()).toList());
     }
 
     private void launchNodes(Predicate<LocalNode> selector) throws IOException {

@@ -26,12 +26,15 @@ final class ReadinessWaiter {
     private ReadinessWaiter() {}
 
     /** Fails if another server responds in place of one of {@code stoppedNodes}, and so would make it look ready. */
-    static void requireNoOtherServer(Path directory, List<LocalNode> stoppedNodes) throws IOException, InterruptedException {
+    static void requireNoOtherServer(Path directory, List<LocalNode> stoppedNodes)
+            throws IOException, InterruptedException {
         try (HttpClient http = AdminClient.createHttpBuilder().build()) {
             for (LocalNode node : stoppedNodes) {
                 // A concurrent command that launches the node changes its pid before it releases the file's lock.
                 if (readHealthStatus(http, node) != NO_RESPONSE
-                        && ClusterFile.update(directory, cluster -> cluster).nodes().contains(node)) {
+                        && ClusterFile.update(directory, cluster -> cluster)
+                                .nodes()
+                                .contains(node)) {
                     throw new CommandException(
                             "node=%s cannot start, because another server uses its port=%d. Stop that server or its cluster, or create a cluster with another --base-port"
                                     .formatted(node.name(), node.adminPort()));

@@ -19,7 +19,8 @@ class KeyRangeTest {
             01ff, 02,       false
             """)
     void prefixRangeContainsExactlyTheExtensions(String prefix, String key, boolean expected) {
-        assertThat(KeyRange.ofPrefix(HEX.parseHex(prefix)).contains(HEX.parseHex(key))).isEqualTo(expected);
+        assertThat(KeyRange.ofPrefix(HEX.parseHex(prefix)).contains(HEX.parseHex(key)))
+                .isEqualTo(expected);
     }
 
     @ParameterizedTest

@@ -48,8 +48,16 @@ class ClusterStartTest {
                 assertFailure(runStart(cluster, option + "=7"), 2, option + "=7 cannot be applied");
             }
             assertFailure(
-                    TestCluster.runWithoutEndpoint(Stream.of("cluster", "start", "--directory=" + directory.resolve("second"),
-                            "--front=1", "--storage=1", "--index=1", "--replicas=1", "--memory-mib=1800", "--base-port=" + basePort)),
+                    TestCluster.runWithoutEndpoint(Stream.of(
+                            "cluster",
+                            "start",
+                            "--directory=" + directory.resolve("second"),
+                            "--front=1",
+                            "--storage=1",
+                            "--index=1",
+                            "--replicas=1",
+                            "--memory-mib=1800",
+                            "--base-port=" + basePort)),
                     1,
                     "another server uses its port");
             assertFailure(runStart(cluster, usersOption), 1, "cluster stop");

@@ -122,6 +122,33 @@ class LoadAndBenchmarkTest {
     }
 
     @Test
+    @Order(2)
+    void isolationBenchmarkAccountsForEveryHeavyRequest() throws IOException {
+        CommandResult result = cluster.runCommand(
+                "bench",
+                "isolation",
+                "--json",
+                "--work=supernode_read,scans,within,edge_deletion,unread_results",
+                "--deleted-edges=10001",
+                "--rate=59",
+                "--warm-up=0",
+                "--duration=1",
+                "--final-checks=10",
+                "--timeout-ms=30000");
+
+        JsonNode runs = Json.MAPPER.readTree(result.output()).path("runs");
+        assertThat(runs).as(result.errorOutput()).hasSize(5).allSatisfy(run -> {
+            assertThat(run.required("wrong_answer_count").asInt()).isZero();
+            assertThat(run.requiredAt("/categories/0/during/count").asInt()).isEqualTo(15);
+            assertThat(run.requiredAt("/heavy_requests/finished_count").asInt()).isPositive();
+            assertThat(run.requiredAt("/heavy_requests/unanswered_count").asInt())
+                    .isZero();
+        });
+        assertThat(runs.at("/3/heavy_requests/finished_count").asInt()).isEqualTo(2);
+        assertThat(g.V().hasLabel("benchmark_deletion").count().next()).isZero();
+    }
+
+    @Test
     void loadSkipsBadRowsAndCanBeRepeated() throws IOException {
         Path vertices = Files.writeString(directory.resolve("vertices.csv"), """
                 ~id,~label,email:String(single),tags:String[]

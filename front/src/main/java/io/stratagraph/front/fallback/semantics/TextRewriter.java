@@ -31,10 +31,10 @@ final class TextRewriter {
 
     static void rewriteStep(Step<?, ?> step) {
         switch (step) {
-            case SplitGlobalStep<?, ?> split when "".equals(split.getSeparator()) ->
-                mapText(step, "split()", TextRewriter::splitCodePoints);
-            case SplitLocalStep<?, ?> split when "".equals(split.getSeparator()) ->
-                mapItems(step, split.getStepName(), TextRewriter::splitCodePoints);
+            case SplitGlobalStep<?, ?> split
+            when "".equals(split.getSeparator()) -> mapText(step, "split()", TextRewriter::splitCodePoints);
+            case SplitLocalStep<?, ?> split
+            when "".equals(split.getSeparator()) -> mapItems(step, split.getStepName(), TextRewriter::splitCodePoints);
             case SubstringGlobalStep<?, ?> range ->
                 mapText(step, "substring()", text -> getSubstring(text, range.getStart(), range.getEnd()));
             case SubstringLocalStep<?, ?> range ->

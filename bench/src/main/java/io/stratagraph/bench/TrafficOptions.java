@@ -1,0 +1,101 @@
+package io.stratagraph.bench;
+
+import static io.stratagraph.bench.OptionRanges.requireWithin;
+
+import io.stratagraph.bench.client.Servers;
+import io.stratagraph.bench.run.RunSettings;
+import io.stratagraph.bench.traffic.Category;
+import java.time.Duration;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Spec;
+
+/** The options of every command that sends the fraud-check traffic. */
+@SuppressWarnings("NullAway.Init")
+final class TrafficOptions {
+    private static final int MAX_SECONDS = 24 * 3600;
+
+    @Option(
+            names = "--rate",
+            required = true,
+            paramLabel = "R",
+            description = "Operations per second, of all generators together.")
+    private int rate;
+
+    @Option(names = "--duration", paramLabel = "SECONDS", description = "The measured interval.")
+    private int durationSeconds = 60;
+
+    @Option(names = "--warm-up", paramLabel = "SECONDS", description = "Traffic before the measured interval.")
+    private int warmUpSeconds = 10;
+
+    @Option(names = "--seed", description = "The seed of the traffic. Each run on a graph sends new requests anyway.")
+    private long seed = 1;
+
+    @Option(
+            names = "--latency-limit-ms",
+            paramLabel = "MS",
+            description = "One p99 limit in place of 20 for reads and 30 for writes.")
+    private @Nullable Integer latencyLimitMillis;
+
+    @Option(names = "--driver", description = "lean, or stock for TinkerPop's Java driver.")
+    private RunSettings.Driver driver = RunSettings.Driver.LEAN;
+
+    @Option(names = "--threads", paramLabel = "N", description = "Sending threads; 0 chooses by the rate.")
+    private int threadCount;
+
+    @Option(
+            names = "--connections",
+            paramLabel = "N",
+            description = "Connections per endpoint, at least one per thread.")
+    private int connectionsPerEndpoint = 8;
+
+    @Option(
+            names = "--timeout-ms",
+            paramLabel = "MS",
+            description = "When a request fails, counted from its intended send time.")
+    private int timeoutMillis = 5_000;
+
+    @Option(names = "--retries", paramLabel = "N", description = "Resends after a retryable error.")
+    private int maxRetryCount = 3;
+
+    @Option(names = "--final-checks", paramLabel = "N", description = "Answers to check exactly after the writes.")
+    private int finalCheckCount = 10_000;
+
+    @Spec(Spec.Target.MIXEE)
+    private CommandSpec command;
+
+    int getRate() {
+        return rate;
+    }
+
+    int getLatencyLimitMillis(Category category) {
+        return latencyLimitMillis == null ? category.getLatencyLimitMillis() : latencyLimitMillis;
+    }
+
+    /** Reports an option outside its range as a usage error. */
+    RunSettings toSettings(Servers servers, int generatorIndex, int generatorCount, boolean recordsWindows) {
+        requireWithin(command, "--rate", rate, 1, 100_000_000);
+        requireWithin(command, "--duration", durationSeconds, 1, MAX_SECONDS);
+        requireWithin(command, "--warm-up", warmUpSeconds, 0, MAX_SECONDS);
+        requireWithin(command, "--threads", threadCount, 0, 1024);
+        requireWithin(command, "--connections", connectionsPerEndpoint, 1, 1024);
+        requireWithin(command, "--timeout-ms", timeoutMillis, 1, 120_000);
+        requireWithin(command, "--retries", maxRetryCount, 0, 1000);
+        requireWithin(command, "--final-checks", finalCheckCount, 0, 10_000_000);
+        return new RunSettings(
+                servers,
+                driver,
+                seed,
+                warmUpSeconds,
+                durationSeconds,
+                generatorIndex,
+                generatorCount,
+                threadCount,
+                connectionsPerEndpoint,
+                Duration.ofMillis(timeoutMillis),
+                maxRetryCount,
+                finalCheckCount,
+                recordsWindows);
+    }
+}
