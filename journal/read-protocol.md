@@ -64,6 +64,11 @@ The shares are of the Java samples of one process at 6,000 operations a second, 
 Back-references cut a repeated read's header from 9 bytes plus its template to 2, and a filter's result is a bit per key. Neither was
 timed by itself.
 
+On 30 machines a read has 2.2 keys per partition, and 3% of a lane waits for the parts of a response to be loaded from memory. We tried a short
+loop that loads them ahead, and choosing a call's replica once in place of twice. Two front servers ran side by side on 24 partitions, one with
+both changes and the key chains, and one with none. They took 148, 141 and 129 us of lane per request against 148, 139 and 129, so the two
+changes were dropped.
+
 Not built:
 
 - **Packed id columns.** The executor wraps each neighbor in a value, so the ids would become objects one step later. Decoding all results takes

@@ -11,7 +11,7 @@ import io.stratagraph.protocol.storage.ReadBatchResponse;
 import io.stratagraph.protocol.storage.ReadRequest;
 import io.stratagraph.protocol.storage.ReadResult;
 import io.stratagraph.protocol.storage.StorageMethods;
-import io.stratagraph.protocol.storage.VertexAnswers;
+import io.stratagraph.protocol.storage.VertexResults;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -25,7 +25,7 @@ public final class AnswerDecoder {
     public static List<VertexRecord> decodeVertices(ReadResult result, List<ElementId> ids) {
         ByteReader reader = openAnswers(result);
         List<VertexRecord> records = ids.stream()
-                .map(id -> VertexAnswers.readRecord(reader, id))
+                .map(id -> VertexResults.readRecord(reader, id))
                 .filter(Objects::nonNull)
                 .toList();
         assertThat(reader.hasRemaining()).isFalse();
@@ -62,7 +62,7 @@ public final class AnswerDecoder {
     }
 
     private static ByteReader openAnswers(ReadResult result) {
-        assertThat(result).isInstanceOf(ReadResult.Answers.class);
-        return ((ReadResult.Answers) result).newReader();
+        assertThat(result).isInstanceOf(ReadResult.KeyResults.class);
+        return ((ReadResult.KeyResults) result).newReader();
     }
 }

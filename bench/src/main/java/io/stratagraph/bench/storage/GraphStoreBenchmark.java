@@ -255,10 +255,10 @@ public final class GraphStoreBenchmark {
     private CompletableFuture<Void> readAll(List<ReadOperation> operations) {
         RequestContext context = new RequestContext(runtime.getMemoryPool(), WorkClass.COMMIT, Long.MAX_VALUE);
         BatchReader reader = graph.getBatchReader();
-        List<CompletableFuture<ReadResult.Answers>> lateResults = new ArrayList<>();
+        List<CompletableFuture<ReadResult.KeyResults>> lateResults = new ArrayList<>();
         for (ReadOperation operation : operations) {
             reader.openBatch(ReadBatch.encodeRead(operation, Long.MAX_VALUE));
-            if (!reader.tryWriteAnswers(0, new ByteWriter())) {
+            if (!reader.tryWriteKeyResults(0, new ByteWriter())) {
                 lateResults.add(reader.readLater(0, context));
             }
         }

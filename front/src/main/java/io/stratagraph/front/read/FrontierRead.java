@@ -214,7 +214,7 @@ final class FrontierRead<K, V extends @Nullable Object> extends CompletableFutur
         @Override
         boolean acceptResult(ReadResult newResult) {
             result = newResult;
-            unchargedBytes += newResult instanceof ReadResult.Answers answers ? answers.length() : 0;
+            unchargedBytes += newResult instanceof ReadResult.KeyResults keyResults ? keyResults.length() : 0;
             return --openPartCount == 0;
         }
 
@@ -241,7 +241,7 @@ final class FrontierRead<K, V extends @Nullable Object> extends CompletableFutur
                 }
                 return;
             }
-            ByteReader reader = ((ReadResult.Answers) Objects.requireNonNull(result)).newReader();
+            ByteReader reader = ((ReadResult.KeyResults) Objects.requireNonNull(result)).newReader();
             while (remainingCount > 0 && reader.hasRemaining()) {
                 int keyIndex = takeKeyIndex();
                 target[keyIndex] = valueDecoder.apply(reader, keys.get(keyIndex));

@@ -16,7 +16,7 @@ import io.stratagraph.protocol.cluster.ClusterView;
 import io.stratagraph.protocol.storage.ReadOperation;
 import io.stratagraph.protocol.storage.ReadRequest;
 import io.stratagraph.protocol.storage.ReadResult;
-import io.stratagraph.protocol.storage.VertexAnswers;
+import io.stratagraph.protocol.storage.VertexResults;
 import io.stratagraph.runtime.Futures;
 import io.stratagraph.runtime.work.RequestContext;
 import java.util.Collections;
@@ -93,7 +93,7 @@ public final class Snapshot {
 
     /** Returns, for each of {@code ids}, its record or null if it is absent or does not match. */
     public CompletableFuture<List<@Nullable VertexRecord>> readVertices(List<ElementId> ids, VertexQuery query) {
-        BiFunction<ByteReader, ElementId, @Nullable VertexRecord> valueDecoder = VertexAnswers::readRecord;
+        BiFunction<ByteReader, ElementId, @Nullable VertexRecord> valueDecoder = VertexResults::readRecord;
         return readBatch(ids, new ReadOperation.Vertices(query, List.of()), valueDecoder, null);
     }
 
@@ -136,7 +136,7 @@ public final class Snapshot {
         return schema.edgeOrders().stream().anyMatch(order -> labels.isEmpty() || labels.contains(order.label()));
     }
 
-    /** Answers {@code incoming} from the outgoing halves: on an ordered label, only they are indexed by neighbor. */
+    /** Reads {@code incoming} from the outgoing halves: on an ordered label, only they are indexed by neighbor. */
     private <T> CompletableFuture<Page<T>> readAtSource(
             ElementId source, ElementId target, AdjacencyQuery incoming, Function<AdjacencyPage, List<T>> itemsOf) {
         AdjacencyQuery outgoing = new AdjacencyQuery(

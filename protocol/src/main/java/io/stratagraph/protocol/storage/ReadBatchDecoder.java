@@ -89,7 +89,7 @@ public final class ReadBatchDecoder<T> {
         return timestamps[read];
     }
 
-    /** Returns whether each answer of {@code read} is one byte that says whether the vertex matches. */
+    /** Returns whether each result of {@code read} is one byte that says whether the vertex matches. */
     public boolean isFilter(int read) {
         return templates.get(read).operation instanceof ReadOperation.Vertices vertices
                 && !vertices.query().returnsRecord();

@@ -23,7 +23,7 @@ public record ReadBatchResponse(@Nullable Redirect redirect, int queueDelayMicro
     private static final Codec<ReadResult> RESULT_CODEC = Codecs.forType(ReadResult.class);
 
     /** The positions of the subtypes in the {@code permits} clause of {@link ReadResult}. */
-    private static final byte ANSWERS_TAG = 0;
+    private static final byte KEY_RESULTS_TAG = 0;
 
     private static final byte MATCHES_TAG = 5;
 
@@ -43,29 +43,29 @@ public record ReadBatchResponse(@Nullable Redirect redirect, int queueDelayMicro
         RESULT_CODEC.encode(writer, result);
     }
 
-    /** Starts a {@link ReadResult.Answers}, whose bytes the caller appends. Returns the offset for {@link #endAnswers}. */
-    public static int beginAnswers(ByteWriter writer, int readIndex) {
+    /** Starts a {@link ReadResult.KeyResults}, whose bytes the caller appends. Returns the offset for {@link #endKeyResults}. */
+    public static int beginKeyResults(ByteWriter writer, int readIndex) {
         writer.writeVarInt(readIndex);
-        writer.writeByte(ANSWERS_TAG);
+        writer.writeByte(KEY_RESULTS_TAG);
         writer.writeInt(0);
         return writer.getSize();
     }
 
-    /** Ends the result at {@code answersOffset}. That of a filter is converted in place to {@link ReadResult.Matches}. */
-    public static void endAnswers(ByteWriter writer, int answersOffset, boolean isFilter) {
-        int length = writer.getSize() - answersOffset;
-        writer.setInt(answersOffset - Integer.BYTES, length);
+    /** Ends the result at {@code contentOffset}. That of a filter is converted in place to {@link ReadResult.Matches}. */
+    public static void endKeyResults(ByteWriter writer, int contentOffset, boolean isFilter) {
+        int length = writer.getSize() - contentOffset;
+        writer.setInt(contentOffset - Integer.BYTES, length);
         if (!isFilter) {
             return;
         }
         byte[] buffer = writer.getBuffer();
-        buffer[answersOffset - Integer.BYTES - 1] = MATCHES_TAG;
+        buffer[contentOffset - Integer.BYTES - 1] = MATCHES_TAG;
         for (int index = 0; index < length; index++) {
             int bitIndex = index % Byte.SIZE;
-            int target = answersOffset + index / Byte.SIZE;
-            buffer[target] = (byte) ((bitIndex == 0 ? 0 : buffer[target]) | buffer[answersOffset + index] << bitIndex);
+            int target = contentOffset + index / Byte.SIZE;
+            buffer[target] = (byte) ((bitIndex == 0 ? 0 : buffer[target]) | buffer[contentOffset + index] << bitIndex);
         }
-        writer.truncate(answersOffset + Math.ceilDiv(length, Byte.SIZE));
+        writer.truncate(contentOffset + Math.ceilDiv(length, Byte.SIZE));
     }
 
     /** Passes each result, which shares this response's array, and the index of its read to {@code action}. */
@@ -78,13 +78,13 @@ public record ReadBatchResponse(@Nullable Redirect redirect, int queueDelayMicro
 
     private ReadResult readResult(ByteReader reader) {
         byte tag = results[reader.getPosition()];
-        if (tag != ANSWERS_TAG && tag != MATCHES_TAG) {
+        if (tag != KEY_RESULTS_TAG && tag != MATCHES_TAG) {
             return RESULT_CODEC.decode(reader);
         }
         reader.skip(1);
         int size = reader.readInt();
-        return tag == ANSWERS_TAG
-                ? new ReadResult.Answers(results, reader.skip(size), size)
+        return tag == KEY_RESULTS_TAG
+                ? new ReadResult.KeyResults(results, reader.skip(size), size)
                 : new ReadResult.Matches(results, reader.skip(Math.ceilDiv(size, Byte.SIZE)), size);
     }
 }

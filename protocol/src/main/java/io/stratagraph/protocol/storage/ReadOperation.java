@@ -41,19 +41,19 @@ public sealed interface ReadOperation
         };
     }
 
-    /** Each answer has the format of {@link VertexAnswers}. */
+    /** Each result has the format of {@link VertexResults}. */
     record Vertices(VertexQuery query, List<ElementId> ids) implements ReadOperation {}
 
-    /** Each answer is an {@code AdjacencyPage}. A {@code cursor} continues the read of a single vertex. */
+    /** Each result is an {@code AdjacencyPage}. A {@code cursor} continues the read of a single vertex. */
     record Adjacency(AdjacencyQuery query, List<ElementId> ids, byte @Nullable [] cursor) implements ReadOperation {}
 
-    /** Each answer is a length and the value, which is empty for an absent claim. */
+    /** Each result is a length and the value, which is empty for an absent claim. */
     record Claims(List<ClaimKey> keys) implements ReadOperation {}
 
-    /** Examines at most {@code maxExamined} vertices; answered by {@link ReadResult.VertexScan}. */
+    /** Examines at most {@code maxExamined} vertices; its result is a {@link ReadResult.VertexScan}. */
     record VertexScan(VertexQuery query, int maxExamined, byte @Nullable [] cursor) implements ReadOperation {}
 
-    /** Examines at most {@code maxExamined} outgoing halves; answered by {@link ReadResult.EdgeScan}. */
+    /** Examines at most {@code maxExamined} outgoing halves; its result is a {@link ReadResult.EdgeScan}. */
     record EdgeScan(List<String> labels, List<PropertyFilter> filters, int maxExamined, byte @Nullable [] cursor)
             implements ReadOperation {}
 }

@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
 
 /** The result of one {@link ReadOperation}. */
 public sealed interface ReadResult
-        permits ReadResult.Answers,
+        permits ReadResult.KeyResults,
                 ReadResult.VertexScan,
                 ReadResult.EdgeScan,
                 ReadResult.NotLeader,
@@ -23,21 +23,21 @@ public sealed interface ReadResult
     }
 
     /**
-     * One encoded answer for each of the first keys of the read; each {@link ReadOperation} names the format. The caller
+     * One encoded result for each of the first keys of the read; each {@link ReadOperation} names the format. The caller
      * asks again for the keys that remain.
      */
-    record Answers(byte[] array, int offset, int length) implements ReadResult {
+    record KeyResults(byte[] array, int offset, int length) implements ReadResult {
         /** A result or response of this size takes no further key. */
         public static final int FULL_BYTES = 256 << 10;
 
-        static final Codec<Answers> CODEC = Codec.of(
-                (writer, answers) -> {
-                    writer.writeInt(answers.length);
-                    writer.writeRaw(answers.array, answers.offset, answers.length);
+        static final Codec<KeyResults> CODEC = Codec.of(
+                (writer, keyResults) -> {
+                    writer.writeInt(keyResults.length);
+                    writer.writeRaw(keyResults.array, keyResults.offset, keyResults.length);
                 },
                 reader -> {
                     byte[] array = reader.readRaw(reader.readInt());
-                    return new Answers(array, 0, array.length);
+                    return new KeyResults(array, 0, array.length);
                 });
 
         public ByteReader newReader() {
@@ -57,7 +57,7 @@ public sealed interface ReadResult
     /** The partition cannot serve the read, as under overload or for a snapshot below the retained history. */
     record Refused(ErrorCode code, String detail) implements ReadResult {}
 
-    /** The {@link Answers} of a filter as a bit set: whether each of the first {@code count} vertices exists and matches. */
+    /** The {@link KeyResults} of a filter as a bit set: whether each of the first {@code count} vertices exists and matches. */
     record Matches(byte[] array, int offset, int count) implements ReadResult {
         static final Codec<Matches> CODEC = Codec.of(
                 (writer, matches) -> {

@@ -82,9 +82,9 @@ class ReadBatchCodecTest {
             List<Boolean> expected =
                     Stream.generate(random::nextBoolean).limit(count).toList();
             ByteWriter writer = new ByteWriter();
-            int offset = ReadBatchResponse.beginAnswers(writer, 3);
+            int offset = ReadBatchResponse.beginKeyResults(writer, 3);
             expected.forEach(writer::writeBoolean);
-            ReadBatchResponse.endAnswers(writer, offset, true);
+            ReadBatchResponse.endKeyResults(writer, offset, true);
             assertThat(writer.getSize() - offset).isEqualTo(Math.ceilDiv(count, Byte.SIZE));
             ReadBatchResponse.writeResult(writer, 1, new ReadResult.NotLeader("storage1"));
 

@@ -58,10 +58,10 @@ public final class BatchReader {
     }
 
     /**
-     * Appends the bytes of the {@link ReadResult.Answers} of {@code read} from memory. Returns false, and appends nothing, if
+     * Appends the bytes of the {@link ReadResult.KeyResults} of {@code read} from memory. Returns false, and appends nothing, if
      * that takes the disk or too long. Throws {@code RETRYABLE} if the history that the read needs was collected.
      */
-    public boolean tryWriteAnswers(int read, ByteWriter output) {
+    public boolean tryWriteKeyResults(int read, ByteWriter output) {
         long timestamp = batch.getTimestamp(read);
         store.checkReadable(timestamp);
         KeyReader reader = batch.getCompiledTemplate(read);
@@ -76,20 +76,20 @@ public final class BatchReader {
                 return false;
             }
             progress.recordKey(output.getSize() - offset);
-            if (output.getSize() - startOffset >= ReadResult.Answers.FULL_BYTES) {
+            if (output.getSize() - startOffset >= ReadResult.KeyResults.FULL_BYTES) {
                 break;
             }
         }
         return true;
     }
 
-    /** Returns the work units of the last {@link #tryWriteAnswers}. */
+    /** Returns the work units of the last {@link #tryWriteKeyResults}. */
     public int getLastWorkUnits() {
         return progress.workUnits;
     }
 
     /** Like {@link GraphStore#readAsync}, for {@code read} of the current batch. */
-    public CompletableFuture<ReadResult.Answers> readLater(int read, RequestContext context) {
+    public CompletableFuture<ReadResult.KeyResults> readLater(int read, RequestContext context) {
         ProbedGroups keys = groups.copyKeys(batch.getFirstKey(read), batch.getFirstKey(read + 1));
         return PendingRead.start(loop, store, batch.getCompiledTemplate(read), keys, batch.getTimestamp(read), context);
     }

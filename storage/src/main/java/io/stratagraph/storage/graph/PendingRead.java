@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * A read of keys that needs the disk or more than one slice of the loop. It evaluates a window of keys at a time, starts all
- * their loads and scans together, and evaluates the keys without a result again when those have finished. It ends early once its output is {@linkplain ReadResult.Answers#FULL_BYTES full}.
+ * their loads and scans together, and evaluates the keys without a result again when those have finished. It ends early once its output is {@linkplain ReadResult.KeyResults#FULL_BYTES full}.
  */
 final class PendingRead {
     /** Bounds the memory of the loaded groups, which are at most tens of kilobytes each. */
@@ -28,7 +28,7 @@ final class PendingRead {
     private final RequestContext context;
     private final LoadedKeys loadedKeys;
     private final ReadProgress progress = new ReadProgress();
-    private final CompletableFuture<ReadResult.Answers> future = new CompletableFuture<>();
+    private final CompletableFuture<ReadResult.KeyResults> future = new CompletableFuture<>();
 
     /** Has the results of the keys below {@link #nextKey}. */
     private final ByteWriter output = new ByteWriter();
@@ -65,7 +65,7 @@ final class PendingRead {
     }
 
     /** Reads all keys of {@code groups}, which must not be probed. The first slice runs within this call. */
-    static CompletableFuture<ReadResult.Answers> start(
+    static CompletableFuture<ReadResult.KeyResults> start(
             EventLoop loop,
             VersionedStore store,
             KeyReader reader,
@@ -94,14 +94,14 @@ final class PendingRead {
         }
         if (isFinished()) {
             loadedKeys.close();
-            future.complete(new ReadResult.Answers(output.getBuffer(), 0, output.getSize()));
+            future.complete(new ReadResult.KeyResults(output.getBuffer(), 0, output.getSize()));
         } else if (awaitedCount == 0) {
             loop.execute(context.getWorkClass(), this::runSlice);
         }
     }
 
     private boolean isFinished() {
-        return nextKey == groups.getKeyCount() || output.getSize() >= ReadResult.Answers.FULL_BYTES;
+        return nextKey == groups.getKeyCount() || output.getSize() >= ReadResult.KeyResults.FULL_BYTES;
     }
 
     private void evaluateWindow() {

@@ -3,13 +3,13 @@ package io.stratagraph.storage.graph;
 import io.stratagraph.model.codec.ByteWriter;
 import io.stratagraph.model.query.PropertyFilter;
 import io.stratagraph.model.query.VertexQuery;
-import io.stratagraph.protocol.storage.VertexAnswers;
+import io.stratagraph.protocol.storage.VertexResults;
 import java.util.List;
 import java.util.function.Function;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** Answers a {@link VertexQuery} in the format of {@link VertexAnswers}. Returned values are copied, not decoded. */
+/** Answers a {@link VertexQuery} in the format of {@link VertexResults}. Returned values are copied, not decoded. */
 final class VertexReader extends KeyReader {
     private final VersionedStore store;
     private final NameDictionary names;

@@ -6,7 +6,7 @@ import io.stratagraph.model.codec.ByteReader;
 import io.stratagraph.model.codec.ByteWriter;
 import io.stratagraph.model.graph.PropertyValue;
 import io.stratagraph.model.graph.VertexRecord;
-import io.stratagraph.protocol.storage.VertexAnswers;
+import io.stratagraph.protocol.storage.VertexResults;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -68,7 +68,7 @@ final class VertexRow {
         return new VertexRecord(id, label, properties);
     }
 
-    /** Like {@link #decode}, to the format of {@link VertexAnswers}. {@code keys} are encoded names. */
+    /** Like {@link #decode}, to the format of {@link VertexResults}. {@code keys} are encoded names. */
     static void writeAnswer(Slice row, NameDictionary names, byte @Nullable [][] keys, ByteWriter output) {
         ByteReader reader = row.newReader();
         names.copyName(reader, output);

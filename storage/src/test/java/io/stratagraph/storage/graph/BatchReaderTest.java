@@ -166,13 +166,13 @@ class BatchReaderTest {
         BatchReader reader = fixture.graph.getBatchReader();
         reader.openBatch(request.toByteArray());
         RequestContext context = fixture.createContext();
-        List<CompletableFuture<ReadResult.Answers>> results = new ArrayList<>();
+        List<CompletableFuture<ReadResult.KeyResults>> results = new ArrayList<>();
         for (int read = 0; read < reads.size(); read++) {
             ByteWriter output = new ByteWriter();
             results.add(
-                    reader.tryWriteAnswers(read, output)
+                    reader.tryWriteKeyResults(read, output)
                             ? CompletableFuture.completedFuture(
-                                    new ReadResult.Answers(output.getBuffer(), 0, output.getSize()))
+                                    new ReadResult.KeyResults(output.getBuffer(), 0, output.getSize()))
                             : reader.readLater(read, context));
         }
         try (context) {

@@ -67,7 +67,7 @@ class LargeRowTest {
         StoreFixture fixture = createLargeVertex();
         ReadResult result =
                 fixture.read(new ReadOperation.Vertices(VertexQuery.WHOLE, Collections.nCopies(500, ID)), 1);
-        assertThat(((ReadResult.Answers) result).length()).isBetween(ROW_BYTES, ROW_BYTES + 100);
+        assertThat(((ReadResult.KeyResults) result).length()).isBetween(ROW_BYTES, ROW_BYTES + 100);
     }
 
     /** The row grows and shrinks across both thresholds, and pairs of blind writes apply out of order. */

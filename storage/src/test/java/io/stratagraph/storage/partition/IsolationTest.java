@@ -64,7 +64,7 @@ class IsolationTest {
 
         assertThat(client.read(first, before)).isEqualTo(10L);
         assertThat(cluster.await(client.startRead(first, VertexQuery.LABEL, client.getTimestamp())))
-                .isInstanceOf(ReadResult.Answers.class);
+                .isInstanceOf(ReadResult.KeyResults.class);
     }
 
     /** TiKV 8468: a new leader did not know its predecessor's highest read timestamp. */
@@ -125,7 +125,7 @@ class IsolationTest {
         cluster.runForMillis(10);
         deposed.resume();
 
-        assertThat(cluster.await(read)).isNotInstanceOf(ReadResult.Answers.class);
+        assertThat(cluster.await(read)).isNotInstanceOf(ReadResult.KeyResults.class);
     }
 
     @Test

@@ -105,7 +105,7 @@ class TransferSimulationTest {
     }
 
     private CompletableFuture<CommitResult> transfer(StorageClient client, long timestamp, List<ReadResult> results) {
-        if (!results.stream().allMatch(ReadResult.Answers.class::isInstance)) {
+        if (!results.stream().allMatch(ReadResult.KeyResults.class::isInstance)) {
             return CompletableFuture.completedFuture(null);
         }
         long[] balances =

@@ -242,7 +242,7 @@ class ReadRoutingTest {
 
         assertThat(readValues(largeIds)).hasSameSizeAs(largeIds).containsOnly(value);
 
-        assertThat(Collections.max(responseSizes)).isLessThan(2 * ReadResult.Answers.FULL_BYTES);
+        assertThat(Collections.max(responseSizes)).isLessThan(2 * ReadResult.KeyResults.FULL_BYTES);
     }
 
     @Test

@@ -102,12 +102,12 @@ final class BatchCall {
 
     private boolean tryAddResultFromMemory(int read, boolean isFilter) {
         int resultOffset = results.getSize();
-        int answersOffset = ReadBatchResponse.beginAnswers(results, read);
-        if (resultOffset < ReadResult.Answers.FULL_BYTES
+        int contentOffset = ReadBatchResponse.beginKeyResults(results, read);
+        if (resultOffset < ReadResult.KeyResults.FULL_BYTES
                 && workUnits < MAX_SLICE_COUNT * service.loop.getSliceWorkUnits()) {
             boolean isWritten;
             try {
-                isWritten = reader.tryWriteAnswers(read, results);
+                isWritten = reader.tryWriteKeyResults(read, results);
             } catch (StratagraphException e) {
                 results.truncate(resultOffset);
                 addResult(read, isFilter, service.convertFailure(e));
@@ -119,18 +119,18 @@ final class BatchCall {
                 return false;
             }
         }
-        ReadBatchResponse.endAnswers(results, answersOffset, isFilter);
+        ReadBatchResponse.endKeyResults(results, contentOffset, isFilter);
         countResult();
         return true;
     }
 
     private void addResult(int read, boolean isFilter, ReadResult result) {
-        if (result instanceof ReadResult.Answers answers) {
-            int answersOffset = ReadBatchResponse.beginAnswers(results, read);
-            if (answersOffset < ReadResult.Answers.FULL_BYTES) {
-                results.writeRaw(answers.array(), answers.offset(), answers.length());
+        if (result instanceof ReadResult.KeyResults keyResults) {
+            int contentOffset = ReadBatchResponse.beginKeyResults(results, read);
+            if (contentOffset < ReadResult.KeyResults.FULL_BYTES) {
+                results.writeRaw(keyResults.array(), keyResults.offset(), keyResults.length());
             }
-            ReadBatchResponse.endAnswers(results, answersOffset, isFilter);
+            ReadBatchResponse.endKeyResults(results, contentOffset, isFilter);
         } else {
             ReadBatchResponse.writeResult(results, read, result);
         }

@@ -11,18 +11,18 @@ import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The answer for one id of a {@link ReadOperation.Vertices}. A storage node copies it together from stored bytes.
+ * The result for one id of a {@link ReadOperation.Vertices}. A storage node copies it together from stored bytes.
  *
  * <pre>
- * answer   = 0 | 1 [label {1 key values} 0]
+ * result   = 0 | 1 [label {1 key values} 0]
  * </pre>
  *
  * The first byte is 1 if the vertex exists and matches. The rest follows if the query returns records.
  */
-public final class VertexAnswers {
-    private VertexAnswers() {}
+public final class VertexResults {
+    private VertexResults() {}
 
-    /** Reads the answer to a query that returns records, or returns null if the vertex is absent or does not match. */
+    /** Reads the result to a query that returns records, or returns null if the vertex is absent or does not match. */
     public static @Nullable VertexRecord readRecord(ByteReader reader, ElementId id) {
         return reader.readBoolean() ? new VertexRecord(id, reader.readName(), readProperties(reader)) : null;
     }
