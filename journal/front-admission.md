@@ -71,6 +71,14 @@ That is not enough. On that host, a restarted lane at 3,000 requests/s still ref
 over 8 s without the warm-up. The JIT compilers need over 10 s of CPU time. An ahead-of-time cache with method profiles is the
 next thing to try.
 
+Since a cold lane catches up by itself, admission ignores delay for a lane's first 100,000 requests, up to a backlog of 4,096.
+A restarted lane at 2,500 requests/s for 8 s, with a cold generator, alternating, at a load average of 120 to 140:
+
+| | Failed after 3 retries | Retries | Worst second's median latency, ms |
+| --- | --- | --- | --- |
+| Without that rule | 761; 1,261; 557 | 5,823; 6,682; 3,139 | 1,269; 1,466; 749 |
+| With it | 0; 0; 0 | 0; 0; 0 | 2,637; 1,916; 1,925 |
+
 ## What the Gremlin port costs
 
 Shares of a lane's CPU time under `bench run`, one profile each:

@@ -30,6 +30,11 @@ final class AdmissionControl {
     /** So many requests mean a queue that reports no delay, such as that of a log or an index node. */
     static final int HIDDEN_QUEUE_COUNT = 8_192;
 
+    /** A lane's first requests run while the JVM compiles, and it catches up afterwards, so they may form a longer backlog. */
+    static final int COLD_REQUEST_COUNT = 100_000;
+
+    private static final int COLD_BACKLOG_COUNT = 4_096;
+
     private static final long WINDOW_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
     private static final int MIN_WINDOW_SAMPLE_COUNT = 3;
 
@@ -56,6 +61,7 @@ final class AdmissionControl {
     /** {@code MIN_LIMIT <= limit <= MAX_LIMIT}, and below the latter only while shedding. */
     private int limit = MAX_LIMIT;
 
+    private long admittedCount;
     private long lastOverloadNanos;
     private long windowStartNanos;
     private int sampleCount;
@@ -68,6 +74,7 @@ final class AdmissionControl {
             limit = MAX_LIMIT;
         }
         if (requestCount < limit * priority.limitShare) {
+            admittedCount++;
             return true;
         }
         lastOverloadNanos = nowNanos;
@@ -76,7 +83,9 @@ final class AdmissionControl {
 
     /** Records one sample of the queue delay, on the lane or in storage, at {@code requestCount} requests in progress. */
     void recordDelay(long nowNanos, long measuredDelayNanos, int requestCount) {
-        long delayNanos = Math.max(measuredDelayNanos, requestCount > HIDDEN_QUEUE_COUNT ? SEVERE_DELAY_NANOS : 0);
+        boolean toleratesDelay = admittedCount < COLD_REQUEST_COUNT && requestCount <= COLD_BACKLOG_COUNT;
+        long delayNanos = Math.max(
+                toleratesDelay ? 0 : measuredDelayNanos, requestCount > HIDDEN_QUEUE_COUNT ? SEVERE_DELAY_NANOS : 0);
         if (sampleCount++ == 0) {
             windowStartNanos = nowNanos;
             minDelayNanos = delayNanos;

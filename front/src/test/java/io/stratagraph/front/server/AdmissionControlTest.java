@@ -8,6 +8,8 @@ import java.util.Arrays;
 import java.util.Comparator;
 import java.util.Queue;
 import java.util.Random;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -16,7 +18,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 class AdmissionControlTest {
     private static final long MILLISECOND = 1_000_000;
 
-    private final AdmissionControl admission = new AdmissionControl();
+    private AdmissionControl admission = new AdmissionControl();
     private final Random random = new Random(1);
     private final Queue<Long> arrivalTimes = new ArrayDeque<>();
     private final Queue<Long> completionTimes = new ArrayDeque<>();
@@ -25,6 +27,11 @@ class AdmissionControlTest {
     private long completionCount;
     private long noiseNanos;
     private boolean reportsDelay = true;
+
+    @BeforeEach
+    void endColdPhase() {
+        IntStream.range(0, AdmissionControl.COLD_REQUEST_COUNT).forEach(_ -> admission.tryAdmit(0, 0, Priority.READ));
+    }
 
     private long getQueueDelayNanos() {
         return arrivalTimes.isEmpty() ? 0 : nowNanos - arrivalTimes.peek();
@@ -95,6 +102,16 @@ class AdmissionControlTest {
 
         assertThat(completionCount).isGreaterThan(95_000);
         assertThat(arrivalTimes).hasSizeLessThan(AdmissionControl.HIDDEN_QUEUE_COUNT * 5 / 4);
+    }
+
+    @Test
+    void refusesNothingWhileAColdLaneCatchesUp() {
+        admission = new AdmissionControl();
+
+        runLoad(3_000, 3, 2, 10);
+        runLoad(3_000, 3, 10, 10);
+
+        assertThat(refusalCounts).containsOnly(0);
     }
 
     @ParameterizedTest
