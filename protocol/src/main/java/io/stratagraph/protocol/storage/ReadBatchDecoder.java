@@ -95,6 +95,11 @@ public final class ReadBatchDecoder<T> {
                 && !vertices.query().returnsRecord();
     }
 
+    /** Returns {@code read} without its keys. */
+    public ReadOperation getTemplate(int read) {
+        return templates.get(read).operation;
+    }
+
     public T getCompiledTemplate(int read) {
         return templates.get(read).compiled;
     }

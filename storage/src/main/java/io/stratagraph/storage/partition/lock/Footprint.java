@@ -161,8 +161,19 @@ public final class Footprint {
         return result;
     }
 
-    int getWriteKinds() {
-        return writeKinds;
+    /** Adds {@code delta} to the counters of the key and of the scopes in which it is written. */
+    void countWrites(WriterFilter filter, int delta) {
+        if (writeKinds == 0) {
+            return;
+        }
+        int keyHash = key.hashCode();
+        filter.countKey(keyHash, delta);
+        for (int kinds = writeKinds; kinds != 0; kinds &= kinds - 1) {
+            filter.countScope(keyHash, Integer.lowestOneBit(kinds), ANY_NAME, delta);
+        }
+        for (Mutation mutation : writes) {
+            filter.countScope(keyHash, getKind(mutation), getName(mutation), delta);
+        }
     }
 
     /** Returns the transaction, which must have been added to a {@link LockTable}. */

@@ -5,8 +5,8 @@ import io.stratagraph.protocol.storage.ReadOperation;
 import io.stratagraph.storage.partition.state.PartitionState;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
+import it.unimi.dsi.fastutil.objects.Object2ObjectOpenHashMap;
 import java.util.Collection;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.BiFunction;
@@ -18,15 +18,15 @@ import org.jspecify.annotations.Nullable;
  * new leader builds it from the prepare records.
  */
 public final class LockTable {
-    private static final int WRITER_COUNTER_COUNT = 16_384;
+    /** The maps shrink back to this after a large transaction, and so stay in the processor's cache. */
+    private static final int EXPECTED_ENTRY_COUNT = 128;
 
-    private final Long2ObjectMap<PendingTransaction> transactions = new Long2ObjectLinkedOpenHashMap<>();
+    private final Long2ObjectMap<PendingTransaction> transactions =
+            new Long2ObjectLinkedOpenHashMap<>(EXPECTED_ENTRY_COUNT);
 
-    private final Map<Object, KeyLocks> locksByKey = new HashMap<>();
+    private final Map<Object, KeyLocks> locksByKey = new Object2ObjectOpenHashMap<>(EXPECTED_ENTRY_COUNT);
 
-    /** Counts the footprints that write, by the low bits of their key's hash code. */
-    private final int[] writerCounts = new int[WRITER_COUNTER_COUNT];
-
+    private final WriterFilter writerFilter = new WriterFilter();
     private final EdgeKeySource edgeKeys;
     private long addedCount;
 
@@ -45,7 +45,7 @@ public final class LockTable {
         for (Footprint footprint : transaction.footprints) {
             footprint.setOwner(transaction, addedCount);
             locksByKey.computeIfAbsent(footprint.key, _ -> new KeyLocks()).add(footprint);
-            countWriter(footprint, 1);
+            footprint.countWrites(writerFilter, 1);
         }
     }
 
@@ -54,7 +54,7 @@ public final class LockTable {
         for (Footprint footprint : transaction.footprints) {
             KeyLocks locks = footprint.getLocks();
             locks.remove(footprint);
-            countWriter(footprint, -1);
+            footprint.countWrites(writerFilter, -1);
             if (locks.isEmpty()) {
                 locksByKey.remove(footprint.key);
             }
@@ -105,7 +105,17 @@ public final class LockTable {
 
     /** Returns false if no transaction writes a key whose hash code is {@code keyHash}. */
     public boolean mayHaveWriter(int keyHash) {
-        return writerCounts[keyHash & (WRITER_COUNTER_COUNT - 1)] > 0;
+        return writerFilter.mayContainKey(keyHash);
+    }
+
+    /** Returns false if no transaction writes what {@code template} reads at a key whose hash code is {@code keyHash}. */
+    public boolean mayHaveWriter(int keyHash, ReadOperation template) {
+        if (template instanceof ReadOperation.Vertices read) {
+            return writerFilter.mayContainScope(keyHash, LockScope.listWriteScopes(read.query()));
+        }
+        return template instanceof ReadOperation.Adjacency read
+                ? writerFilter.mayContainScope(keyHash, LockScope.listWriteScopes(read.query()))
+                : mayHaveWriter(keyHash);
     }
 
     /** Returns a transaction whose commit could change the result of {@code operation}, or null. */
@@ -145,12 +155,6 @@ public final class LockTable {
             }
         }
         return null;
-    }
-
-    private void countWriter(Footprint footprint, int delta) {
-        if (footprint.getWriteKinds() != 0) {
-            writerCounts[footprint.key.hashCode() & (WRITER_COUNTER_COUNT - 1)] += delta;
-        }
     }
 
     private <K> @Nullable PendingTransaction findWriter(

@@ -126,6 +126,7 @@ public final class ReadService {
         LockTable locks = gate.getLocks();
         for (int key = batch.getFirstKey(read), endKey = batch.getFirstKey(read + 1); key < endKey; key++) {
             if (locks.mayHaveWriter(batch.getKeyHash(key))
+                    && locks.mayHaveWriter(batch.getKeyHash(key), batch.getTemplate(read))
                     && findBlocker(batch.createOperation(read, key, key + 1), batch.getTimestamp(read)) != null) {
                 return true;
             }

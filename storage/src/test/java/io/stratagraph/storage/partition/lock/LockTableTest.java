@@ -58,6 +58,8 @@ class LockTableTest {
                     .isEqualTo(held.stream().anyMatch(Access::isWrite));
             long readTimestamp = random.nextInt(timestamp + 2);
             VertexQuery query = new VertexQuery(List.of(), List.of(), true, List.of(access.key));
+            assertThat(table.mayHaveWriter(VERTEX.hashCode(), new ReadOperation.Vertices(query, List.of())))
+                    .isEqualTo(held.stream().anyMatch(other -> other.isWrite && other.key.equals(access.key)));
             assertThat(table.findBlockingWriter(new ReadOperation.Vertices(query, List.of(VERTEX)), readTimestamp))
                     .isSameAs(held.reversed().stream()
                             .filter(other -> other.isWrite && other.key.equals(access.key))
@@ -97,6 +99,8 @@ class LockTableTest {
                                             <= read.query().limit()))
                     .toList();
 
+            assertThat(expected.isEmpty() || table.mayHaveWriter(VERTEX.hashCode(), read))
+                    .isTrue();
             assertThat(table.findBlockingWriter(read, readTimestamp))
                     .isIn(expected.isEmpty() ? Collections.singletonList(null) : expected);
         }
