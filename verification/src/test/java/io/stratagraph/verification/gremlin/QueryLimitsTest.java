@@ -1,5 +1,6 @@
 package io.stratagraph.verification.gremlin;
 
+import org.junit.jupiter.params.provider.ValueSource;
 import static io.stratagraph.verification.gremlin.DriverErrors.assertRefused;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -76,6 +77,16 @@ class QueryLimitsTest {
             """)
     void refusesRunawayQuery(String script, String expectedReason) {
         assertRefused(499, () -> client.submit(script).all().join()).containsPattern(expectedReason);
+    }
+
+    /** At a cost per write that grows with the vertex, each query takes about a minute. */
+    @ParameterizedTest
+    @ValueSource(strings = {"select('n').asString(), 1", "set, 'members', select('n').asString()"})
+    void writesManyPropertiesOfOneVertex(String propertyArguments) {
+        client.submit("g.addV().property(T.id, 1)").all().join();
+        client.submit("g.inject(1..60000).unfold().as('n').V(1).property(%s).count()".formatted(propertyArguments)).all().join();
+        assertThat(client.submit("g.V(1).properties().count()").one().getLong()).isEqualTo(60_000);
+        client.submit("g.V(1).drop()").all().join();
     }
 
     @Test

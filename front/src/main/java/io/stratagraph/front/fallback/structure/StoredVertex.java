@@ -1,5 +1,8 @@
 package io.stratagraph.front.fallback.structure;
 
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.Objects;
 import io.stratagraph.front.query.TieBreaker;
 import io.stratagraph.model.ElementId;
 import io.stratagraph.model.graph.PropertyValue;
@@ -41,6 +44,12 @@ public final class StoredVertex implements Vertex, TieBreaker.SortableVertex {
     private boolean loaded;
     /** Null until loaded, and for a vertex that does not exist. Includes the transaction's writes. */
     private @Nullable VertexRecord record;
+
+    /** Whether {@link #record} is a private copy. A loaded one is shared with the transaction layer, and is never changed. */
+    private boolean ownsRecord;
+
+    /** Per key that was last written with set cardinality: the first index of each canonical value. */
+    private @Nullable Map<String, Map<Object, Integer>> setIndexesByKey;
 
     private boolean removed;
     /** Whether reads are independent of other transactions: it is read-only, or it created the vertex. */
@@ -160,11 +169,15 @@ public final class StoredVertex implements Vertex, TieBreaker.SortableVertex {
         graph.getSearch().handleVertexWrite(Map.of(key, values));
         graph.getBridge().enqueuePropertyWrite(id, key, values);
         settleKey(key);
+        if (setIndexesByKey != null) {
+            setIndexesByKey.remove(key);
+        }
         if (record != null) {
-            // Records are shared with the transaction layer and with open iterators, so they are never changed.
-            Map<String, List<PropertyValue>> properties = new LinkedHashMap<>(record.properties());
-            properties.compute(key, (_, _) -> values.isEmpty() ? null : values);
-            record = new VertexRecord(id, record.label(), properties);
+            if (!ownsRecord) {
+                ownsRecord = true;
+                record = new VertexRecord(id, record.label(), new LinkedHashMap<>(record.properties()));
+            }
+            record.properties().compute(key, (_, _) -> values.isEmpty() ? null : values);
         }
     }
 
@@ -230,19 +243,36 @@ public final class StoredVertex implements Vertex, TieBreaker.SortableVertex {
         }
         List<PropertyValue> values = new ArrayList<>(single ? List.of() : readValues(key));
         Map<String, Object> metaProperties = KeyValues.collectProperties(keyValues);
-        for (int index = 0; cardinality == VertexProperty.Cardinality.set && index < values.size(); index++) {
-            if (CanonicalValues.areEquivalent(values.get(index).value(), value)) {
-                VertexProperty<V> existing = new StoredVertexProperty<>(this, key, index, values.get(index));
-                metaProperties.forEach(existing::property);
-                return existing;
-            }
+        Map<Object, Integer> setIndexes = cardinality == VertexProperty.Cardinality.set ? getSetIndexes(key, values) : null;
+        Integer index = setIndexes == null ? null : setIndexes.get(CanonicalValues.canonicalize(value));
+        if (index != null) {
+            VertexProperty<V> existing = new StoredVertexProperty<>(this, key, index, values.get(index));
+            metaProperties.forEach(existing::property);
+            return existing;
         }
         // A derived id depends on the position, so one that follows others could repeat an id that was pinned.
         Object propertyId =
                 ElementHelper.getIdValue(keyValues).orElse(values.isEmpty() ? null : graph.generatePropertyId());
         values.add(new PropertyValue(value, propertyId, metaProperties));
         writeValues(key, values);
+        if (setIndexes != null) {
+            setIndexes.put(CanonicalValues.canonicalize(value), values.size() - 1);
+            Objects.requireNonNull(setIndexesByKey).put(key, setIndexes);
+        }
         return new StoredVertexProperty<>(this, key, values.size() - 1, values.getLast());
+    }
+
+    private Map<Object, Integer> getSetIndexes(String key, List<PropertyValue> values) {
+        if (setIndexesByKey == null) {
+            setIndexesByKey = new HashMap<>();
+        }
+        return setIndexesByKey.computeIfAbsent(key, _ -> {
+            Map<Object, Integer> indexes = new HashMap<>();
+            for (int index = 0; index < values.size(); index++) {
+                indexes.putIfAbsent(CanonicalValues.canonicalize(values.get(index).value()), index);
+            }
+            return indexes;
+        });
     }
 
     @Override
@@ -274,7 +304,7 @@ public final class StoredVertex implements Vertex, TieBreaker.SortableVertex {
 
     @Override
     public Set<String> keys() {
-        return Collections.unmodifiableSet(readAllValues().keySet());
+        return Collections.unmodifiableSet(new LinkedHashSet<>(readAllValues().keySet()));
     }
 
     @Override
