@@ -35,6 +35,7 @@ final class DiskReadQueue {
 
     private static final long TASK_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
     private static final int MAX_TASK_LOAD_COUNT = 64;
+private static final int MAX_BUSY_TASK_MULTIPLE = 8;
     private static final long MIN_LOAD_NANOS = TASK_NANOS / MAX_TASK_LOAD_COUNT;
 
     private record Scan<T>(@Nullable RequestContext context, Callable<T> work, CompletableFuture<T> result) {}
@@ -42,11 +43,13 @@ final class DiskReadQueue {
     private static final class Lane {
         final Deque<GroupLoad> loads = new ArrayDeque<>();
         final Deque<Scan<?>> scans = new ArrayDeque<>();
-        int freeThreadCount;
+        final int threadCount;
+int freeThreadCount;
         boolean startedScanLast;
 
         Lane(int threadCount) {
-            freeThreadCount = threadCount;
+            this.threadCount = threadCount;
+this.freeThreadCount = threadCount;
         }
 
         int getQueuedCount() {
@@ -148,7 +151,8 @@ final class DiskReadQueue {
     private void startLoads(Lane lane) {
         record Result(byte[][] values, long elapsedNanos) {}
         List<GroupLoad> loads = new ArrayList<>();
-        while (loads.size() < TASK_NANOS / loadNanos && !lane.loads.isEmpty()) {
+        long maxCount = computeTaskSize(lane);
+while (loads.size() < maxCount && !lane.loads.isEmpty()) {
             GroupLoad load = lane.loads.remove();
             if (!load.isStarted) {
                 load.isStarted = true;
@@ -171,6 +175,12 @@ final class DiskReadQueue {
                         load.owner.finish(load, result == null ? null : result.values[index], failure);
                     }
                 });
+    }
+
+    /** Tasks grow with the busy threads and the queue, so that a load costs less CPU as the node nears overload. */
+    private long computeTaskSize(Lane lane) {
+        int multiple = 1 + MAX_BUSY_TASK_MULTIPLE * (lane.threadCount - lane.freeThreadCount) / lane.threadCount;
+        return Math.min(MAX_TASK_LOAD_COUNT, Math.max(multiple * TASK_NANOS / loadNanos, lane.loads.size() / (4L * lane.threadCount)));
     }
 
     private <T> CompletableFuture<T> startTask(Lane lane, Callable<T> work) {
