@@ -1,5 +1,10 @@
 package io.stratagraph.runtime.process;
 
+import java.nio.ByteBuffer;
+import java.time.Duration;
+import io.stratagraph.runtime.KeyValueIterator;
+import io.stratagraph.runtime.disk.RocksStore;
+import static org.junit.jupiter.api.Assertions.assertTimeoutPreemptively;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -106,6 +111,36 @@ class ProcessRuntimeTest {
             KeyValueStore store = process.createRuntime("node", directory).openStore("state");
             assertThatThrownBy(() -> keys.forEach(store::get)).isInstanceOf(UncheckedIOException.class);
             assertThat(process.getFailure().join()).contains("checksum", "empty data directory");
+        }
+    }
+
+    @Test
+    void compactsRunOfTombstonesThatScanPassed() {
+        try (ProcessRuntime process = new ProcessRuntime(new RuntimeOptions(new byte[32], null, 256 << 20))) {
+            RocksStore store = (RocksStore) process.createRuntime("node", directory).openStore("state", Integer.BYTES);
+            WriteBatch puts = new WriteBatch();
+            WriteBatch deletes = new WriteBatch();
+            for (long number = 0; number < 50_000; number++) {
+                byte[] key = ByteBuffer.allocate(Long.BYTES).putLong(number).array();
+                puts.put(key, key);
+                deletes.delete(key);
+            }
+            store.write(puts);
+            store.flush().join();
+            store.write(deletes);
+            try (KeyValueIterator iterator = store.scanPrefixes()) {
+                iterator.seek(new byte[Integer.BYTES]);
+                assertThat(iterator.next()).isFalse();
+            }
+            
+
+            assertTimeoutPreemptively(Duration.ofMinutes(1), () -> {
+                while (store.getProperty("live-sst-files-size") > 10_000) {
+// RocksDB starts a requested flush during a later write.
+store.write(new WriteBatch().put(new byte[] {1}, new byte[0]));
+                    Thread.sleep(10);
+                }
+            });
         }
     }
 
