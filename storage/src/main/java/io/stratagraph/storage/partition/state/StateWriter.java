@@ -12,8 +12,14 @@ import org.jspecify.annotations.Nullable;
  * durable until the store is flushed; until then the Raft log holds its entries.
  */
 public final class StateWriter {
-    /** Changes wait this long, so that repeated writes of a key and short-lived prepare records cost nothing. */
-    private static final long WRITE_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
+    /**
+     * Changes wait this long, so that repeated writes of a key and short-lived prepare records cost nothing. The sorted keys of
+     * a larger batch are also closer together in RocksDB's write buffer, which makes each insertion cheaper.
+     */
+    private static final long MAX_WRITE_DELAY_NANOS = TimeUnit.SECONDS.toNanos(1);
+
+    /** History can be collected only once it is written. */
+    private static final int MIN_WRITES_PER_HISTORY_WINDOW = 15;
 
     static final long WRITE_THRESHOLD_BYTES = 2 << 20;
 
@@ -51,7 +57,8 @@ public final class StateWriter {
         if (isDue || state.getGraph().getDirtyBytes() >= WRITE_THRESHOLD_BYTES) {
             requestWrite();
         } else if (timer == null) {
-            timer = context.loop().schedule(WRITE_DELAY_NANOS, this::requestWrite);
+            long delayNanos = Math.min(MAX_WRITE_DELAY_NANOS, context.options().historyWindow().toNanos() / MIN_WRITES_PER_HISTORY_WINDOW);
+timer = context.loop().schedule(delayNanos, this::requestWrite);
         }
     }
 
