@@ -1,5 +1,6 @@
 package io.stratagraph.storage.graph;
 
+import java.util.ArrayList;
 import io.stratagraph.model.codec.ByteWriter;
 import io.stratagraph.model.query.PropertyFilter;
 import io.stratagraph.model.query.VertexQuery;
@@ -30,11 +31,7 @@ final class VertexReader extends KeyReader {
         this.returnsRecord = query.returnsRecord();
         this.propertyKeys = query.propertyKeys() == null ? null : names.encodeAll(query.propertyKeys());
         List<String> returnedKeys = returnsRecord ? query.propertyKeys() : List.of();
-        this.usedKeys = returnedKeys == null
-                ? null
-                : names.encodeAll(Stream.concat(
-                                returnedKeys.stream(), query.filters().stream().map(PropertyFilter::key))
-                        .toList());
+        this.usedKeys = returnedKeys == null ? null : names.encodeAll(addFilteredKeys(returnedKeys, query));
     }
 
     @Override
@@ -77,5 +74,13 @@ final class VertexReader extends KeyReader {
         if (isMatch && returnsRecord) {
             VertexRow.writeAnswer(row, dictionary, propertyKeys, output);
         }
+    }
+
+    private static List<String> addFilteredKeys(List<String> returnedKeys, VertexQuery query) {
+        List<String> keys = new ArrayList<>(returnedKeys);
+        for (PropertyFilter filter : query.filters()) {
+            keys.add(filter.key());
+        }
+        return keys;
     }
 }

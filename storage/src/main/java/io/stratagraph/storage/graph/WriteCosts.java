@@ -46,12 +46,7 @@ final class WriteCosts {
 
     /** Returns the vertex whose row {@code mutation} writes, or null. */
     static @Nullable ElementId findVertex(Mutation mutation) {
-        return switch (mutation) {
-            case Mutation.SetProperty write -> write.vertex();
-            case Mutation.CreateVertex create -> create.vertex().id();
-            case Mutation.DropVertex drop -> drop.vertex();
-            default -> null;
-        };
+        return mutation instanceof Mutation.CreateVertex create ? create.vertex().id() : mutation.findRewrittenVertex();
     }
 
     /** Returns the vertices whose whole rows {@link #findOversizedVertex} reads. */
