@@ -1,27 +1,27 @@
 package io.stratagraph.runtime.process;
 
-import java.nio.ByteBuffer;
-import java.time.Duration;
-import io.stratagraph.runtime.KeyValueIterator;
-import io.stratagraph.runtime.disk.RocksStore;
-import static org.junit.jupiter.api.Assertions.assertTimeoutPreemptively;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.junit.jupiter.api.Assertions.assertTimeoutPreemptively;
 
 import io.stratagraph.runtime.Disk;
 import io.stratagraph.runtime.DiskFile;
 import io.stratagraph.runtime.Futures;
+import io.stratagraph.runtime.KeyValueIterator;
 import io.stratagraph.runtime.KeyValueStore;
 import io.stratagraph.runtime.NodeAddress;
 import io.stratagraph.runtime.WriteBatch;
+import io.stratagraph.runtime.disk.RocksStore;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.InetAddress;
 import java.net.Socket;
+import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -117,7 +117,8 @@ class ProcessRuntimeTest {
     @Test
     void compactsRunOfTombstonesThatScanPassed() {
         try (ProcessRuntime process = new ProcessRuntime(new RuntimeOptions(new byte[32], null, 256 << 20))) {
-            RocksStore store = (RocksStore) process.createRuntime("node", directory).openStore("state", Integer.BYTES);
+            RocksStore store =
+                    (RocksStore) process.createRuntime("node", directory).openStore("state", Integer.BYTES);
             WriteBatch puts = new WriteBatch();
             WriteBatch deletes = new WriteBatch();
             for (long number = 0; number < 50_000; number++) {
@@ -132,12 +133,11 @@ class ProcessRuntimeTest {
                 iterator.seek(new byte[Integer.BYTES]);
                 assertThat(iterator.next()).isFalse();
             }
-            
 
             assertTimeoutPreemptively(Duration.ofMinutes(1), () -> {
                 while (store.getProperty("live-sst-files-size") > 10_000) {
-// RocksDB starts a requested flush during a later write.
-store.write(new WriteBatch().put(new byte[] {1}, new byte[0]));
+                    // RocksDB starts a requested flush during a later write.
+                    store.write(new WriteBatch().put(new byte[] {1}, new byte[0]));
                     Thread.sleep(10);
                 }
             });

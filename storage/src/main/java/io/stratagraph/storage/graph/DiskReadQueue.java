@@ -35,7 +35,7 @@ final class DiskReadQueue {
 
     private static final long TASK_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
     private static final int MAX_TASK_LOAD_COUNT = 64;
-private static final int MAX_BUSY_TASK_MULTIPLE = 8;
+    private static final int MAX_BUSY_TASK_MULTIPLE = 8;
     private static final long MIN_LOAD_NANOS = TASK_NANOS / MAX_TASK_LOAD_COUNT;
 
     private record Scan<T>(@Nullable RequestContext context, Callable<T> work, CompletableFuture<T> result) {}
@@ -44,12 +44,12 @@ private static final int MAX_BUSY_TASK_MULTIPLE = 8;
         final Deque<GroupLoad> loads = new ArrayDeque<>();
         final Deque<Scan<?>> scans = new ArrayDeque<>();
         final int threadCount;
-int freeThreadCount;
+        int freeThreadCount;
         boolean startedScanLast;
 
         Lane(int threadCount) {
             this.threadCount = threadCount;
-this.freeThreadCount = threadCount;
+            this.freeThreadCount = threadCount;
         }
 
         int getQueuedCount() {
@@ -152,7 +152,7 @@ this.freeThreadCount = threadCount;
         record Result(byte[][] values, long elapsedNanos) {}
         List<GroupLoad> loads = new ArrayList<>();
         long maxCount = computeTaskSize(lane);
-while (loads.size() < maxCount && !lane.loads.isEmpty()) {
+        while (loads.size() < maxCount && !lane.loads.isEmpty()) {
             GroupLoad load = lane.loads.remove();
             if (!load.isStarted) {
                 load.isStarted = true;
@@ -180,7 +180,9 @@ while (loads.size() < maxCount && !lane.loads.isEmpty()) {
     /** Tasks grow with the busy threads and the queue, so that a load costs less CPU as the node nears overload. */
     private long computeTaskSize(Lane lane) {
         int multiple = 1 + MAX_BUSY_TASK_MULTIPLE * (lane.threadCount - lane.freeThreadCount) / lane.threadCount;
-        return Math.min(MAX_TASK_LOAD_COUNT, Math.max(multiple * TASK_NANOS / loadNanos, lane.loads.size() / (4L * lane.threadCount)));
+        return Math.min(
+                MAX_TASK_LOAD_COUNT,
+                Math.max(multiple * TASK_NANOS / loadNanos, lane.loads.size() / (4L * lane.threadCount)));
     }
 
     private <T> CompletableFuture<T> startTask(Lane lane, Callable<T> work) {

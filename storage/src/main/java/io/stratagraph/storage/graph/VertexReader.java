@@ -1,13 +1,12 @@
 package io.stratagraph.storage.graph;
 
-import java.util.ArrayList;
 import io.stratagraph.model.codec.ByteWriter;
 import io.stratagraph.model.query.PropertyFilter;
 import io.stratagraph.model.query.VertexQuery;
 import io.stratagraph.protocol.storage.VertexResults;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Function;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Answers a {@link VertexQuery} in the format of {@link VertexResults}. Returned values are copied, not decoded. */

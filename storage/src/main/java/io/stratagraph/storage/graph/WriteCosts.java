@@ -46,7 +46,9 @@ final class WriteCosts {
 
     /** Returns the vertex whose row {@code mutation} writes, or null. */
     static @Nullable ElementId findVertex(Mutation mutation) {
-        return mutation instanceof Mutation.CreateVertex create ? create.vertex().id() : mutation.findRewrittenVertex();
+        return mutation instanceof Mutation.CreateVertex create
+                ? create.vertex().id()
+                : mutation.findRewrittenVertex();
     }
 
     /** Returns the vertices whose whole rows {@link #findOversizedVertex} reads. */

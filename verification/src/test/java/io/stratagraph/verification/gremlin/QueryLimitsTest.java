@@ -1,6 +1,5 @@
 package io.stratagraph.verification.gremlin;
 
-import org.junit.jupiter.params.provider.ValueSource;
 import static io.stratagraph.verification.gremlin.DriverErrors.assertRefused;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -33,6 +32,7 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A query past a limit is refused, and the front server, which has a small heap here, goes on serving. */
 @Timeout(120)
@@ -84,7 +84,9 @@ class QueryLimitsTest {
     @ValueSource(strings = {"select('n').asString(), 1", "set, 'members', select('n').asString()"})
     void writesManyPropertiesOfOneVertex(String propertyArguments) {
         client.submit("g.addV().property(T.id, 1)").all().join();
-        client.submit("g.inject(1..60000).unfold().as('n').V(1).property(%s).count()".formatted(propertyArguments)).all().join();
+        client.submit("g.inject(1..60000).unfold().as('n').V(1).property(%s).count()".formatted(propertyArguments))
+                .all()
+                .join();
         assertThat(client.submit("g.V(1).properties().count()").one().getLong()).isEqualTo(60_000);
         client.submit("g.V(1).drop()").all().join();
     }

@@ -1,8 +1,5 @@
 package io.stratagraph.front.fallback.structure;
 
-import java.util.HashMap;
-import java.util.LinkedHashSet;
-import java.util.Objects;
 import io.stratagraph.front.query.TieBreaker;
 import io.stratagraph.model.ElementId;
 import io.stratagraph.model.graph.PropertyValue;
@@ -14,11 +11,14 @@ import io.stratagraph.model.value.CanonicalValues;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.Predicate;
 import org.apache.tinkerpop.gremlin.structure.Direction;
@@ -243,7 +243,8 @@ public final class StoredVertex implements Vertex, TieBreaker.SortableVertex {
         }
         List<PropertyValue> values = new ArrayList<>(single ? List.of() : readValues(key));
         Map<String, Object> metaProperties = KeyValues.collectProperties(keyValues);
-        Map<Object, Integer> setIndexes = cardinality == VertexProperty.Cardinality.set ? getSetIndexes(key, values) : null;
+        Map<Object, Integer> setIndexes =
+                cardinality == VertexProperty.Cardinality.set ? getSetIndexes(key, values) : null;
         Integer index = setIndexes == null ? null : setIndexes.get(CanonicalValues.canonicalize(value));
         if (index != null) {
             VertexProperty<V> existing = new StoredVertexProperty<>(this, key, index, values.get(index));
@@ -269,7 +270,8 @@ public final class StoredVertex implements Vertex, TieBreaker.SortableVertex {
         return setIndexesByKey.computeIfAbsent(key, _ -> {
             Map<Object, Integer> indexes = new HashMap<>();
             for (int index = 0; index < values.size(); index++) {
-                indexes.putIfAbsent(CanonicalValues.canonicalize(values.get(index).value()), index);
+                indexes.putIfAbsent(
+                        CanonicalValues.canonicalize(values.get(index).value()), index);
             }
             return indexes;
         });

@@ -57,8 +57,9 @@ public final class StateWriter {
         if (isDue || state.getGraph().getDirtyBytes() >= WRITE_THRESHOLD_BYTES) {
             requestWrite();
         } else if (timer == null) {
-            long delayNanos = Math.min(MAX_WRITE_DELAY_NANOS, context.options().historyWindow().toNanos() / MIN_WRITES_PER_HISTORY_WINDOW);
-timer = context.loop().schedule(delayNanos, this::requestWrite);
+            long delayNanos = Math.min(
+                    MAX_WRITE_DELAY_NANOS, context.options().historyWindow().toNanos() / MIN_WRITES_PER_HISTORY_WINDOW);
+            timer = context.loop().schedule(delayNanos, this::requestWrite);
         }
     }
 
