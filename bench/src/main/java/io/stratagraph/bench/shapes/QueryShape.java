@@ -39,7 +39,7 @@ public record QueryShape(String name, String script) {
         return selected;
     }
 
-    /** Runs the script with {@code profile()}, and so on the general path, and returns its batches of reads. */
+    /** Runs the script with {@code profile()}, and returns its batches of reads. */
     public long countRoundTrips(Client client, ShapeGraph graph) {
         TraversalMetrics profile = client.submit(script + ".profile()", selectBindings(graph.getBindings()))
                 .one()

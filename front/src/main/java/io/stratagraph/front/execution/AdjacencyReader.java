@@ -107,7 +107,12 @@ final class AdjacencyReader {
         });
     }
 
-    CompletableFuture<List<Page<Object>>> readUncached(List<ElementId> ids, AdjacencyQuery query) {
+    /** Neighbors stay ids, as in a batch. */
+@SuppressWarnings("unchecked") // Nothing is added to a page.
+CompletableFuture<List<Page<Object>>> readUncached(List<ElementId> ids, AdjacencyQuery query) {
+        if (query.getSummarizedKey() != null) {
+            return reader.summarizeEdges(ids, query).thenApply(summaries -> summaries.stream().map(summary -> Page.ofLast(List.<Object>of(summary))).toList());
+        }
         if (query.output() == AdjacencyQuery.Output.COUNT) {
             return reader.countEdges(ids, query)
                     .thenApply(counts -> Arrays.stream(counts)
@@ -115,7 +120,7 @@ final class AdjacencyReader {
                             .toList());
         }
         if (query.output() == AdjacencyQuery.Output.NEIGHBORS) {
-            return reader.readNeighbors(ids, query).thenApply(pages -> convertPages(pages, VertexValue::new));
+            return (CompletableFuture<List<Page<Object>>>) (CompletableFuture<?>) reader.readNeighbors(ids, query);
         }
         Direction otherEnd = query.direction().getOpposite();
         return reader.readEdgeCandidates(ids, query)

@@ -41,22 +41,21 @@ final class ApplyStep implements WindowOperator.Step {
     /** Emits the results of one child after another, each for the inputs that have had no result. */
     private final class Alternatives implements Operator {
         private final TraverserBatch inputs;
-        /** Per input, 1 plus the index of the child that has results for it, or 0. */
-        private final int[] owners;
+        private final boolean[] hasResult;
 
         private int childIndex;
         private @Nullable ChildRun run;
 
         Alternatives(TraverserBatch inputs) {
             this.inputs = inputs;
-            this.owners = new int[inputs.size()];
+            this.hasResult = new boolean[inputs.size()];
         }
 
         @Override
         public @Nullable TraverserBatch poll(Demand demand) {
             while (childIndex < node.children().size()) {
                 if (run == null) {
-                    TraverserBatch remaining = inputs.retainRows(index -> owners[index] == 0);
+                    TraverserBatch remaining = inputs.retainRows(index -> !hasResult[index]);
                     if (remaining.isEmpty()) {
                         break;
                     }
@@ -66,21 +65,16 @@ final class ApplyStep implements WindowOperator.Step {
                 if (rows == null) {
                     return null;
                 }
-                if (rows.isEmpty()) {
-                    run = null;
-                    childIndex++;
+                for (int index = 0; index < rows.size(); index++) {
+                    hasResult[rows.getGroup(index)] = true;
                 }
-                TraverserBatch results = rows.retainRows(index -> claimInput(rows.getGroup(index)));
-                if (!results.isEmpty()) {
-                    return results;
+                if (!rows.isEmpty()) {
+                    return rows;
                 }
+                run = null;
+                childIndex++;
             }
             return END;
-        }
-
-        private boolean claimInput(int index) {
-            owners[index] = owners[index] == 0 ? childIndex + 1 : owners[index];
-            return owners[index] == childIndex + 1;
         }
     }
 }

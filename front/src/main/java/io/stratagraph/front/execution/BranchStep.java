@@ -59,7 +59,7 @@ final class BranchStep implements WindowOperator.Step {
 
     @Override
     public Operator openWindow(TraverserBatch window) {
-        Operands operands = new Operands(scope, getOperands(node), window);
+        Operands operands = Operands.start(scope, getOperands(node), window);
         return new Operator() {
             private @Nullable Operator results;
 

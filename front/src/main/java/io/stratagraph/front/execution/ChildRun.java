@@ -1,5 +1,6 @@
 package io.stratagraph.front.execution;
 
+import java.util.BitSet;
 import io.stratagraph.front.execution.batch.TraverserBatch;
 import io.stratagraph.front.plan.PlanNode;
 import io.stratagraph.front.plan.PlanNode.Repeat;
@@ -16,10 +17,16 @@ final class ChildRun implements Operator {
     private final Scope scope;
     private final Operator results;
 
-    /** The groups of {@code inputs} must be below {@code groupCount}. A reduction also has results for those without a row. */
+    /** The groups of {@code inputs} must be distinct and below {@code groupCount}. The plan does not run for the others. */
     ChildRun(Scope parent, List<PlanNode> plan, TraverserBatch inputs, int groupCount) {
         this.scope = parent.openChild(groupCount);
-        this.results = Operators.createPipeline(scope, plan, Operator.emitBatch(inputs));
+        Scope planScope = scope;
+        if (inputs.size() < groupCount) {
+            BitSet groups = new BitSet(groupCount);
+            for (int index = 0; index < inputs.size(); index++) { groups.set(inputs.getGroup(index)); }
+            planScope = scope.openSubset(groups);
+        }
+        this.results = Operators.createPipeline(planScope, plan, Operator.emitBatch(inputs));
     }
 
     /** Starts a run whose results are sorted by group, as its inputs must be. */

@@ -49,17 +49,7 @@ final class CollectingBranchOperator extends BarrierOperator {
         for (int index = 0; index < inputs.size(); index++) {
             OptionInput input = inputs.get(index);
             if (!input.batches.isEmpty()) {
-                Operator results =
-                        Operators.createPipeline(scope, node.options().get(index), Operator.emitBatches(input.batches));
-                // An option does not run for a group without rows, although a reduction in it has a result.
-                outputs.add(
-                        scope.hasOneGroup()
-                                ? results
-                                : new WindowOperator(
-                                        scope,
-                                        results,
-                                        rows -> Operator.emitBatch(
-                                                rows.retainRows(row -> input.groups.get(rows.getGroup(row))))));
+                outputs.add(Operators.createPipeline(scope.openSubset(input.groups), node.options().get(index), Operator.emitBatches(input.batches)));
             }
         }
         return new UnionOperator(outputs, false, !BranchStep.isSequential(scope, node));

@@ -43,8 +43,9 @@ final class ElementSteps {
     static Operator filterElements(Scope scope, Has node, TraverserBatch window) {
         QueryContext context = scope.context;
         ElementFilter filter = node.filter();
-        List<ElementId> ids = new ArrayList<>(window.size());
-        TraverserBatch candidates = window.retainRows(index -> {
+        List<ElementId> allIds = filter.testsIds() ? null : window.findVertexIds();
+List<ElementId> ids = allIds == null ? new ArrayList<>() : allIds;
+TraverserBatch candidates = allIds != null ? window : window.retainRows(index -> {
             ElementValue element = Values.castValue(window.getValue(index), ElementValue.class, "has()");
             return filter.testId(element)
                     && (element instanceof VertexValue vertex
@@ -62,7 +63,7 @@ final class ElementSteps {
                     GraphView.readDistinct(ids, distinctIds -> reader.testVertices(distinctIds, query)), matches -> {
                         Iterator<Boolean> results = matches.iterator();
                         return candidates.retainRows(
-                                index -> !(candidates.getValue(index) instanceof VertexValue) || results.next());
+                                index -> candidates.findVertexId(index) == null || results.next());
                     });
         }
         return context.emitAfter(
@@ -100,7 +101,7 @@ final class ElementSteps {
             }
             Iterator<VertexRecord> records = vertices.join().iterator();
             Iterator<VertexRecord> endpointRecords = endpoints.join().iterator();
-            return new RowOperator(scope, window, List.of(), (index, _, output) -> {
+            return new RowOperator(scope, window, List.of(), (_, index, _, output) -> {
                 Object value = window.getValue(index);
                 Consumer<Object> results = result -> output.addMove(window, index, result);
                 if (node.view() == PropertyView.VALUE && value instanceof Map<?, ?> map) {

@@ -1,5 +1,9 @@
 package io.stratagraph.front.execution;
 
+import io.stratagraph.model.graph.EdgeRecord;
+import io.stratagraph.model.query.NumberSummary;
+import java.util.Objects;
+import io.stratagraph.front.plan.value.EvaluationException;
 import io.stratagraph.front.execution.batch.TraverserBatch;
 import io.stratagraph.front.plan.PlanNode.Bound;
 import io.stratagraph.front.plan.PlanNode.Expand;
@@ -37,9 +41,12 @@ final class ExpandStep implements WindowOperator.Step {
     private final Scope scope;
     private final Expand node;
     private final AdjacencyReader adjacency;
-    private int maxWindowSize = MAX_WINDOW_SIZE;
+    private final boolean hasDistinctInput;
+private int maxWindowSize = MAX_WINDOW_SIZE;
 
-    ExpandStep(Scope scope, Expand node) {
+    /** {@code hasDistinctInput} says that no vertex occurs twice, so that the lists need no cache. */
+ExpandStep(Scope scope, Expand node, boolean hasDistinctInput) {
+this.hasDistinctInput = hasDistinctInput;
         this.scope = scope;
         this.node = node;
         this.adjacency = scope.context.graph.getAdjacency();
@@ -60,17 +67,20 @@ final class ExpandStep implements WindowOperator.Step {
 
     @Override
     public Operator openWindow(TraverserBatch window) {
-        List<ElementId> ids = new ArrayList<>(window.size());
-        for (int index = 0; index < window.size(); index++) {
-            ids.add(Values.castValue(window.getValue(index), VertexValue.class, "A step to adjacent elements")
-                    .getId());
+        List<ElementId> ids = window.findVertexIds();
+        if (ids == null) {
+            throw new EvaluationException("out(), in(), both() and their forms for edges take only vertices");
+        }
+        String summarizedKey = node.getQuery().getSummarizedKey();
+        if (summarizedKey != null) {
+            return openLists(window, query -> readSummaries(window, ids, query, summarizedKey));
         }
         if (node.getQuery().output() == Output.COUNT) {
             return countEdges(window, ids);
         }
         Bound bound = node.bound();
         if (bound == null) {
-            return openLists(window, query -> addTies(ids, query, adjacency.readFirstPages(ids, query)));
+            return openLists(window, query -> addTies(ids, query, hasDistinctInput ? adjacency.readUncached(ids, query) : adjacency.readFirstPages(ids, query)));
         }
         OperandColumn operands = new OperandColumn(scope, bound.operand(), window);
         return Operator.defer(
@@ -119,6 +129,36 @@ final class ExpandStep implements WindowOperator.Step {
             }
             return output;
         });
+    }
+
+    /** Returns a summary per list, or the values of {@code key} where one cannot stand for them. */
+    private CompletableFuture<List<Page<Object>>> readSummaries(TraverserBatch window, List<ElementId> ids, AdjacencyQuery query, String key) {
+        AdjacencyQuery edgeQuery = new AdjacencyQuery(query.direction(), query.labels(), query.neighbor(), query.filters(), query.order(), query.limit(), Output.EDGES, List.of(key));
+        return adjacency.readFirstPages(ids, query).thenCompose(summaries -> {
+            List<Page<Object>> pages = new ArrayList<>(summaries);
+            List<Integer> unsummarizedRows = new ArrayList<>(0);
+            for (int index = 0; index < pages.size(); index++) {
+                NumberSummary summary = (NumberSummary) pages.get(index).items().getFirst();
+                if (summary.isUniform() && summary.getMin() == null) {
+                    pages.set(index, Page.ofLast(List.of()));
+                } else if (!summary.isUniform() || window.getBulk(index) > 1) {
+                    unsummarizedRows.add(index);
+                }
+            }
+            if (unsummarizedRows.isEmpty()) {
+                return CompletableFuture.completedFuture(pages);
+            }
+            return scope.context.transaction.getReader().readEdges(unsummarizedRows.stream().map(ids::get).toList(), edgeQuery).thenApply(lists -> {
+                for (int index = 0; index < lists.size(); index++) {
+                    pages.set(unsummarizedRows.get(index), lists.get(index).mapPages(edges -> getValues(edges, key)));
+                }
+                return pages;
+            });
+        });
+    }
+
+    private static List<Object> getValues(List<EdgeRecord> edges, String key) {
+        return edges.stream().map(edge -> edge.properties().get(key)).filter(Objects::nonNull).toList();
     }
 
     /** Reads each list with the bound of its own row. Without a usable bound it reads all edges, and the later steps decide. */

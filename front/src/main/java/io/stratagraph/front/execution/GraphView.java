@@ -41,19 +41,23 @@ final class GraphView {
     private final AdjacencyReader adjacency;
     private final RecordCache recordCache;
     /** The current version of each edge that the query has changed. A removed edge has no properties. */
-    private final Map<EdgeKey, EdgeRecord> changedEdges = new HashMap<>();
+    private final Map<EdgeKey, EdgeRecord> changedEdges;
 
     /** The small and complete results of searches, which a step in the middle of a plan repeats for every row. */
     private final IdentityHashMap<Search, Page<Object>> searchResults = new IdentityHashMap<>(2);
 
-    private final Set<EdgeKey> removedEdges = new HashSet<>();
+    private final Set<EdgeKey> removedEdges;
     /** A removed vertex keeps its label, for a result that still refers to it. */
-    private final Map<ElementId, VertexRecord> removedVertices = new HashMap<>();
+    private final Map<ElementId, VertexRecord> removedVertices;
 
     /** {@code memory} takes each change in the bytes that the view holds. */
     GraphView(GraphTransaction transaction, LongConsumer memory) {
         this.transaction = transaction;
-        this.recordCache = new RecordCache(transaction.isReadOnly(), memory);
+boolean isReadOnly = transaction.isReadOnly();
+this.changedEdges = isReadOnly ? Map.of() : new HashMap<>();
+this.removedEdges = isReadOnly ? Set.of() : new HashSet<>();
+this.removedVertices = isReadOnly ? Map.of() : new HashMap<>();
+        this.recordCache = new RecordCache(isReadOnly, memory);
         this.adjacency = new AdjacencyReader(transaction.getReader(), memory);
     }
 

@@ -40,15 +40,12 @@ final class GroupOperator extends BarrierOperator {
 
         /** Returns the operator that emits the first result of the value plan for each key. */
         Operator evaluateValues(GroupBy node, Operator input) {
-            Operator keyed = new WindowOperator(
-                    scope,
-                    input,
-                    window -> new RowOperator(scope, window, List.of(node.key()), (index, key, output) -> {
+            Operator keyed = ScalarOperator.createOperator(scope, List.of(node.key()), input, (window, index, key, output) -> {
                         if (Operands.areAllPresent(key)) {
                             output.addCopy(
                                     window, index, getIndex(window.getGroup(index), key[0]), window.getBulk(index));
                         }
-                    }));
+                    });
             return new RangeOperator(
                     valueScope,
                     new Range(0, 1),

@@ -50,7 +50,7 @@ final class ItemSteps {
     static Operator openWindow(Scope parent, PlanNode node, TraverserBatch window) {
         Scope scope = parent.openChild(1);
         ItemSteps step = new ItemSteps(scope, node, window);
-        Operator rows = new RowOperator(parent, window, List.of(), (index, _, output) -> {
+        Operator rows = new RowOperator(parent, window, List.of(), (_, index, _, output) -> {
             Object value = window.getValue(index);
             parent.context.recordWork(Values.estimateWork(value));
             Object result = node instanceof SortItems sort

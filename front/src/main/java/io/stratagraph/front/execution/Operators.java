@@ -1,5 +1,6 @@
 package io.stratagraph.front.execution;
 
+import io.stratagraph.front.execution.batch.TraverserBatch;
 import io.stratagraph.front.plan.PlanNode;
 import io.stratagraph.front.plan.PlanNode.Apply;
 import io.stratagraph.front.plan.PlanNode.Branch;
@@ -45,28 +46,26 @@ final class Operators {
         Operator operator = source;
         for (int index = 0; index < plan.size(); index++) {
             Operator input = scope.isInterleaved ? new UnbatchOperator(scope, List.of(), operator) : operator;
-            operator = createOperator(scope, plan.get(index), input);
+            boolean hasDistinctInput = index > 0 && plan.get(index - 1) instanceof Dedup dedup && dedup.children().isEmpty() && scope.isRoot();
+            operator = plan.get(index) instanceof Expand expand && hasDistinctInput ? new WindowOperator(scope, input, new ExpandStep(scope, expand, true)) : createOperator(scope, plan.get(index), input);
         }
         return operator;
     }
 
     static Operator createOperator(Scope scope, PlanNode node, Operator input) {
         return switch (node) {
-            case Expand expand -> new WindowOperator(scope, input, new ExpandStep(scope, expand));
+            case Expand expand -> new WindowOperator(scope, input, new ExpandStep(scope, expand, false));
             case Has has -> createRecordReader(scope, input, window -> ElementSteps.filterElements(scope, has, window));
             case ReadProperties read ->
                 createRecordReader(scope, input, window -> ElementSteps.readProperties(scope, read, window));
             case Reduce reduce -> new ReduceOperator(scope, reduce.reduction(), input);
             case Range range -> new RangeOperator(scope, range, input);
-            case Dedup dedup -> new WindowOperator(scope, input, new DedupStep(scope, dedup));
-            case Lookup _, Unfold _ ->
-                new WindowOperator(scope, input, window -> new UnfoldOperator(scope.context, node, window));
-            case Scalar _, Label _, Detach _, Test _, TestPath _, Where _, Combine _, UpdateSack _ ->
-                new WindowOperator(
-                        scope,
-                        input,
-                        window -> new RowOperator(
-                                scope, window, node.children(), RowActions.createAction(scope, node, window)));
+            case Dedup dedup -> ScalarOperator.createOperator(scope, dedup.children(), input, new DedupAction(scope, dedup));
+            case Unfold unfold -> new WindowOperator(scope, input, window -> new UnfoldOperator(scope.context, unfold.function(), window));
+            case Lookup lookup when lookup.ids().size() > TraverserBatch.MAX_SIZE ->
+                new WindowOperator(scope, input, window -> new UnfoldOperator(scope.context, _ -> lookup.ids(), window));
+            case Lookup _, Scalar _, Label _, Detach _, Test _, TestPath _, Where _, Combine _, UpdateSack _ ->
+                ScalarOperator.createOperator(scope, node.children(), input, RowActions.createAction(scope, node));
             case Write write -> new WindowOperator(scope, input, window -> new WriteOperator(scope, write, window));
             case Exists exists ->
                 new WindowOperator(

@@ -26,11 +26,13 @@ final class PageOperator implements Operator {
     private final TraverserBatch window;
     private final CompletableFuture<List<Page<Object>>> firstPages;
     private final LongConsumer itemCountListener;
-    /** The reads of the successors of {@code pages}, by list index. */
-    private final Map<Integer, CompletableFuture<Page<Object>>> nextPages = new HashMap<>();
+    /** The reads of the next pages, by list index. */
+    private Map<Integer, CompletableFuture<Page<Object>>> nextPages = Map.of();
 
-    /** The current page of each list; empty until the first pages have arrived. */
-    private List<Page<Object>> pages = List.of();
+    /** The first page of each list; empty until they have arrived. */
+private List<Page<Object>> pages = List.of();
+/** The page of the current list, unless that is its first. */
+private @Nullable Page<Object> laterPage;
 
     private int listIndex;
     private int itemIndex;
@@ -43,7 +45,7 @@ final class PageOperator implements Operator {
     /**
      * Creates an operator for the same number of lists per row.
      *
-     * @param itemCountListener takes the total size of the first pages
+     * @param itemCountListener takes an estimate of the total size of the lists, from their first pages
      */
     PageOperator(
             Scope scope,
@@ -81,29 +83,35 @@ final class PageOperator implements Operator {
     }
 
     private void acceptFirstPages() {
-        pages = new ArrayList<>(firstPages.join());
-        Set<Page<Object>> longPages = Collections.newSetFromMap(new IdentityHashMap<>(2));
+        pages = firstPages.join();
+Set<Page<Object>> longPages = null;
+long unfinishedCount = 0;
         for (Page<Object> page : pages) {
             bufferedItemCount += page.items().size();
+unfinishedCount += page.hasNext() ? 1 : 0;
             // The rows at one vertex may share a page.
-            boolean isCounted = page.items().size() >= LONG_PAGE_SIZE && !longPages.add(page);
+            boolean isCounted = false;
+            if (page.items().size() >= LONG_PAGE_SIZE && pages.size() > 1) {
+                longPages = longPages == null ? Collections.newSetFromMap(new IdentityHashMap<>()) : longPages;
+                isCounted = !longPages.add(page);
+            }
             reservedBytes += isCounted ? 0 : AdjacencyReader.estimateBytes(page);
         }
-        // A later page takes the place of the one before it.
+        
         scope.changeMemory(reservedBytes);
-        itemCountListener.accept(bufferedItemCount);
+        itemCountListener.accept(bufferedItemCount + unfinishedCount * TraverserBatch.MAX_SIZE);
     }
 
     /** Emits from the current page and moves past it if it is exhausted. Returns false if the next page is pending. */
     private boolean advanceList(Demand demand, TraverserBatch output) {
         int row = getRow(listIndex);
-        Page<Object> page = pages.get(listIndex);
+        Page<Object> page = getPage(listIndex);
         long rowCount = demand.getRowCount(window.getGroup(row));
         if (rowCount > 0) {
             List<Object> items = page.items();
-            for (; itemIndex < items.size() && !output.isFull(); itemIndex++) {
-                output.addMove(window, row, items.get(itemIndex));
-            }
+            int end = Math.min(items.size(), itemIndex + TraverserBatch.MAX_SIZE - output.size());
+output.addMoves(window, row, items, itemIndex, end);
+itemIndex = end;
             // Before a limit, the next page is read only after the consumer has seen this one.
             if (page.hasNext() && (rowCount == PlanNode.UNBOUNDED || output.isEmpty())) {
                 readAhead(demand);
@@ -115,7 +123,9 @@ final class PageOperator implements Operator {
                 return takeNextPage();
             }
         }
-        nextPages.remove(listIndex++);
+        if (!nextPages.isEmpty()) { nextPages.remove(listIndex); }
+listIndex++;
+setLaterPage(null);
         itemIndex = 0;
         return true;
     }
@@ -126,8 +136,8 @@ final class PageOperator implements Operator {
             return false;
         }
         nextPages.remove(listIndex);
-        pages.set(listIndex, nextPage.join());
-        bufferedItemCount += pages.get(listIndex).items().size();
+        setLaterPage(nextPage.join());
+bufferedItemCount += nextPage.join().items().size();
         itemIndex = 0;
         return true;
     }
@@ -138,7 +148,10 @@ final class PageOperator implements Operator {
         for (readAheadIndex = Math.max(readAheadIndex, listIndex + 1);
                 readAheadIndex < pages.size() && nextPages.size() < MAX_PENDING_PAGE_COUNT;
                 readAheadIndex++) {
-            if (pages.get(readAheadIndex).hasNext() && !demand.isBounded(currentGroup)) {
+            Page<Object> page = pages.get(readAheadIndex);
+            int group = window.getGroup(getRow(readAheadIndex));
+            boolean isNeeded = !demand.isBounded(group) || (group != currentGroup && page.items().isEmpty() && !demand.isSatisfied(group));
+            if (page.hasNext() && isNeeded) {
                 startRead(readAheadIndex);
             }
         }
@@ -146,7 +159,17 @@ final class PageOperator implements Operator {
 
     private void startRead(int index) {
         if (!nextPages.containsKey(index)) {
-            nextPages.put(index, scope.context.watchFuture(pages.get(index).readNext()));
+            nextPages = nextPages.isEmpty() ? new HashMap<>() : nextPages;
+nextPages.put(index, scope.context.watchFuture(getPage(index).readNext()));
+        }
+    }
+
+    private Page<Object> getPage(int index) { return (index == listIndex && laterPage != null) ? laterPage : pages.get(index); }
+
+    private void setLaterPage(@Nullable Page<Object> page) {
+        if (page != null || laterPage != null) {
+            scope.changeMemory((page == null ? 0 : AdjacencyReader.estimateBytes(page)) - (laterPage == null ? 0 : AdjacencyReader.estimateBytes(laterPage)));
+            laterPage = page;
         }
     }
 

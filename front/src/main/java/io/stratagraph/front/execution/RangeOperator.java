@@ -53,6 +53,10 @@ final class RangeOperator implements Operator, Demand {
     }
 
     private TraverserBatch selectRows(TraverserBatch rows) {
+        if (scope.hasOneGroup() && low == 0 && !rows.hasBulks() && rows.size() <= high - counts[0]) {
+            counts[0] += rows.size();
+            return rows;
+        }
         if (counts.length < scope.groupCount) {
             counts = Arrays.copyOf(counts, 2 * scope.groupCount);
         }

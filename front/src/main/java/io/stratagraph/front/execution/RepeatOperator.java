@@ -1,5 +1,6 @@
 package io.stratagraph.front.execution;
 
+import io.stratagraph.front.execution.batch.PathNode;
 import io.stratagraph.front.execution.batch.Row;
 import io.stratagraph.front.execution.batch.TraverserBatch;
 import io.stratagraph.front.plan.PlanNode;
@@ -26,6 +27,8 @@ final class RepeatOperator implements Operator {
     private int loopCount;
     private long frontierBytes;
     private long nextFrontierBytes;
+/** A whole path keeps at least one entry of every iteration until the loop ends. */
+private long pathBytes;
 
     private RepeatOperator(Scope scope, Repeat node, Operator input) {
         this.scope = scope;
@@ -62,8 +65,10 @@ final class RepeatOperator implements Operator {
         long byteCount = rows.estimateBytes();
         scope.changeMemory(byteCount);
         scope.context.recordWork(rows.size() + (byteCount >> 10));
-        // A path keeps at least one node of every iteration, so that share is not released.
-        nextFrontierBytes += byteCount - (rows.getPath(0) == null ? 0 : 2 * Row.OVERHEAD_BYTES);
+        PathNode path = rows.getPath(0);
+        long lastingBytes = (path != null && path.isFull()) ? 2 * Row.OVERHEAD_BYTES : 0;
+        pathBytes += lastingBytes;
+        nextFrontierBytes += byteCount - lastingBytes;
         for (int index = 0; index < rows.size(); index++) {
             if (!demand.isSatisfied(rows.getGroup(index))) {
                 rows.appendTo(nextFrontier, index);
@@ -77,8 +82,7 @@ final class RepeatOperator implements Operator {
         scope.changeMemory(-frontierBytes);
         frontierBytes = nextFrontierBytes;
         nextFrontierBytes = 0;
-        if (nextFrontier.isEmpty()) {
-            scope.changeMemory(-frontierBytes);
+        if (nextFrontier.isEmpty()) { scope.changeMemory(-frontierBytes - pathBytes);
             return false;
         }
         Scope bodyScope = scope.openIteration(node.name(), loopCount);

@@ -1,5 +1,7 @@
 package io.stratagraph.front.execution;
 
+import java.util.Collection;
+import io.stratagraph.front.plan.PlanNode.Lookup;
 import io.stratagraph.front.execution.batch.PathNode;
 import io.stratagraph.front.execution.batch.TraverserBatch;
 import io.stratagraph.front.plan.PlanNode;
@@ -18,66 +20,69 @@ import java.math.BigInteger;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
-/** The steps that turn one row and its operands into at most one row. */
+/** The steps that turn one row and its operands into rows, without a read. */
 final class RowActions {
     private RowActions() {}
 
-    static RowOperator.Action createAction(Scope scope, PlanNode node, TraverserBatch window) {
+    static RowOperator.Action createAction(Scope scope, PlanNode node) {
         return switch (node) {
-            case Label label ->
-                (index, _, output) -> {
-                    Object value = window.getValue(index);
+            case Lookup lookup -> (rows, index, _, output) -> output.addMoves(rows, index, lookup.ids(), 0, lookup.ids().size());
+case Label label ->
+                (rows, index, _, output) -> {
+                    Object value = rows.getValue(index);
                     PathNode path =
-                            Objects.requireNonNull(window.getPath(index)).addLabels(value, label.labels());
-                    output.addRow(value, window.getGroup(index), window.getBulk(index), path, window.getSack(index));
+                            Objects.requireNonNull(rows.getPath(index)).addLabels(value, label.labels());
+                    output.addRow(value, rows.getGroup(index), rows.getBulk(index), path, rows.getSack(index));
                 };
             case Combine combine ->
-                (index, operands, output) -> {
+                (rows, index, operands, output) -> {
                     Object result = combine.combiner().combine(operands);
-                    scope.context.measureValue(result);
-                    moveIfPresent(window, index, result, output);
+                    if (result instanceof Collection) {
+// A list step can double its input, so its result must stay within the size limit.
+scope.context.measureValue(result); }
+                    moveIfPresent(rows, index, result, output);
                 };
             case Where where ->
-                (index, operands, output) -> {
+                (rows, index, operands, output) -> {
                     recordWork(scope.context, operands);
                     if (Operands.areAllPresent(operands)
                             && Boolean.TRUE.equals(where.test().combine(operands))) {
-                        output.addCopy(window, index);
+                        output.addCopy(rows, index);
                     }
                 };
             case Test _ ->
-                (index, _, output) -> {
+                (rows, index, _, output) -> {
                     if (!Values.isAbsent(
-                            ScalarSteps.evaluateNode(scope, node, window.getValue(index), window, index))) {
-                        output.addCopy(window, index);
+                            ScalarSteps.evaluateNode(scope, node, rows.getValue(index), rows, index))) {
+                        output.addCopy(rows, index);
                     }
                 };
             case TestPath test ->
-                (index, _, output) -> {
-                    if (Objects.requireNonNull(window.getPath(index)).isSimple() == test.isSimple()) {
-                        output.addCopy(window, index);
+                (rows, index, _, output) -> {
+                    if (Objects.requireNonNull(rows.getPath(index)).isSimple() == test.isSimple()) {
+                        output.addCopy(rows, index);
                     }
                 };
             case Detach _ ->
-                (index, _, output) ->
-                        output.addRow(scope.context.createRow(window.getValue(index), window.getGroup(index)));
+                (rows, index, _, output) ->
+                        output.addRow(scope.context.createRow(rows.getValue(index), rows.getGroup(index)));
             case UpdateSack update ->
-                (index, operands, output) -> {
+                (rows, index, operands, output) -> {
                     if (Operands.areAllPresent(operands)) {
-                        Object sack = applyOperator(update, window.getSack(index), operands[0]);
+                        Object sack = applyOperator(update, rows.getSack(index), operands[0]);
                         output.addRow(
-                                window.getValue(index),
-                                window.getGroup(index),
-                                window.getBulk(index),
-                                window.getPath(index),
+                                rows.getValue(index),
+                                rows.getGroup(index),
+                                rows.getBulk(index),
+                                rows.getPath(index),
                                 sack);
                     }
                 };
             default ->
-                (index, _, output) -> moveIfPresent(
-                        window,
+                (rows, index, _, output) -> moveIfPresent(
+                        rows,
                         index,
-                        ScalarSteps.evaluateNode(scope, node, window.getValue(index), window, index),
+                        ScalarSteps.evaluateNode(scope, node, rows.getValue(index), rows, index),
                         output);
         };
     }
@@ -107,9 +112,9 @@ final class RowActions {
         }
     }
 
-    private static void moveIfPresent(TraverserBatch window, int index, @Nullable Object value, TraverserBatch output) {
+    private static void moveIfPresent(TraverserBatch rows, int index, @Nullable Object value, TraverserBatch output) {
         if (!Values.isAbsent(value)) {
-            output.addMove(window, index, value);
+            output.addMove(rows, index, value);
         }
     }
 }

@@ -11,12 +11,16 @@ final class RowOperator implements Operator {
     /** What a step does with one row. */
     @FunctionalInterface
     interface Action {
-        /** Appends the results of row {@code index} to {@code output}. It must not keep {@code operands}. */
-        void processRow(int index, @Nullable Object[] operands, TraverserBatch output);
+        /** Appends the results of row {@code index} of {@code rows} to {@code output}. It must not keep {@code operands}. */
+        void processRow(TraverserBatch rows, int index, @Nullable Object[] operands, TraverserBatch output);
+
+        /** Returns the results of all {@code rows} if the step has a cheaper way to compute those, or else null. */
+        default @Nullable TraverserBatch tryProcessBatch(TraverserBatch rows) { return null; }
     }
 
     private final QueryContext context;
-    private final int rowCount;
+    private final TraverserBatch window;
+private final int rowCount;
     private final Operands operands;
     private final Action action;
     private TraverserBatch output;
@@ -24,8 +28,9 @@ final class RowOperator implements Operator {
 
     RowOperator(Scope scope, TraverserBatch window, List<List<PlanNode>> operandPlans, Action action) {
         this.context = scope.context;
-        this.rowCount = window.size();
-        this.operands = new Operands(scope, operandPlans, window);
+        this.window = window;
+this.rowCount = window.size();
+        this.operands = Operands.start(scope, operandPlans, window);
         this.action = action;
         this.output = new TraverserBatch(rowCount);
     }
@@ -43,7 +48,7 @@ final class RowOperator implements Operator {
                 return null;
             }
             try {
-                action.processRow(position, operands.getRow(position), output);
+                action.processRow(window, position, operands.getRow(position), output);
             } catch (ArithmeticException | ClassCastException | IllegalArgumentException e) {
                 throw EvaluationException.convert(e);
             }

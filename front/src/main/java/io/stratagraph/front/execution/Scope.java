@@ -1,5 +1,6 @@
 package io.stratagraph.front.execution;
 
+import java.util.BitSet;
 import io.stratagraph.front.plan.PlanNode.Dedup;
 import java.util.IdentityHashMap;
 import java.util.Set;
@@ -29,7 +30,9 @@ final class Scope {
     private final Scope stateOwner;
 
     private @Nullable IdentityHashMap<Dedup, Set<Object>> seenKeys;
-    /** Includes the bytes of all open descendants. */
+    /** The groups for which the plan runs; null for all. */
+private @Nullable BitSet activeGroups;
+/** Includes the bytes of all open descendants. */
     private long reservedBytes;
 
     Scope(QueryContext context) {
@@ -48,7 +51,8 @@ final class Scope {
         this.groupCount = groupCount;
         this.hasOneGroup = (keepsGroups && parent != null) ? parent.hasOneGroup : (groupCount == 1);
         this.stateOwner = keepsGroups && parent != null ? parent.stateOwner : this;
-        this.isInterleaved = isInterleaved;
+        this.activeGroups = (keepsGroups && parent != null) ? parent.activeGroups : null;
+this.isInterleaved = isInterleaved;
         this.iteration = iteration;
     }
 
@@ -62,11 +66,24 @@ final class Scope {
         return new Scope(context, this, groupCount, true, isInterleaved, new Iteration(loopName, count, iteration));
     }
 
+    /** Opens a scope with the same groups that runs only for {@code groups}. */
+    Scope openSubset(BitSet groups) {
+        Scope subset = new Scope(context, this, groupCount, true, isInterleaved, iteration);
+        subset.activeGroups = groups;
+        return subset;
+    }
+
+    /** Returns whether the plan runs for {@code group}. If so, a reduction has a result for it even without a row. */
+    boolean isActive(int group) { return activeGroups == null || activeGroups.get(group); }
+
     Scope openInterleaved() {
         return new Scope(context, this, groupCount, true, true, iteration);
     }
 
-    boolean hasOneGroup() {
+    /** Returns whether this is the scope of a statement, which lasts until the query ends. */
+boolean isRoot() { return parent == null; }
+
+boolean hasOneGroup() {
         return hasOneGroup;
     }
 

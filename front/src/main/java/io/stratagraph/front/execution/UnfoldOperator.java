@@ -1,5 +1,8 @@
 package io.stratagraph.front.execution;
 
+import java.util.Collection;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 import io.stratagraph.front.execution.batch.TraverserBatch;
 import io.stratagraph.front.plan.PlanNode;
 import io.stratagraph.front.plan.PlanNode.Lookup;
@@ -12,14 +15,14 @@ import java.util.Iterator;
 /** Moves each row of a window to several values that need no read: {@code unfold}, {@code inject}, {@code bothV} and {@code V(ids)}. */
 final class UnfoldOperator implements Operator {
     private final QueryContext context;
-    private final PlanNode node;
+    private final Function<@Nullable Object, Collection<?>> function;
     private final TraverserBatch window;
     private int position = -1;
     private Iterator<?> items = Collections.emptyIterator();
 
-    UnfoldOperator(QueryContext context, PlanNode node, TraverserBatch window) {
+    UnfoldOperator(QueryContext context, Function<@Nullable Object, Collection<?>> function, TraverserBatch window) {
         this.context = context;
-        this.node = node;
+        this.function = function;
         this.window = window;
     }
 
@@ -38,10 +41,7 @@ final class UnfoldOperator implements Operator {
                 output.addMove(window, position, item instanceof ElementId id ? new VertexValue(id) : item);
             } else {
                 position++;
-                items = (node instanceof Unfold unfold
-                                ? unfold.function().apply(window.getValue(position))
-                                : ((Lookup) node).ids())
-                        .iterator();
+                items = function.apply(window.getValue(position)).iterator();
             }
         }
         context.recordWork(output.size());

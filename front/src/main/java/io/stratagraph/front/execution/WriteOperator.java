@@ -59,7 +59,7 @@ final class WriteOperator implements Operator {
         this.reader = scope.context.transaction.getReader();
         this.node = node;
         this.input = input;
-        this.operands = new Operands(scope, node.children(), input);
+        this.operands = Operands.start(scope, node.children(), input);
     }
 
     @Override

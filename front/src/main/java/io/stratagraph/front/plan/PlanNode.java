@@ -68,6 +68,7 @@ public sealed interface PlanNode {
 
     /**
      * Moves from a vertex to its edges or neighbors. If the queries count, it multiplies the row's bulk by the count.
+     * If they summarize a key, it moves to that key's values, or to one {@code NumberSummary} that stands for them.
      *
      * @param queries one per direction, and otherwise equal
      * @param includesTies whether the limit includes one spare edge, and a tie with that edge makes the read add all others

@@ -1,5 +1,6 @@
 package io.stratagraph.front.query;
 
+import io.stratagraph.model.value.HashedValues;
 import io.stratagraph.model.value.Dates;
 import io.stratagraph.model.value.GremlinValues;
 import java.util.Collection;
@@ -21,8 +22,11 @@ import org.jspecify.annotations.Nullable;
  * operator and the operand as written, so code that inspects predicates need not know this class.
  */
 public final class CanonicalPredicate extends P<Object> {
-    private CanonicalPredicate(P<Object> original) {
-        super(original.getBiPredicate(), original.getValue());
+    /** The operand of a membership test as long as it is a literal; null once {@code where()} has replaced it. */
+    private transient @Nullable Collection<?> hashedMembers;
+
+    private CanonicalPredicate(P<Object> original) { super(original.getBiPredicate(), original.getValue());
+        if ((Object) biPredicate instanceof Contains && getValue() instanceof Collection<?> members) { hashedMembers = HashedValues.of(members); }
     }
 
     /** Returns {@code predicate} with each part that compares values replaced by an instance of this class. */
@@ -49,7 +53,7 @@ public final class CanonicalPredicate extends P<Object> {
 
     @Override
     public boolean test(@Nullable Object value) {
-        Object operand = getValue();
+        Object operand = hashedMembers == null ? getValue() : hashedMembers;
         if (biPredicate instanceof Compare comparison) {
             return GremlinValues.testComparison(comparison, value, operand);
         }
@@ -64,6 +68,7 @@ public final class CanonicalPredicate extends P<Object> {
     @Override
     public void setValue(@Nullable Object operand) {
         literals = Collections.singleton(operand);
+hashedMembers = null;
     }
 
     @Override

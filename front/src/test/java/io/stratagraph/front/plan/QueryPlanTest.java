@@ -43,6 +43,7 @@ class QueryPlanTest {
             g.V(1).valueMap().by(unfold())                          | by
             g.V(1).repeat(out().fold().unfold()).times(2)           | repeat
             g.V(1).outE().as('e').inV().select('e').otherV()        | otherV
+            g.V(1).bothE().repeat(otherV().bothE()).times(9)        | otherV
             g.V(1).where(addV('x'))                                 | where
             g.V(1).property(list, 'tag', 'x')                       | property
             g.addV('x').property('tag', 'a').property('tag', 'b')   | addV
@@ -65,7 +66,9 @@ class QueryPlanTest {
             outE('t').order().by('at', desc).next()                               | order at desc, limit 1]
             outE().as('e').inV().outE().where(gt('e')).by('at').order().by('at').limit(5) | limit 5] per vertex at gt
             outE().filter(has('at', gt(1))).and(has('n'), hasLabel('t')).count()  | count,pushdown[label t, at gt, n exists]
-            out().has(T.id, 2)                                                    | neighbors of one pair
+            outE().has('at', gt(1)).values('n').sum()                             | summary of n,pushdown[at gt]
+            inE().limit(9).values('n').fold().coalesce(unfold().max(), constant(0)) | summary of n,pushdown[limit 9]
+            out().has(T.id, 2)                                                     | neighbors of one pair
             outE().inV().hasId(2)                                                 | neighbors of one pair
             inE().as('e').filter(outV().has(id, eq(2)))                           | edges of one pair
             repeat(outE().has('n').inV().dedup()).until(hasId(2)).path()          | ShortestPath

@@ -23,8 +23,9 @@ final class ValueGenerator {
 
     GraphTraversal<?, ?> generateRead(GraphTraversalSource g) {
         GraphTraversal vertices = data.nextChance(50) ? g.V() : reads.startOnVertices(g);
-        return switch (data.nextInt(5)) {
-            case 0 -> computeRatio(vertices);
+        return switch (data.nextInt(6)) {
+case 4 -> data.nextChance(50) ? reduceEdges(vertices) : vertices.local(reduceEdges(__.start()));
+case 0 -> computeRatio(vertices);
             case 1 -> data.nextChance(50) ? transformMap(vertices) : vertices.local(transformMap(__.both()));
             case 2 -> combineLists(vertices);
             case 3 -> transformList(vertices.map(createSortedList()));
@@ -46,6 +47,21 @@ final class ValueGenerator {
                         __.select("received").is(P.gt(0)),
                         __.math(data.pickOne("sent / received", "abs(sent) % 3 - received ^ 2")),
                         __.constant(-1));
+    }
+
+    private GraphTraversal reduceEdges(GraphTraversal vertices) {
+        GraphTraversal edges = reads.filterEdges(data.nextChance(30) ? vertices.both().both().bothE() : vertices.outE(data.nextEdgeLabels()));
+        if (data.nextChance(30)) {
+            edges.order().by("time", data.nextOrder()).limit(1 + data.nextInt(3));
+        }
+        GraphTraversal times = edges.values("time");
+        return switch (data.nextInt(5)) {
+            case 0 -> times.sum().math("_");
+            case 1 -> times.mean();
+            case 2 -> times.min();
+            case 3 -> times.fold().max(Scope.local);
+            default -> times.fold().coalesce(__.unfold().max(), __.constant(-9));
+        };
     }
 
     private GraphTraversal createSortedList() {

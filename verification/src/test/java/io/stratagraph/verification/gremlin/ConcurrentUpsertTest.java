@@ -140,9 +140,9 @@ class ConcurrentUpsertTest {
         assertThat(g.V().hasLabel("counted").count().next()).isEqualTo(4);
     }
 
-    /** Races {@code steps} twice; {@code withSack()} selects the general path. */
+    /** Races {@code steps} twice; {@code withSideEffect()} selects the fallback. */
     private static void assertOneElementAfterRace(String steps, String searchSteps) {
-        for (String source : List.of("g.", "g.withSack(0).")) {
+        for (String source : List.of("g.", "g.withSideEffect('unused', 0).")) {
             String value = String.valueOf(NEXT_VALUE.getAndIncrement());
             String script = source + steps.replace("VALUE", value);
 

@@ -1,5 +1,6 @@
 package io.stratagraph.verification.gremlin;
 
+import java.util.List;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.stratagraph.bench.shapes.ShapeGraph;
@@ -12,10 +13,10 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
-/** A write must correct everything that the general path has read ahead or cached in the same request. */
+/** A write must correct everything that the executor or the fallback has read ahead or cached in the same request. */
 @Tag("cluster")
 class ReadYourWritesTest {
-    /** Edges 1 to 2, 1 to 3 and 2 to 3. Several statements in one script always take the general path. */
+    /** Edges 1 to 2, 1 to 3 and 2 to 3. */
     private static final String SET_UP = """
             g.V().drop().iterate();
             g.addV('account').property(id, 1).property('email', 'a').as('1')
@@ -61,9 +62,7 @@ class ReadYourWritesTest {
             g.V(1).values('k') | g.V(1).property(list, 'k', 1).property(list, 'k', 1).property(list, 'k', 2).properties('k').limit(1).drop() | [1,2]
             """)
     void seesItsOwnWrite(String read, String write, String expected) throws Exception {
-        http.query(SET_UP);
-        assertThat(http.query("%1$s.toList(); %2$s.iterate(); %1$s".formatted(read, write)))
-                .hasToString(expected);
-        assertThat(http.query(read)).hasToString(expected);
+        for (String prefix : List.of("", "g.withSideEffect('selectsFallback', 0).inject(0).iterate(); ")) {
+http.query(SET_UP); assertThat(http.query(prefix + "%1$s.toList(); %2$s.iterate(); %1$s".formatted(read, write))).hasToString(expected); assertThat(http.query(read)).hasToString(expected); }
     }
 }

@@ -1,5 +1,6 @@
 package io.stratagraph.front.execution.batch;
 
+import io.stratagraph.front.plan.value.ElementValue;
 import io.stratagraph.front.plan.Plans;
 import io.stratagraph.front.plan.value.Values;
 import java.util.ArrayList;
@@ -15,7 +16,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The last entry of an immutable path. Rows that share a prefix share its nodes, and a prefix is freed with the last row
- * that has it. A path either has every value of its traverser, or only those with a step label.
+ * that has it. A path either has every value of its traverser, or only the last value of each step label. Paths of the second kind
+ * are equal if they label the same elements, so traversers that came different ways can merge.
  */
 public final class PathNode {
     /** The start of a path that has every value. */
@@ -37,7 +39,9 @@ public final class PathNode {
         this.isFull = isFull;
     }
 
-    /** Returns the path of a traverser that has moved to {@code newValue}. */
+    public boolean isFull() { return isFull; }
+
+/** Returns the path of a traverser that has moved to {@code newValue}. */
     public PathNode moveTo(@Nullable Object newValue) {
         return isFull ? new PathNode(this, newValue, List.of(), true) : this;
     }
@@ -45,7 +49,7 @@ public final class PathNode {
     /** Returns the path in which {@code currentValue}, the traverser's value, has {@code newLabels} too. */
     public PathNode addLabels(@Nullable Object currentValue, List<String> newLabels) {
         if (!isFull) {
-            return new PathNode(this, currentValue, newLabels, false);
+            return new PathNode(removeEntry(newLabels), currentValue, newLabels, false);
         }
         PathNode labeled = new PathNode(parent, value, Plans.concatenate(labels, newLabels), true);
         labeled.isKnownSimple = isKnownSimple;
@@ -99,6 +103,31 @@ public final class PathNode {
             path.extend(entry.value, entry.labels.isEmpty() ? Set.of() : new LinkedHashSet<>(entry.labels));
         }
         return path.subPath(fromLabel, toLabel);
+    }
+
+    /** Returns this path of labeled values without the entry that has exactly {@code oldLabels}. */
+    @SuppressWarnings("ReferenceEquality") // An unchanged prefix is shared.
+    private PathNode removeEntry(List<String> oldLabels) {
+        if (parent == null || labels.equals(oldLabels)) {
+            return parent == null ? this : parent;
+        }
+        PathNode prefix = parent.removeEntry(oldLabels);
+        return prefix == parent ? this : new PathNode(prefix, value, labels, false);
+    }
+
+    @Override
+    @SuppressWarnings("ReferenceEquality") // Comparing values with members could cost more than merging saves.
+    public boolean equals(@Nullable Object other) {
+        return this == other
+                || (!isFull && other instanceof PathNode path
+                        && (value instanceof ElementValue ? value.equals(path.value) : value == path.value)
+                        && labels.equals(path.labels)
+                        && Objects.equals(parent, path.parent));
+    }
+
+    @Override
+    public int hashCode() {
+        return isFull ? System.identityHashCode(this) : 31 * Objects.hashCode(parent) + (value instanceof ElementValue ? value.hashCode() : System.identityHashCode(value));
     }
 
     private List<PathNode> getEntries() {

@@ -1,5 +1,8 @@
 package io.stratagraph.front.execution.batch;
 
+import io.stratagraph.model.ElementId;
+import java.util.List;
+import io.stratagraph.front.plan.value.VertexValue;
 import io.stratagraph.front.plan.value.Values;
 import java.util.ArrayDeque;
 import java.util.Arrays;
@@ -14,7 +17,8 @@ public final class TraverserBatch {
     /** The size at which an operator that multiplies rows passes its output on. */
     public static final int MAX_SIZE = 1024;
 
-    private @Nullable Object[] values;
+    /** A vertex stays an {@link ElementId} until a step asks for it as a value; moves, tests and counts do not. */
+private @Nullable Object[] values;
     /** The input of the enclosing child plan from which each row descends; 0 by default. */
     private int @Nullable [] groups;
     /** The number of equal traversers that each row stands for; 1 by default. */
@@ -47,14 +51,39 @@ public final class TraverserBatch {
     }
 
     public @Nullable Object getValue(int index) {
+        if (values[index] instanceof ElementId id) {
+            values[index] = new VertexValue(id);
+        }
         return values[index];
+    }
+
+    /** Returns the id of the row's value, or null if that is not a vertex. */
+    public @Nullable ElementId findVertexId(int index) {
+        Object value = values[index];
+        return value instanceof ElementId id ? id : value instanceof VertexValue vertex ? vertex.getId() : null;
+    }
+
+    /** Returns the ids of all values, or null if one is not a vertex. */
+    public @Nullable List<ElementId> findVertexIds() {
+        ElementId[] ids = new ElementId[size];
+        for (int index = 0; index < size; index++) {
+            ElementId id = findVertexId(index);
+            if (id == null) {
+                return null;
+            }
+            ids[index] = id;
+        }
+        return Arrays.asList(ids);
     }
 
     public int getGroup(int index) {
         return groups == null ? 0 : groups[index];
     }
 
-    public long getBulk(int index) {
+    /** Returns false if every row is one traverser. */
+public boolean hasBulks() { return bulks != null; }
+
+public long getBulk(int index) {
         return bulks == null ? 1 : bulks[index];
     }
 
@@ -67,14 +96,14 @@ public final class TraverserBatch {
     }
 
     public Row getRow(int index) {
-        return new Row(values[index], getGroup(index), getBulk(index), getPath(index), getSack(index));
+        return new Row(getValue(index), getGroup(index), getBulk(index), getPath(index), getSack(index));
     }
 
     /** Returns the approximate heap size of the rows, for an operator that keeps them. */
     public long estimateBytes() {
         long byteCount = (long) size * (paths == null ? Long.BYTES : Row.OVERHEAD_BYTES) + Row.OVERHEAD_BYTES;
         for (int index = 0; index < size; index++) {
-            byteCount += Values.estimateBytes(values[index]);
+            byteCount += Values.estimateBytes(getValue(index));
         }
         return byteCount;
     }
@@ -89,6 +118,23 @@ public final class TraverserBatch {
 
     public void addCopy(TraverserBatch source, int index, int group, long bulk) {
         addRow(source.values[index], group, bulk, source.getPath(index), source.getSack(index));
+    }
+
+    /** Adds the results of a step from row {@code index} of {@code source} to the {@code items} in [start, end). */
+    public void addMoves(TraverserBatch source, int index, List<?> items, int start, int end) {
+        int group = source.getGroup(index);
+        long bulk = source.getBulk(index);
+        PathNode path = source.getPath(index);
+        Object sack = source.getSack(index);
+        for (int itemIndex = start; itemIndex < end; itemIndex++) {
+            Object item = items.get(itemIndex);
+            if (path == null) {
+                addRow(item, group, bulk, null, sack);
+            } else {
+                Object value = item instanceof ElementId id ? new VertexValue(id) : item;
+                addRow(value, group, bulk, path.moveTo(value), sack);
+            }
+        }
     }
 
     /** Adds the result of a step from row {@code index} of {@code source} to {@code newValue}. */

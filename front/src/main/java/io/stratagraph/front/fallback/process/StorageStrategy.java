@@ -58,7 +58,7 @@ public final class StorageStrategy extends AbstractTraversalStrategy<TraversalSt
         TraversalHelper.applyTraversalRecursively(traversal -> replaceReadSteps(traversal, graph, hasBulk), root);
         new ReadAheadPlanner(root, graph).plan();
         TraversalHelper.applyTraversalRecursively(GroupRewriter::rewriteGroups, root);
-        TraversalHelper.applyTraversalRecursively(WriteLimitStep::insertInto, root);
+        TraversalHelper.applyTraversalRecursively(InputLimitStep::insertInto, root);
         TraversalHelper.applyTraversalRecursively(
                 traversal -> UnbulkStep.insertInto(traversal, graph.getBudget()), root);
         TraversalHelper.applyTraversalRecursively(

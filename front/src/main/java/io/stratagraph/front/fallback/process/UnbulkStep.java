@@ -5,6 +5,11 @@ import org.apache.tinkerpop.gremlin.process.traversal.Step;
 import org.apache.tinkerpop.gremlin.process.traversal.Traversal;
 import org.apache.tinkerpop.gremlin.process.traversal.Traverser;
 import org.apache.tinkerpop.gremlin.process.traversal.step.Barrier;
+import org.apache.tinkerpop.gremlin.process.traversal.step.filter.TailGlobalStep;
+import org.apache.tinkerpop.gremlin.process.traversal.step.map.OrderGlobalStep;
+import org.apache.tinkerpop.gremlin.process.traversal.step.map.FlatMapStep;
+import org.apache.tinkerpop.gremlin.process.traversal.step.map.VertexStep;
+
 import org.apache.tinkerpop.gremlin.process.traversal.step.TraversalParent;
 import org.apache.tinkerpop.gremlin.process.traversal.step.branch.BranchStep;
 import org.apache.tinkerpop.gremlin.process.traversal.step.branch.LocalStep;
@@ -44,7 +49,8 @@ final class UnbulkStep<S> extends AbstractStep<S, S> {
      * traverser too, and see the writes that were made for the earlier ones.
      */
     static void insertInto(Traversal.Admin<?, ?> traversal, WorkBudget budget) {
-        boolean needsUnitBulk = false;
+        insertAfterSorts(traversal, budget);
+boolean needsUnitBulk = false;
         for (int index = traversal.getSteps().size() - 1; index >= 0; index--) {
             Step<?, ?> step = traversal.getSteps().get(index);
             if (step instanceof ReducingBarrierStep || step instanceof DedupGlobalStep) {
@@ -58,6 +64,29 @@ final class UnbulkStep<S> extends AbstractStep<S, S> {
         TraversalParent parent = traversal.getParent();
         if (needsUnitBulk && (parent instanceof RepeatStep || parent instanceof BranchStep)) {
             traversal.addStep(0, new UnbulkStep<>(traversal, budget));
+        }
+    }
+
+    /** A sort merges equal traversers. A later step with the results a and b would then emit a, a, b, b for a, b, a, b. */
+    private static void insertAfterSorts(Traversal.Admin<?, ?> traversal, WorkBudget budget) {
+        boolean isOrderUsed = true;
+        boolean reordersCopies = false;
+        for (int index = traversal.getSteps().size() - 1; index >= 0; index--) {
+            Step<?, ?> step = traversal.getSteps().get(index);
+switch (step) {
+                case OrderGlobalStep<?, ?> _ -> { if (reordersCopies) { traversal.addStep(index + 1, new UnbulkStep<>(traversal, budget)); }
+                    reordersCopies = false;
+                }
+                case FoldStep<?, ?> _, RangeGlobalStepContract<?> _, TailGlobalStep<?> _ -> isOrderUsed = true;
+                case ReducingBarrierStep<?, ?> _, DedupGlobalStep<?> _ -> {
+                    isOrderUsed = false;
+                    reordersCopies = false;
+                }
+                case BranchStep<?, ?, ?> _, OptionalStep<?> _ -> reordersCopies |= isOrderUsed;
+                // Adjacent elements have no defined order.
+                case FlatMapStep<?, ?> _ when !(step instanceof VertexStep) -> reordersCopies |= isOrderUsed;
+                default -> {}
+            }
         }
     }
 

@@ -2,7 +2,7 @@ package io.stratagraph.front.fallback.semantics;
 
 import org.apache.tinkerpop.gremlin.process.traversal.Traversal;
 
-/** Gives a traversal the equality, order and arithmetic of {@code model.value}, which the fast path and storage use. */
+/** Gives a traversal the equality, order and arithmetic of {@code model.value}, which the executor and storage use. */
 public final class ValueSemantics {
     private ValueSemantics() {}
 

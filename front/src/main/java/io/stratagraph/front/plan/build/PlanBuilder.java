@@ -245,7 +245,7 @@ final class PlanBuilder {
 
     /** Returns whether the current value is an edge that follows one of its vertices in the path. */
     private boolean isAtIncidentEdge() {
-        return endsAtIncidentEdge(nodes, parent != null && parent.isAtIncidentEdge());
+        return endsAtIncidentEdge(nodes, parent != null && parent.openLoop == null && parent.isAtIncidentEdge());
     }
 
     private static boolean endsAtIncidentEdge(List<PlanNode> plan, boolean startsAtIncidentEdge) {

@@ -46,7 +46,7 @@ final class QueryFeatures {
                 if (argument instanceof Bytecode child) {
                     addTraversal(child);
                 }
-                readsPaths |= argument == Pop.all || argument == Pop.mixed;
+                readsPaths |= argument instanceof Pop pop && pop != Pop.last;
                 isRandom |= argument == Order.shuffle;
             }
         }

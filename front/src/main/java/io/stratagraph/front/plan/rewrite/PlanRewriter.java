@@ -21,7 +21,10 @@ public record PlanRewriter(PathMode pathMode, boolean distinguishesRows, boolean
         PushdownRules.pushDown(plan, usage, this);
         ShortestPathRule.replaceLoops(plan, usage);
         ProjectionRules.restrictKeys(plan, usage, pathMode);
-        int endIndex = isMutating ? WriteScheduler.findIndependentPrefix(plan) : plan.size();
+        if (pathMode != PathMode.FULL) {
+// A path would show a folded list of summaries.
+SummaryRule.summarizeEdges(plan); }
+int endIndex = isMutating ? WriteScheduler.findIndependentPrefix(plan) : plan.size();
         FrontierRules.reduceFrontiers(plan, endIndex, usage, pathMode != PathMode.FULL && !distinguishesRows);
         if (isMutating) {
             WriteScheduler.scheduleWrites(plan, usage.hasSingleInput());

@@ -1,5 +1,6 @@
 package io.stratagraph.front.plan.rewrite;
 
+import io.stratagraph.front.plan.PlanNode.Unbatch;
 import io.stratagraph.front.plan.KeyDemand;
 import io.stratagraph.front.plan.PlanNode;
 import io.stratagraph.front.plan.PlanNode.Drop;
@@ -36,7 +37,8 @@ final class PrefetchRules {
             if (Plans.containsNode(node, PrefetchRules::isCostlyToRepeat) || Plans.isStateful(node)) {
                 break;
             }
-            if (!Plans.containsWrite(node)) {
+            if (node instanceof Unbatch) { continue; }
+if (!Plans.containsWrite(node)) {
                 reads.add(node);
                 continue;
             }

@@ -125,7 +125,7 @@ final class WriteScheduler {
             case ReadProperties read -> overlaps(read.getDemand(), changes);
             case Expand expand -> {
                 AdjacencyQuery query = expand.getQuery();
-                yield changes.contains(EDGES)
+                yield changes.contains(EDGES) || changes.contains(query.getSummarizedKey())
                         || overlaps(new ExpansionDraft(expand).filter.getTestedKeys(), changes)
                         || (query.order() != null
                                 && changes.contains(query.order().key()))

@@ -43,7 +43,9 @@ public final class EdgeValue extends ElementValue implements Edge, TieBreaker.So
         return otherVertex;
     }
 
-    long estimateBytes() {
+    void markCharged() { byteCount = Integer.BYTES; }
+
+long estimateBytes() {
         if (byteCount == 0) {
             byteCount = Math.toIntExact(Values.estimateEdgeBytes(record));
         }

@@ -1,5 +1,6 @@
 package io.stratagraph.front.plan.value;
 
+import io.stratagraph.model.query.NumberSummary;
 import io.stratagraph.front.query.Reducer;
 import io.stratagraph.model.value.NumberSum;
 import java.util.ArrayList;
@@ -19,7 +20,8 @@ public enum Reduction {
 
     /** The state of one reduction. */
     public interface Accumulator {
-        void addValue(@Nullable Object value, long bulk);
+        /** A {@link NumberSummary} stands for its values, and must have a bulk of one. */
+void addValue(@Nullable Object value, long bulk);
 
         @Nullable
         Object getResult();
@@ -87,7 +89,7 @@ public enum Reduction {
 
         @Override
         public void addValue(@Nullable Object value, long bulk) {
-            sum.add(requireNumber(value), bulk);
+            if (value instanceof NumberSummary summary) { sum.addAll(summary.getSum()); } else { sum.add(requireNumber(value), bulk); }
         }
 
         @Override
@@ -106,7 +108,7 @@ public enum Reduction {
 
         @Override
         public void addValue(@Nullable Object value, long bulk) {
-            extremum = reducer.apply(extremum, value);
+            if (value instanceof NumberSummary summary) { extremum = reducer.apply(reducer.apply(extremum, summary.getMin()), summary.getMax()); } else { extremum = reducer.apply(extremum, value); }
         }
 
         @Override

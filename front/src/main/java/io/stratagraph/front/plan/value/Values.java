@@ -1,5 +1,6 @@
 package io.stratagraph.front.plan.value;
 
+import io.stratagraph.model.ElementId;
 import io.stratagraph.front.query.QueryLimits;
 import io.stratagraph.model.graph.EdgeRecord;
 import io.stratagraph.model.graph.PropertyValue;
@@ -81,6 +82,15 @@ public final class Values {
         return estimateBytes(value, 0);
     }
 
+    /** Records that the memory of the edges in {@code value} is charged until the query ends, so that it counts once. */
+    public static void markCharged(@Nullable Object value) {
+        if (value instanceof EdgeValue edge) {
+            edge.markCharged();
+        } else if (value instanceof Map<?, ?> map) {
+            map.values().forEach(Values::markCharged);
+        }
+    }
+
     /** Returns the approximate heap size of {@code vertex}, which that of a {@link VertexValue} does not include. */
     public static long estimateVertexBytes(VertexRecord vertex) {
         long byteCount = VERTEX_BYTES;
@@ -99,8 +109,7 @@ public final class Values {
     }
 
     private static long estimateBytes(@Nullable Object value, int depth) {
-        if (value instanceof VertexValue) {
-            return VERTEX_BYTES;
+        if (value instanceof VertexValue || value instanceof ElementId) { return VERTEX_BYTES;
         }
         if (value instanceof EdgeValue edge) {
             return edge.estimateBytes();
@@ -108,11 +117,12 @@ public final class Values {
         if (value instanceof Number) {
             return SCALAR_BYTES;
         }
-        if (depth > MAX_NESTING_DEPTH) {
+        if (value instanceof String text) { return ENTRY_BYTES + (long) text.length(); }
+if (depth > MAX_NESTING_DEPTH) {
             throw QueryLimits.newLimitError("nesting levels in a result", MAX_NESTING_DEPTH);
         }
         return switch (value) {
-            case String text -> ENTRY_BYTES + (long) text.length();
+            
             case Traverser<?> traverser -> estimateBytes(traverser.get(), depth);
             case Property<?> property -> ENTRY_BYTES + estimateBytes(property.value(), depth);
             case Element element -> EDGE_BYTES + sumBytes(IteratorUtils.list(element.properties()), depth);

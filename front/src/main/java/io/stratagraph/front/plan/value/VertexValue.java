@@ -16,6 +16,7 @@ import org.jspecify.annotations.Nullable;
 /** A vertex: its id and, once a step has read it, a record. Equal by id. */
 public final class VertexValue extends ElementValue implements Vertex, TieBreaker.SortableVertex {
     private final ElementId id;
+private @Nullable Object clientId;
     private @Nullable VertexRecord record;
     /** The keys that {@code record} was read with; null for all. */
     private @Nullable List<String> loadedKeys;
@@ -45,7 +46,8 @@ public final class VertexValue extends ElementValue implements Vertex, TieBreake
 
     @Override
     public Object id() {
-        return id.toValue();
+        if (clientId == null) { clientId = id.toValue(); }
+return clientId;
     }
 
     @Override

@@ -10,29 +10,34 @@ import org.apache.tinkerpop.gremlin.process.traversal.util.TraversalHelper;
 
 /**
  * Ends the input of a range once the range is full. TinkerPop's step takes one more traverser before it stops, so {@code
- * property(key, value).limit(1)} would change two elements and return one.
+ * property(key, value).limit(1)} would change two elements and return one, and
+ * {@code repeat(...).until(...).limit(1)} would search for a second result.
  */
-final class WriteLimitStep<S> extends AbstractStep<S, S> {
+final class InputLimitStep<S> extends AbstractStep<S, S> {
     private final long limit;
     private long passedCount;
 
-    private WriteLimitStep(Traversal.Admin<?, ?> traversal, long limit) {
+    private InputLimitStep(Traversal.Admin<?, ?> traversal, long limit) {
         super(traversal);
         this.limit = limit;
     }
 
-    /** Inserts a step before each range that follows a mutation. A range in a loop counts per iteration, and gets none. */
+    /**
+     * Inserts a step before each range. A range in a loop counts per iteration, and gets none. Nor does one that follows
+     * only side effects, which Gremlin lets see the further traverser.
+     */
     static void insertInto(Traversal.Admin<?, ?> traversal) {
         boolean followsMutation = false;
+boolean followsEffect = false;
         for (int index = 0; index < traversal.getSteps().size(); index++) {
             Step<?, ?> step = traversal.getSteps().get(index);
-            if (followsMutation
-                    && step instanceof RangeGlobalStepContract<?> range
+            if ((followsMutation || !followsEffect) && step instanceof RangeGlobalStepContract<?> range
                     && range.getHighRange() > 0
                     && !TraversalHelper.hasRepeatStepParent(traversal)) {
-                traversal.addStep(index++, new WriteLimitStep<>(traversal, range.getHighRange()));
+                traversal.addStep(index++, new InputLimitStep<>(traversal, range.getHighRange()));
             }
-            followsMutation = followsMutation || StepEffects.containsStep(step, StepEffects::isMutation);
+            followsEffect = followsEffect || StepEffects.hasEffects(step);
+followsMutation = followsMutation || StepEffects.containsStep(step, StepEffects::isMutation);
         }
     }
 

@@ -1,0 +1,110 @@
+package io.stratagraph.front.execution;
+
+import io.stratagraph.front.plan.value.EvaluationException;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import io.stratagraph.front.plan.PlanNode;
+import io.stratagraph.front.execution.batch.TraverserBatch;
+
+/**
+ * Runs a step whose operands need no read row by row, without windows or columns. If an operand turns out to need one,
+ * a {@link RowOperator} takes over from that row on.
+ */
+final class ScalarOperator implements Operator {
+    private final Scope scope;
+    private final List<List<PlanNode>> operandPlans;
+    private final @Nullable Object[] operands;
+    private final Operator input;
+    private final RowOperator.Action action;
+    private TraverserBatch batch = END;
+    private int position;
+    private @Nullable TraverserBatch output;
+    private @Nullable Operator successor;
+
+    private ScalarOperator(Scope scope, List<List<PlanNode>> operandPlans, Operator input, RowOperator.Action action) {
+        this.scope = scope;
+        this.operandPlans = operandPlans;
+        this.operands = new Object[operandPlans.size()];
+        this.input = input;
+        this.action = action;
+    }
+
+    /** Returns the operator that applies {@code action} to each row. An action that fails must have had no effect. */
+    static Operator createOperator(Scope scope, List<List<PlanNode>> operandPlans, Operator input, RowOperator.Action action) {
+        for (List<PlanNode> plan : operandPlans) {
+            if (!ScalarSteps.mayEvaluate(plan)) {
+                return createWindowed(scope, operandPlans, input, action);
+            }
+        }
+        return new ScalarOperator(scope, operandPlans, input, action);
+    }
+
+    private static Operator createWindowed(Scope scope, List<List<PlanNode>> operandPlans, Operator input, RowOperator.Action action) {
+        return new WindowOperator(scope, input, window -> new RowOperator(scope, window, operandPlans, action));
+    }
+
+    @Override
+    public @Nullable TraverserBatch poll(Demand demand) {
+        while (successor == null) {
+            if (position == batch.size()) {
+                TraverserBatch next = input.poll(demand);
+                if (next == null || next.isEmpty()) {
+                    return next;
+                }
+                TraverserBatch results = action.tryProcessBatch(next);
+                if (results != null) {
+                    scope.context.recordWork(next.size());
+                    if (results.isEmpty()) { continue; }
+                    return results;
+                }
+                batch = next;
+                position = 0;
+            }
+            TraverserBatch rows = output == null ? new TraverserBatch(batch.size() - position) : output;
+            // A suspended batch stays whole, because the reads after it take one round trip per batch.
+            output = processRows(demand, rows) ? null : rows;
+            if (output != null || !rows.isEmpty()) {
+                return output == null ? rows : null;
+            }
+        }
+        return successor.poll(demand);
+    }
+
+    /** Appends results to {@code rows}, and returns false if the query must suspend first. */
+    private boolean processRows(Demand demand, TraverserBatch rows) {
+        QueryContext context = scope.context;
+        for (; position < batch.size() && !rows.isFull(); position++) {
+            if (context.mustYield()) {
+                return false;
+            }
+            context.recordWork(1);
+            try {
+                if (!evaluateOperands()) {
+                    Operator remainingRows = Operator.emitBatch(batch.retainRows(index -> index >= position));
+                    successor = createWindowed(scope, operandPlans, new UnionOperator(List.of(remainingRows, input), false, false), action);
+                    break;
+                }
+                action.processRow(batch, position, operands, rows);
+            } catch (EvaluationException | ArithmeticException | ClassCastException | IllegalArgumentException e) {
+                // The error counts only if the consumer still asks for this row after it has seen the earlier ones.
+                if (!rows.isEmpty()) {
+                    break;
+                }
+                if (!demand.isSatisfied(batch.getGroup(position))) {
+                    throw EvaluationException.convert(e);
+                }
+            }
+        }
+        return true;
+    }
+
+    private boolean evaluateOperands() {
+        for (int index = 0; index < operands.length; index++) {
+            operands[index] = ScalarSteps.evaluatePlan(scope, operandPlans.get(index), batch, position);
+            if (ScalarSteps.needsOperators(operands[index])) {
+                return false;
+            }
+        }
+        return true;
+    }
+}
