@@ -2,7 +2,6 @@ package io.stratagraph.front.execution;
 
 import io.stratagraph.front.plan.value.EdgeValue;
 import io.stratagraph.front.plan.value.Values;
-import io.stratagraph.front.plan.value.VertexValue;
 import io.stratagraph.front.read.Page;
 import io.stratagraph.front.transaction.GraphReader;
 import io.stratagraph.model.ElementId;
@@ -108,10 +107,13 @@ final class AdjacencyReader {
     }
 
     /** Neighbors stay ids, as in a batch. */
-@SuppressWarnings("unchecked") // Nothing is added to a page.
-CompletableFuture<List<Page<Object>>> readUncached(List<ElementId> ids, AdjacencyQuery query) {
+    @SuppressWarnings("unchecked") // Nothing is added to a page.
+    CompletableFuture<List<Page<Object>>> readUncached(List<ElementId> ids, AdjacencyQuery query) {
         if (query.getSummarizedKey() != null) {
-            return reader.summarizeEdges(ids, query).thenApply(summaries -> summaries.stream().map(summary -> Page.ofLast(List.<Object>of(summary))).toList());
+            return reader.summarizeEdges(ids, query)
+                    .thenApply(summaries -> summaries.stream()
+                            .map(summary -> Page.ofLast(List.<Object>of(summary)))
+                            .toList());
         }
         if (query.output() == AdjacencyQuery.Output.COUNT) {
             return reader.countEdges(ids, query)

@@ -84,7 +84,9 @@ abstract class BarrierOperator implements Operator {
             public TraverserBatch poll(Demand demand) {
                 TraverserBatch rows = new TraverserBatch(Math.min(scope.groupCount - group, TraverserBatch.MAX_SIZE));
                 for (; group < scope.groupCount && !rows.isFull(); group++) {
-                    Object result = (demand.isSatisfied(group) || !scope.isActive(group)) ? Values.ABSENT : resultOf.apply(group);
+                    Object result = (demand.isSatisfied(group) || !scope.isActive(group))
+                            ? Values.ABSENT
+                            : resultOf.apply(group);
                     if (!Values.isAbsent(result)) {
                         rows.addRow(scope.context.createRow(result, group));
                     }

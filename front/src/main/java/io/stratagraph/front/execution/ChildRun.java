@@ -1,12 +1,12 @@
 package io.stratagraph.front.execution;
 
-import java.util.BitSet;
 import io.stratagraph.front.execution.batch.TraverserBatch;
 import io.stratagraph.front.plan.PlanNode;
 import io.stratagraph.front.plan.PlanNode.Repeat;
 import io.stratagraph.front.plan.PlanNode.Sort;
 import io.stratagraph.front.plan.Plans;
 import io.stratagraph.front.plan.value.Bulks;
+import java.util.BitSet;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -23,7 +23,9 @@ final class ChildRun implements Operator {
         Scope planScope = scope;
         if (inputs.size() < groupCount) {
             BitSet groups = new BitSet(groupCount);
-            for (int index = 0; index < inputs.size(); index++) { groups.set(inputs.getGroup(index)); }
+            for (int index = 0; index < inputs.size(); index++) {
+                groups.set(inputs.getGroup(index));
+            }
             planScope = scope.openSubset(groups);
         }
         this.results = Operators.createPipeline(planScope, plan, Operator.emitBatch(inputs));

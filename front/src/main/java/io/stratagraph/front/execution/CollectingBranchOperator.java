@@ -49,7 +49,10 @@ final class CollectingBranchOperator extends BarrierOperator {
         for (int index = 0; index < inputs.size(); index++) {
             OptionInput input = inputs.get(index);
             if (!input.batches.isEmpty()) {
-                outputs.add(Operators.createPipeline(scope.openSubset(input.groups), node.options().get(index), Operator.emitBatches(input.batches)));
+                outputs.add(Operators.createPipeline(
+                        scope.openSubset(input.groups),
+                        node.options().get(index),
+                        Operator.emitBatches(input.batches)));
             }
         }
         return new UnionOperator(outputs, false, !BranchStep.isSequential(scope, node));

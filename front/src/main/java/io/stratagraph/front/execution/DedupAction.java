@@ -1,16 +1,16 @@
 package io.stratagraph.front.execution;
 
-import java.util.List;
-import java.util.Arrays;
+import io.stratagraph.front.execution.batch.TraverserBatch;
 import io.stratagraph.front.plan.PlanNode.Dedup;
+import io.stratagraph.front.plan.value.Values;
 import io.stratagraph.model.ElementId;
 import it.unimi.dsi.fastutil.Hash;
-import java.util.HashSet;
-import org.jspecify.annotations.Nullable;
 import it.unimi.dsi.fastutil.objects.ObjectOpenHashSet;
+import java.util.Arrays;
+import java.util.HashSet;
+import java.util.List;
 import java.util.Set;
-import io.stratagraph.front.execution.batch.TraverserBatch;
-import io.stratagraph.front.plan.value.Values;
+import org.jspecify.annotations.Nullable;
 
 /** {@code dedup}: passes the first row of each key in each group, with a bulk of one. */
 final class DedupAction implements RowOperator.Action {
@@ -40,7 +40,8 @@ final class DedupAction implements RowOperator.Action {
         };
         long byteCount = scope.context.measureValue(value);
         Object key = vertexId == null ? Values.canonicalize(value) : vertexId;
-        if (getSeenKeys(rows.size(), vertexId != null).add((scope.hasOneGroup() && key != null) ? key : new GroupedValue(rows.getGroup(index), key))) {
+        if (getSeenKeys(rows.size(), vertexId != null)
+                .add((scope.hasOneGroup() && key != null) ? key : new GroupedValue(rows.getGroup(index), key))) {
             owner.changeMemory(byteCount + KEY_OVERHEAD_BYTES);
             if (vertexId == null && owner.isRoot()) {
                 Values.markCharged(value);
@@ -51,7 +52,8 @@ final class DedupAction implements RowOperator.Action {
 
     @Override
     public @Nullable TraverserBatch tryProcessBatch(TraverserBatch rows) {
-        List<ElementId> ids = (node.children().isEmpty() && scope.hasOneGroup() && !rows.hasBulks()) ? rows.findVertexIds() : null;
+        List<ElementId> ids =
+                (node.children().isEmpty() && scope.hasOneGroup() && !rows.hasBulks()) ? rows.findVertexIds() : null;
         if (ids == null) {
             return null;
         }
@@ -64,7 +66,9 @@ final class DedupAction implements RowOperator.Action {
     private Set<Object> getSeenKeys(int expectedCount, boolean holdsIds) {
         if (seenKeys == null) {
             // Open addressing allocates nothing per key, but compares keys at every probe.
-            seenKeys = holdsIds ? new ObjectOpenHashSet<>(expectedCount, Hash.FAST_LOAD_FACTOR) : HashSet.newHashSet(expectedCount);
+            seenKeys = holdsIds
+                    ? new ObjectOpenHashSet<>(expectedCount, Hash.FAST_LOAD_FACTOR)
+                    : HashSet.newHashSet(expectedCount);
             seenKeys = (node.spansIterations() && scope.iteration != null) ? owner.shareKeys(node, seenKeys) : seenKeys;
         }
         return seenKeys;

@@ -44,14 +44,16 @@ final class ElementSteps {
         QueryContext context = scope.context;
         ElementFilter filter = node.filter();
         List<ElementId> allIds = filter.testsIds() ? null : window.findVertexIds();
-List<ElementId> ids = allIds == null ? new ArrayList<>() : allIds;
-TraverserBatch candidates = allIds != null ? window : window.retainRows(index -> {
-            ElementValue element = Values.castValue(window.getValue(index), ElementValue.class, "has()");
-            return filter.testId(element)
-                    && (element instanceof VertexValue vertex
-                            ? ids.add(vertex.getId())
-                            : filter.testEdge(context.graph.getEdge((EdgeValue) element)));
-        });
+        List<ElementId> ids = allIds == null ? new ArrayList<>() : allIds;
+        TraverserBatch candidates = allIds != null
+                ? window
+                : window.retainRows(index -> {
+                    ElementValue element = Values.castValue(window.getValue(index), ElementValue.class, "has()");
+                    return filter.testId(element)
+                            && (element instanceof VertexValue vertex
+                                    ? ids.add(vertex.getId())
+                                    : filter.testEdge(context.graph.getEdge((EdgeValue) element)));
+                });
         if (ids.isEmpty() || !(node.testsExistence() || filter.needsRecord())) {
             return Operator.emitBatch(candidates);
         }
@@ -62,8 +64,7 @@ TraverserBatch candidates = allIds != null ? window : window.retainRows(index ->
             return context.emitAfter(
                     GraphView.readDistinct(ids, distinctIds -> reader.testVertices(distinctIds, query)), matches -> {
                         Iterator<Boolean> results = matches.iterator();
-                        return candidates.retainRows(
-                                index -> candidates.findVertexId(index) == null || results.next());
+                        return candidates.retainRows(index -> candidates.findVertexId(index) == null || results.next());
                     });
         }
         return context.emitAfter(

@@ -1,21 +1,18 @@
 package io.stratagraph.front.execution;
 
-import io.stratagraph.model.graph.EdgeRecord;
-import io.stratagraph.model.query.NumberSummary;
-import java.util.Objects;
-import io.stratagraph.front.plan.value.EvaluationException;
 import io.stratagraph.front.execution.batch.TraverserBatch;
 import io.stratagraph.front.plan.PlanNode.Bound;
 import io.stratagraph.front.plan.PlanNode.Expand;
 import io.stratagraph.front.plan.Plans;
 import io.stratagraph.front.plan.value.Bulks;
-import io.stratagraph.front.plan.value.Values;
-import io.stratagraph.front.plan.value.VertexValue;
+import io.stratagraph.front.plan.value.EvaluationException;
 import io.stratagraph.front.query.PropertyFilters;
 import io.stratagraph.front.read.Page;
 import io.stratagraph.model.ElementId;
+import io.stratagraph.model.graph.EdgeRecord;
 import io.stratagraph.model.query.AdjacencyQuery;
 import io.stratagraph.model.query.AdjacencyQuery.Output;
+import io.stratagraph.model.query.NumberSummary;
 import io.stratagraph.model.query.PropertyFilter;
 import io.stratagraph.model.query.PropertyOrder;
 import io.stratagraph.runtime.Futures;
@@ -25,6 +22,7 @@ import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import org.apache.tinkerpop.gremlin.process.traversal.P;
@@ -42,11 +40,11 @@ final class ExpandStep implements WindowOperator.Step {
     private final Expand node;
     private final AdjacencyReader adjacency;
     private final boolean hasDistinctInput;
-private int maxWindowSize = MAX_WINDOW_SIZE;
+    private int maxWindowSize = MAX_WINDOW_SIZE;
 
     /** {@code hasDistinctInput} says that no vertex occurs twice, so that the lists need no cache. */
-ExpandStep(Scope scope, Expand node, boolean hasDistinctInput) {
-this.hasDistinctInput = hasDistinctInput;
+    ExpandStep(Scope scope, Expand node, boolean hasDistinctInput) {
+        this.hasDistinctInput = hasDistinctInput;
         this.scope = scope;
         this.node = node;
         this.adjacency = scope.context.graph.getAdjacency();
@@ -80,7 +78,14 @@ this.hasDistinctInput = hasDistinctInput;
         }
         Bound bound = node.bound();
         if (bound == null) {
-            return openLists(window, query -> addTies(ids, query, hasDistinctInput ? adjacency.readUncached(ids, query) : adjacency.readFirstPages(ids, query)));
+            return openLists(
+                    window,
+                    query -> addTies(
+                            ids,
+                            query,
+                            hasDistinctInput
+                                    ? adjacency.readUncached(ids, query)
+                                    : adjacency.readFirstPages(ids, query)));
         }
         OperandColumn operands = new OperandColumn(scope, bound.operand(), window);
         return Operator.defer(
@@ -132,8 +137,17 @@ this.hasDistinctInput = hasDistinctInput;
     }
 
     /** Returns a summary per list, or the values of {@code key} where one cannot stand for them. */
-    private CompletableFuture<List<Page<Object>>> readSummaries(TraverserBatch window, List<ElementId> ids, AdjacencyQuery query, String key) {
-        AdjacencyQuery edgeQuery = new AdjacencyQuery(query.direction(), query.labels(), query.neighbor(), query.filters(), query.order(), query.limit(), Output.EDGES, List.of(key));
+    private CompletableFuture<List<Page<Object>>> readSummaries(
+            TraverserBatch window, List<ElementId> ids, AdjacencyQuery query, String key) {
+        AdjacencyQuery edgeQuery = new AdjacencyQuery(
+                query.direction(),
+                query.labels(),
+                query.neighbor(),
+                query.filters(),
+                query.order(),
+                query.limit(),
+                Output.EDGES,
+                List.of(key));
         return adjacency.readFirstPages(ids, query).thenCompose(summaries -> {
             List<Page<Object>> pages = new ArrayList<>(summaries);
             List<Integer> unsummarizedRows = new ArrayList<>(0);
@@ -148,17 +162,26 @@ this.hasDistinctInput = hasDistinctInput;
             if (unsummarizedRows.isEmpty()) {
                 return CompletableFuture.completedFuture(pages);
             }
-            return scope.context.transaction.getReader().readEdges(unsummarizedRows.stream().map(ids::get).toList(), edgeQuery).thenApply(lists -> {
-                for (int index = 0; index < lists.size(); index++) {
-                    pages.set(unsummarizedRows.get(index), lists.get(index).mapPages(edges -> getValues(edges, key)));
-                }
-                return pages;
-            });
+            return scope.context
+                    .transaction
+                    .getReader()
+                    .readEdges(unsummarizedRows.stream().map(ids::get).toList(), edgeQuery)
+                    .thenApply(lists -> {
+                        for (int index = 0; index < lists.size(); index++) {
+                            pages.set(
+                                    unsummarizedRows.get(index),
+                                    lists.get(index).mapPages(edges -> getValues(edges, key)));
+                        }
+                        return pages;
+                    });
         });
     }
 
     private static List<Object> getValues(List<EdgeRecord> edges, String key) {
-        return edges.stream().map(edge -> edge.properties().get(key)).filter(Objects::nonNull).toList();
+        return edges.stream()
+                .map(edge -> edge.properties().get(key))
+                .filter(Objects::nonNull)
+                .toList();
     }
 
     /** Reads each list with the bound of its own row. Without a usable bound it reads all edges, and the later steps decide. */

@@ -53,10 +53,10 @@ final class GraphView {
     /** {@code memory} takes each change in the bytes that the view holds. */
     GraphView(GraphTransaction transaction, LongConsumer memory) {
         this.transaction = transaction;
-boolean isReadOnly = transaction.isReadOnly();
-this.changedEdges = isReadOnly ? Map.of() : new HashMap<>();
-this.removedEdges = isReadOnly ? Set.of() : new HashSet<>();
-this.removedVertices = isReadOnly ? Map.of() : new HashMap<>();
+        boolean isReadOnly = transaction.isReadOnly();
+        this.changedEdges = isReadOnly ? Map.of() : new HashMap<>();
+        this.removedEdges = isReadOnly ? Set.of() : new HashSet<>();
+        this.removedVertices = isReadOnly ? Map.of() : new HashMap<>();
         this.recordCache = new RecordCache(isReadOnly, memory);
         this.adjacency = new AdjacencyReader(transaction.getReader(), memory);
     }

@@ -40,7 +40,8 @@ final class GroupOperator extends BarrierOperator {
 
         /** Returns the operator that emits the first result of the value plan for each key. */
         Operator evaluateValues(GroupBy node, Operator input) {
-            Operator keyed = ScalarOperator.createOperator(scope, List.of(node.key()), input, (window, index, key, output) -> {
+            Operator keyed =
+                    ScalarOperator.createOperator(scope, List.of(node.key()), input, (window, index, key, output) -> {
                         if (Operands.areAllPresent(key)) {
                             output.addCopy(
                                     window, index, getIndex(window.getGroup(index), key[0]), window.getBulk(index));

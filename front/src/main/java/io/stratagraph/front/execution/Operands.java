@@ -8,19 +8,25 @@ import org.jspecify.annotations.Nullable;
 
 /** The first result of several child plans for each row of a window. The children run in parallel and share round trips. */
 final class Operands {
-private static final Operands NONE = new Operands(new OperandColumn[0]);
+    private static final Operands NONE = new Operands(new OperandColumn[0]);
 
     private final OperandColumn[] columns;
     private final @Nullable Object[] rowValues;
 
-    private Operands(OperandColumn[] columns) { this.columns = columns; this.rowValues = new Object[columns.length]; }
+    private Operands(OperandColumn[] columns) {
+        this.columns = columns;
+        this.rowValues = new Object[columns.length];
+    }
 
     static Operands start(Scope scope, List<List<PlanNode>> plans, TraverserBatch window) {
-        if (plans.isEmpty()) { return NONE; }
+        if (plans.isEmpty()) {
+            return NONE;
+        }
         OperandColumn[] columns = new OperandColumn[plans.size()];
         for (int index = 0; index < columns.length; index++) {
-            columns[index] = new OperandColumn(scope, plans.get(index), window); }
-return new Operands(columns);
+            columns[index] = new OperandColumn(scope, plans.get(index), window);
+        }
+        return new Operands(columns);
     }
 
     /** Returns whether all results are known. If not, the query must suspend. */

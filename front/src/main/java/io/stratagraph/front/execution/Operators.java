@@ -36,6 +36,7 @@ import io.stratagraph.front.plan.PlanNode.Unfold;
 import io.stratagraph.front.plan.PlanNode.UpdateSack;
 import io.stratagraph.front.plan.PlanNode.Where;
 import io.stratagraph.front.plan.PlanNode.Write;
+import io.stratagraph.front.plan.Plans;
 import java.util.List;
 
 /** Creates the operators of a plan. */
@@ -46,8 +47,15 @@ final class Operators {
         Operator operator = source;
         for (int index = 0; index < plan.size(); index++) {
             Operator input = scope.isInterleaved ? new UnbatchOperator(scope, List.of(), operator) : operator;
-            boolean hasDistinctInput = index > 0 && plan.get(index - 1) instanceof Dedup dedup && dedup.children().isEmpty() && scope.isRoot();
-            operator = plan.get(index) instanceof Expand expand && hasDistinctInput ? new WindowOperator(scope, input, new ExpandStep(scope, expand, true)) : createOperator(scope, plan.get(index), input);
+            boolean hasDistinctInput = index > 0
+                    && plan.get(index - 1) instanceof Dedup dedup
+                    && dedup.children().isEmpty()
+                    && scope.isRoot();
+            operator = plan.get(index) instanceof Expand expand && hasDistinctInput
+                    ? new WindowOperator(scope, input, new ExpandStep(scope, expand, true))
+                    : createOperator(scope, plan.get(index), input);
+            PlanNode retest = scope.isInterleaved ? Plans.createRetest(plan.get(index)) : null;
+            operator = retest == null ? operator : createPipeline(scope, List.of(retest), operator);
         }
         return operator;
     }
@@ -60,10 +68,15 @@ final class Operators {
                 createRecordReader(scope, input, window -> ElementSteps.readProperties(scope, read, window));
             case Reduce reduce -> new ReduceOperator(scope, reduce.reduction(), input);
             case Range range -> new RangeOperator(scope, range, input);
-            case Dedup dedup -> ScalarOperator.createOperator(scope, dedup.children(), input, new DedupAction(scope, dedup));
-            case Unfold unfold -> new WindowOperator(scope, input, window -> new UnfoldOperator(scope.context, unfold.function(), window));
-            case Lookup lookup when lookup.ids().size() > TraverserBatch.MAX_SIZE ->
-                new WindowOperator(scope, input, window -> new UnfoldOperator(scope.context, _ -> lookup.ids(), window));
+            case Dedup dedup ->
+                ScalarOperator.createOperator(scope, dedup.children(), input, new DedupAction(scope, dedup));
+            case Unfold unfold ->
+                new WindowOperator(
+                        scope, input, window -> new UnfoldOperator(scope.context, unfold.function(), window));
+            case Lookup lookup
+            when lookup.ids().size() > TraverserBatch.MAX_SIZE ->
+                new WindowOperator(
+                        scope, input, window -> new UnfoldOperator(scope.context, _ -> lookup.ids(), window));
             case Lookup _, Scalar _, Label _, Detach _, Test _, TestPath _, Where _, Combine _, UpdateSack _ ->
                 ScalarOperator.createOperator(scope, node.children(), input, RowActions.createAction(scope, node));
             case Write write -> new WindowOperator(scope, input, window -> new WriteOperator(scope, write, window));

@@ -3,7 +3,6 @@ package io.stratagraph.front.execution;
 import io.stratagraph.front.execution.batch.TraverserBatch;
 import io.stratagraph.front.plan.PlanNode;
 import io.stratagraph.front.read.Page;
-import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.IdentityHashMap;
@@ -30,9 +29,9 @@ final class PageOperator implements Operator {
     private Map<Integer, CompletableFuture<Page<Object>>> nextPages = Map.of();
 
     /** The first page of each list; empty until they have arrived. */
-private List<Page<Object>> pages = List.of();
-/** The page of the current list, unless that is its first. */
-private @Nullable Page<Object> laterPage;
+    private List<Page<Object>> pages = List.of();
+    /** The page of the current list, unless that is its first. */
+    private @Nullable Page<Object> laterPage;
 
     private int listIndex;
     private int itemIndex;
@@ -84,11 +83,11 @@ private @Nullable Page<Object> laterPage;
 
     private void acceptFirstPages() {
         pages = firstPages.join();
-Set<Page<Object>> longPages = null;
-long unfinishedCount = 0;
+        Set<Page<Object>> longPages = null;
+        long unfinishedCount = 0;
         for (Page<Object> page : pages) {
             bufferedItemCount += page.items().size();
-unfinishedCount += page.hasNext() ? 1 : 0;
+            unfinishedCount += page.hasNext() ? 1 : 0;
             // The rows at one vertex may share a page.
             boolean isCounted = false;
             if (page.items().size() >= LONG_PAGE_SIZE && pages.size() > 1) {
@@ -97,7 +96,7 @@ unfinishedCount += page.hasNext() ? 1 : 0;
             }
             reservedBytes += isCounted ? 0 : AdjacencyReader.estimateBytes(page);
         }
-        
+
         scope.changeMemory(reservedBytes);
         itemCountListener.accept(bufferedItemCount + unfinishedCount * TraverserBatch.MAX_SIZE);
     }
@@ -110,8 +109,8 @@ unfinishedCount += page.hasNext() ? 1 : 0;
         if (rowCount > 0) {
             List<Object> items = page.items();
             int end = Math.min(items.size(), itemIndex + TraverserBatch.MAX_SIZE - output.size());
-output.addMoves(window, row, items, itemIndex, end);
-itemIndex = end;
+            output.addMoves(window, row, items, itemIndex, end);
+            itemIndex = end;
             // Before a limit, the next page is read only after the consumer has seen this one.
             if (page.hasNext() && (rowCount == PlanNode.UNBOUNDED || output.isEmpty())) {
                 readAhead(demand);
@@ -123,9 +122,11 @@ itemIndex = end;
                 return takeNextPage();
             }
         }
-        if (!nextPages.isEmpty()) { nextPages.remove(listIndex); }
-listIndex++;
-setLaterPage(null);
+        if (!nextPages.isEmpty()) {
+            nextPages.remove(listIndex);
+        }
+        listIndex++;
+        setLaterPage(null);
         itemIndex = 0;
         return true;
     }
@@ -137,7 +138,7 @@ setLaterPage(null);
         }
         nextPages.remove(listIndex);
         setLaterPage(nextPage.join());
-bufferedItemCount += nextPage.join().items().size();
+        bufferedItemCount += nextPage.join().items().size();
         itemIndex = 0;
         return true;
     }
@@ -150,7 +151,8 @@ bufferedItemCount += nextPage.join().items().size();
                 readAheadIndex++) {
             Page<Object> page = pages.get(readAheadIndex);
             int group = window.getGroup(getRow(readAheadIndex));
-            boolean isNeeded = !demand.isBounded(group) || (group != currentGroup && page.items().isEmpty() && !demand.isSatisfied(group));
+            boolean isNeeded = !demand.isBounded(group)
+                    || (group != currentGroup && page.items().isEmpty() && !demand.isSatisfied(group));
             if (page.hasNext() && isNeeded) {
                 startRead(readAheadIndex);
             }
@@ -160,15 +162,18 @@ bufferedItemCount += nextPage.join().items().size();
     private void startRead(int index) {
         if (!nextPages.containsKey(index)) {
             nextPages = nextPages.isEmpty() ? new HashMap<>() : nextPages;
-nextPages.put(index, scope.context.watchFuture(getPage(index).readNext()));
+            nextPages.put(index, scope.context.watchFuture(getPage(index).readNext()));
         }
     }
 
-    private Page<Object> getPage(int index) { return (index == listIndex && laterPage != null) ? laterPage : pages.get(index); }
+    private Page<Object> getPage(int index) {
+        return (index == listIndex && laterPage != null) ? laterPage : pages.get(index);
+    }
 
     private void setLaterPage(@Nullable Page<Object> page) {
         if (page != null || laterPage != null) {
-            scope.changeMemory((page == null ? 0 : AdjacencyReader.estimateBytes(page)) - (laterPage == null ? 0 : AdjacencyReader.estimateBytes(laterPage)));
+            scope.changeMemory((page == null ? 0 : AdjacencyReader.estimateBytes(page))
+                    - (laterPage == null ? 0 : AdjacencyReader.estimateBytes(laterPage)));
             laterPage = page;
         }
     }

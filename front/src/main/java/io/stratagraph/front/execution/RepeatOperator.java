@@ -27,8 +27,8 @@ final class RepeatOperator implements Operator {
     private int loopCount;
     private long frontierBytes;
     private long nextFrontierBytes;
-/** A whole path keeps at least one entry of every iteration until the loop ends. */
-private long pathBytes;
+    /** A whole path keeps at least one entry of every iteration until the loop ends. */
+    private long pathBytes;
 
     private RepeatOperator(Scope scope, Repeat node, Operator input) {
         this.scope = scope;
@@ -82,7 +82,8 @@ private long pathBytes;
         scope.changeMemory(-frontierBytes);
         frontierBytes = nextFrontierBytes;
         nextFrontierBytes = 0;
-        if (nextFrontier.isEmpty()) { scope.changeMemory(-frontierBytes - pathBytes);
+        if (nextFrontier.isEmpty()) {
+            scope.changeMemory(-frontierBytes - pathBytes);
             return false;
         }
         Scope bodyScope = scope.openIteration(node.name(), loopCount);

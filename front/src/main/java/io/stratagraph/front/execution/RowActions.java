@@ -1,13 +1,12 @@
 package io.stratagraph.front.execution;
 
-import java.util.Collection;
-import io.stratagraph.front.plan.PlanNode.Lookup;
 import io.stratagraph.front.execution.batch.PathNode;
 import io.stratagraph.front.execution.batch.TraverserBatch;
 import io.stratagraph.front.plan.PlanNode;
 import io.stratagraph.front.plan.PlanNode.Combine;
 import io.stratagraph.front.plan.PlanNode.Detach;
 import io.stratagraph.front.plan.PlanNode.Label;
+import io.stratagraph.front.plan.PlanNode.Lookup;
 import io.stratagraph.front.plan.PlanNode.Test;
 import io.stratagraph.front.plan.PlanNode.TestPath;
 import io.stratagraph.front.plan.PlanNode.UpdateSack;
@@ -17,6 +16,7 @@ import io.stratagraph.front.plan.value.Values;
 import io.stratagraph.front.query.QueryLimits;
 import java.math.BigDecimal;
 import java.math.BigInteger;
+import java.util.Collection;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -26,20 +26,22 @@ final class RowActions {
 
     static RowOperator.Action createAction(Scope scope, PlanNode node) {
         return switch (node) {
-            case Lookup lookup -> (rows, index, _, output) -> output.addMoves(rows, index, lookup.ids(), 0, lookup.ids().size());
-case Label label ->
+            case Lookup lookup ->
+                (rows, index, _, output) -> output.addMoves(
+                        rows, index, lookup.ids(), 0, lookup.ids().size());
+            case Label label ->
                 (rows, index, _, output) -> {
                     Object value = rows.getValue(index);
-                    PathNode path =
-                            Objects.requireNonNull(rows.getPath(index)).addLabels(value, label.labels());
+                    PathNode path = Objects.requireNonNull(rows.getPath(index)).addLabels(value, label.labels());
                     output.addRow(value, rows.getGroup(index), rows.getBulk(index), path, rows.getSack(index));
                 };
             case Combine combine ->
                 (rows, index, operands, output) -> {
                     Object result = combine.combiner().combine(operands);
                     if (result instanceof Collection) {
-// A list step can double its input, so its result must stay within the size limit.
-scope.context.measureValue(result); }
+                        // A list step can double its input, so its result must stay within the size limit.
+                        scope.context.measureValue(result);
+                    }
                     moveIfPresent(rows, index, result, output);
                 };
             case Where where ->
@@ -52,8 +54,7 @@ scope.context.measureValue(result); }
                 };
             case Test _ ->
                 (rows, index, _, output) -> {
-                    if (!Values.isAbsent(
-                            ScalarSteps.evaluateNode(scope, node, rows.getValue(index), rows, index))) {
+                    if (!Values.isAbsent(ScalarSteps.evaluateNode(scope, node, rows.getValue(index), rows, index))) {
                         output.addCopy(rows, index);
                     }
                 };
@@ -80,10 +81,7 @@ scope.context.measureValue(result); }
                 };
             default ->
                 (rows, index, _, output) -> moveIfPresent(
-                        rows,
-                        index,
-                        ScalarSteps.evaluateNode(scope, node, rows.getValue(index), rows, index),
-                        output);
+                        rows, index, ScalarSteps.evaluateNode(scope, node, rows.getValue(index), rows, index), output);
         };
     }
 

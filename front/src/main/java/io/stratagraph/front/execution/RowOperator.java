@@ -15,12 +15,14 @@ final class RowOperator implements Operator {
         void processRow(TraverserBatch rows, int index, @Nullable Object[] operands, TraverserBatch output);
 
         /** Returns the results of all {@code rows} if the step has a cheaper way to compute those, or else null. */
-        default @Nullable TraverserBatch tryProcessBatch(TraverserBatch rows) { return null; }
+        default @Nullable TraverserBatch tryProcessBatch(TraverserBatch rows) {
+            return null;
+        }
     }
 
     private final QueryContext context;
     private final TraverserBatch window;
-private final int rowCount;
+    private final int rowCount;
     private final Operands operands;
     private final Action action;
     private TraverserBatch output;
@@ -29,7 +31,7 @@ private final int rowCount;
     RowOperator(Scope scope, TraverserBatch window, List<List<PlanNode>> operandPlans, Action action) {
         this.context = scope.context;
         this.window = window;
-this.rowCount = window.size();
+        this.rowCount = window.size();
         this.operands = Operands.start(scope, operandPlans, window);
         this.action = action;
         this.output = new TraverserBatch(rowCount);

@@ -1,10 +1,10 @@
 package io.stratagraph.front.execution;
 
+import io.stratagraph.front.execution.batch.TraverserBatch;
+import io.stratagraph.front.plan.PlanNode;
 import io.stratagraph.front.plan.value.EvaluationException;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
-import io.stratagraph.front.plan.PlanNode;
-import io.stratagraph.front.execution.batch.TraverserBatch;
 
 /**
  * Runs a step whose operands need no read row by row, without windows or columns. If an operand turns out to need one,
@@ -30,7 +30,8 @@ final class ScalarOperator implements Operator {
     }
 
     /** Returns the operator that applies {@code action} to each row. An action that fails must have had no effect. */
-    static Operator createOperator(Scope scope, List<List<PlanNode>> operandPlans, Operator input, RowOperator.Action action) {
+    static Operator createOperator(
+            Scope scope, List<List<PlanNode>> operandPlans, Operator input, RowOperator.Action action) {
         for (List<PlanNode> plan : operandPlans) {
             if (!ScalarSteps.mayEvaluate(plan)) {
                 return createWindowed(scope, operandPlans, input, action);
@@ -39,7 +40,8 @@ final class ScalarOperator implements Operator {
         return new ScalarOperator(scope, operandPlans, input, action);
     }
 
-    private static Operator createWindowed(Scope scope, List<List<PlanNode>> operandPlans, Operator input, RowOperator.Action action) {
+    private static Operator createWindowed(
+            Scope scope, List<List<PlanNode>> operandPlans, Operator input, RowOperator.Action action) {
         return new WindowOperator(scope, input, window -> new RowOperator(scope, window, operandPlans, action));
     }
 
@@ -54,7 +56,9 @@ final class ScalarOperator implements Operator {
                 TraverserBatch results = action.tryProcessBatch(next);
                 if (results != null) {
                     scope.context.recordWork(next.size());
-                    if (results.isEmpty()) { continue; }
+                    if (results.isEmpty()) {
+                        continue;
+                    }
                     return results;
                 }
                 batch = next;
@@ -81,7 +85,11 @@ final class ScalarOperator implements Operator {
             try {
                 if (!evaluateOperands()) {
                     Operator remainingRows = Operator.emitBatch(batch.retainRows(index -> index >= position));
-                    successor = createWindowed(scope, operandPlans, new UnionOperator(List.of(remainingRows, input), false, false), action);
+                    successor = createWindowed(
+                            scope,
+                            operandPlans,
+                            new UnionOperator(List.of(remainingRows, input), false, false),
+                            action);
                     break;
                 }
                 action.processRow(batch, position, operands, rows);

@@ -1,7 +1,7 @@
 package io.stratagraph.front.execution;
 
-import java.util.BitSet;
 import io.stratagraph.front.plan.PlanNode.Dedup;
+import java.util.BitSet;
 import java.util.IdentityHashMap;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -31,8 +31,8 @@ final class Scope {
 
     private @Nullable IdentityHashMap<Dedup, Set<Object>> seenKeys;
     /** The groups for which the plan runs; null for all. */
-private @Nullable BitSet activeGroups;
-/** Includes the bytes of all open descendants. */
+    private @Nullable BitSet activeGroups;
+    /** Includes the bytes of all open descendants. */
     private long reservedBytes;
 
     Scope(QueryContext context) {
@@ -52,7 +52,7 @@ private @Nullable BitSet activeGroups;
         this.hasOneGroup = (keepsGroups && parent != null) ? parent.hasOneGroup : (groupCount == 1);
         this.stateOwner = keepsGroups && parent != null ? parent.stateOwner : this;
         this.activeGroups = (keepsGroups && parent != null) ? parent.activeGroups : null;
-this.isInterleaved = isInterleaved;
+        this.isInterleaved = isInterleaved;
         this.iteration = iteration;
     }
 
@@ -74,16 +74,20 @@ this.isInterleaved = isInterleaved;
     }
 
     /** Returns whether the plan runs for {@code group}. If so, a reduction has a result for it even without a row. */
-    boolean isActive(int group) { return activeGroups == null || activeGroups.get(group); }
+    boolean isActive(int group) {
+        return activeGroups == null || activeGroups.get(group);
+    }
 
     Scope openInterleaved() {
         return new Scope(context, this, groupCount, true, true, iteration);
     }
 
     /** Returns whether this is the scope of a statement, which lasts until the query ends. */
-boolean isRoot() { return parent == null; }
+    boolean isRoot() {
+        return parent == null;
+    }
 
-boolean hasOneGroup() {
+    boolean hasOneGroup() {
         return hasOneGroup;
     }
 

@@ -1,16 +1,13 @@
 package io.stratagraph.front.execution;
 
-import java.util.Collection;
-import java.util.function.Function;
-import org.jspecify.annotations.Nullable;
 import io.stratagraph.front.execution.batch.TraverserBatch;
-import io.stratagraph.front.plan.PlanNode;
-import io.stratagraph.front.plan.PlanNode.Lookup;
-import io.stratagraph.front.plan.PlanNode.Unfold;
 import io.stratagraph.front.plan.value.VertexValue;
 import io.stratagraph.model.ElementId;
+import java.util.Collection;
 import java.util.Collections;
 import java.util.Iterator;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /** Moves each row of a window to several values that need no read: {@code unfold}, {@code inject}, {@code bothV} and {@code V(ids)}. */
 final class UnfoldOperator implements Operator {

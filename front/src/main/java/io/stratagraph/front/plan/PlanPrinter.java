@@ -76,7 +76,9 @@ public final class PlanPrinter {
 
     /** Describes the output and the pushdown of {@code query}. */
     public static String describeQuery(AdjacencyQuery query) {
-        return (query.getSummarizedKey() == null ? formatName(query.output()) : "summary of " + query.getSummarizedKey())
+        return (query.getSummarizedKey() == null
+                        ? formatName(query.output())
+                        : "summary of " + query.getSummarizedKey())
                 + (query.neighbor() == null ? "," : " of one pair,")
                 + describePushdown(query.labels(), query.filters(), query.order(), query.limit());
     }

@@ -11,6 +11,7 @@ import io.stratagraph.front.plan.PlanNode.EdgeLookup;
 import io.stratagraph.front.plan.PlanNode.Endpoint;
 import io.stratagraph.front.plan.PlanNode.Expand;
 import io.stratagraph.front.plan.PlanNode.GroupBy;
+import io.stratagraph.front.plan.PlanNode.Has;
 import io.stratagraph.front.plan.PlanNode.Identify;
 import io.stratagraph.front.plan.PlanNode.Interleave;
 import io.stratagraph.front.plan.PlanNode.Label;
@@ -32,10 +33,12 @@ import io.stratagraph.front.plan.PlanNode.TestPath;
 import io.stratagraph.front.plan.PlanNode.Unfold;
 import io.stratagraph.front.plan.PlanNode.Write;
 import io.stratagraph.front.plan.value.PropertyView;
+import io.stratagraph.model.query.AdjacencyQuery;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Predicate;
 import org.apache.tinkerpop.gremlin.process.traversal.Order;
+import org.jspecify.annotations.Nullable;
 
 /** Properties of plans on which rewrites and operators rely. */
 public final class Plans {
@@ -143,6 +146,21 @@ public final class Plans {
                                 || nested instanceof ReadSack
                                 || nested instanceof Write
                                 || isRandom(nested));
+    }
+
+    /**
+     * Returns the step that tests the results of {@code node} for the properties by which storage selected them, if there are
+     * any. A write for one result can change another before lazy evaluation would have tested it.
+     */
+    public static @Nullable PlanNode createRetest(PlanNode node) {
+        ElementFilter filter = switch (node) {
+            case Search search -> search.filter();
+            case Expand expand
+            when expand.getQuery().output() == AdjacencyQuery.Output.EDGES ->
+                ElementFilter.ofPushdown(List.of(), expand.getQuery().filters());
+            default -> ElementFilter.ALL;
+        };
+        return filter.getTestedKeys().needsRecord() ? new Has(filter) : null;
     }
 
     public static boolean isRandom(PlanNode node) {

@@ -1,8 +1,8 @@
 package io.stratagraph.front.query;
 
-import io.stratagraph.model.value.HashedValues;
 import io.stratagraph.model.value.Dates;
 import io.stratagraph.model.value.GremlinValues;
+import io.stratagraph.model.value.HashedValues;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.Date;
@@ -25,8 +25,11 @@ public final class CanonicalPredicate extends P<Object> {
     /** The operand of a membership test as long as it is a literal; null once {@code where()} has replaced it. */
     private transient @Nullable Collection<?> hashedMembers;
 
-    private CanonicalPredicate(P<Object> original) { super(original.getBiPredicate(), original.getValue());
-        if ((Object) biPredicate instanceof Contains && getValue() instanceof Collection<?> members) { hashedMembers = HashedValues.of(members); }
+    private CanonicalPredicate(P<Object> original) {
+        super(original.getBiPredicate(), original.getValue());
+        if ((Object) biPredicate instanceof Contains && getValue() instanceof Collection<?> members) {
+            hashedMembers = HashedValues.of(members);
+        }
     }
 
     /** Returns {@code predicate} with each part that compares values replaced by an instance of this class. */
@@ -68,7 +71,7 @@ public final class CanonicalPredicate extends P<Object> {
     @Override
     public void setValue(@Nullable Object operand) {
         literals = Collections.singleton(operand);
-hashedMembers = null;
+        hashedMembers = null;
     }
 
     @Override

@@ -1,6 +1,5 @@
 package io.stratagraph.verification.differential;
 
-import java.util.regex.Pattern;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.stratagraph.client.AdminClient;
@@ -11,6 +10,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Set;
 import java.util.function.BiFunction;
+import java.util.regex.Pattern;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.apache.tinkerpop.gremlin.language.grammar.GremlinAntlrToJava;
@@ -48,8 +48,8 @@ class DifferentialTest {
     private static final int ROUNDS_PER_GRAPH_COMPARISON = 10;
     private static final int MAX_DIFFERENCE_COUNT = 5;
     private static final int MAX_RESEND_COUNT = 5;
-private static final Pattern OVERLOAD_ERROR = Pattern.compile("RETRYABLE: .* is overloaded");
-private static final String FAILED = "the query failed";
+    private static final Pattern OVERLOAD_ERROR = Pattern.compile("RETRYABLE: .* is overloaded");
+    private static final String FAILED = "the query failed";
 
     @FunctionalInterface
     private interface QueryGenerator extends BiFunction<RandomData, GraphTraversalSource, GraphTraversal<?, ?>> {}
@@ -218,16 +218,16 @@ private static final String FAILED = "the query failed";
         boolean isInTransaction = !List.of(executor, fallback).contains(source);
         Outcome actual = runQuery(traversal);
         // A busy host makes storage shed load. Any other error is a difference.
-        for (int resendCount = 0; !isInTransaction && resendCount < MAX_RESEND_COUNT && OVERLOAD_ERROR.matcher(actual.errorMessage).find(); resendCount++) {
+        for (int resendCount = 0;
+                !isInTransaction
+                        && resendCount < MAX_RESEND_COUNT
+                        && OVERLOAD_ERROR.matcher(actual.errorMessage).find();
+                resendCount++) {
             actual = runQuery(test.generator.apply(new RandomData(test.querySeed, false), source));
         }
         if (!actual.results.equals(test.expected.results)) {
             differences.add("querySeed=%d inTransaction=%b query=%s%n  actual=%s%n  expected=%s%n"
-                    .formatted(
-                            test.querySeed, isInTransaction,
-                            query,
-                            actual,
-                            test.expected));
+                    .formatted(test.querySeed, isInTransaction, query, actual, test.expected));
         }
     }
 

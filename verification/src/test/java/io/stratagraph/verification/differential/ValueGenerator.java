@@ -24,8 +24,8 @@ final class ValueGenerator {
     GraphTraversal<?, ?> generateRead(GraphTraversalSource g) {
         GraphTraversal vertices = data.nextChance(50) ? g.V() : reads.startOnVertices(g);
         return switch (data.nextInt(6)) {
-case 4 -> data.nextChance(50) ? reduceEdges(vertices) : vertices.local(reduceEdges(__.start()));
-case 0 -> computeRatio(vertices);
+            case 4 -> data.nextChance(50) ? reduceEdges(vertices) : vertices.local(reduceEdges(__.start()));
+            case 0 -> computeRatio(vertices);
             case 1 -> data.nextChance(50) ? transformMap(vertices) : vertices.local(transformMap(__.both()));
             case 2 -> combineLists(vertices);
             case 3 -> transformList(vertices.map(createSortedList()));
@@ -50,7 +50,8 @@ case 0 -> computeRatio(vertices);
     }
 
     private GraphTraversal reduceEdges(GraphTraversal vertices) {
-        GraphTraversal edges = reads.filterEdges(data.nextChance(30) ? vertices.both().both().bothE() : vertices.outE(data.nextEdgeLabels()));
+        GraphTraversal edges = reads.filterEdges(
+                data.nextChance(30) ? vertices.both().both().bothE() : vertices.outE(data.nextEdgeLabels()));
         if (data.nextChance(30)) {
             edges.order().by("time", data.nextOrder()).limit(1 + data.nextInt(3));
         }

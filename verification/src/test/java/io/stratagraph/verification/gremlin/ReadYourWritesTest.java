@@ -1,11 +1,11 @@
 package io.stratagraph.verification.gremlin;
 
-import java.util.List;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.stratagraph.bench.shapes.ShapeGraph;
 import io.stratagraph.verification.cluster.TestCluster;
 import java.nio.file.Path;
+import java.util.List;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Tag;
@@ -63,6 +63,10 @@ class ReadYourWritesTest {
             """)
     void seesItsOwnWrite(String read, String write, String expected) throws Exception {
         for (String prefix : List.of("", "g.withSideEffect('selectsFallback', 0).inject(0).iterate(); ")) {
-http.query(SET_UP); assertThat(http.query(prefix + "%1$s.toList(); %2$s.iterate(); %1$s".formatted(read, write))).hasToString(expected); assertThat(http.query(read)).hasToString(expected); }
+            http.query(SET_UP);
+            assertThat(http.query(prefix + "%1$s.toList(); %2$s.iterate(); %1$s".formatted(read, write)))
+                    .hasToString(expected);
+            assertThat(http.query(read)).hasToString(expected);
+        }
     }
 }

@@ -1,7 +1,7 @@
 package io.stratagraph.front.execution.batch;
 
-import io.stratagraph.front.plan.value.ElementValue;
 import io.stratagraph.front.plan.Plans;
+import io.stratagraph.front.plan.value.ElementValue;
 import io.stratagraph.front.plan.value.Values;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -39,9 +39,11 @@ public final class PathNode {
         this.isFull = isFull;
     }
 
-    public boolean isFull() { return isFull; }
+    public boolean isFull() {
+        return isFull;
+    }
 
-/** Returns the path of a traverser that has moved to {@code newValue}. */
+    /** Returns the path of a traverser that has moved to {@code newValue}. */
     public PathNode moveTo(@Nullable Object newValue) {
         return isFull ? new PathNode(this, newValue, List.of(), true) : this;
     }
@@ -119,7 +121,8 @@ public final class PathNode {
     @SuppressWarnings("ReferenceEquality") // Comparing values with members could cost more than merging saves.
     public boolean equals(@Nullable Object other) {
         return this == other
-                || (!isFull && other instanceof PathNode path
+                || (!isFull
+                        && other instanceof PathNode path
                         && (value instanceof ElementValue ? value.equals(path.value) : value == path.value)
                         && labels.equals(path.labels)
                         && Objects.equals(parent, path.parent));
@@ -127,7 +130,10 @@ public final class PathNode {
 
     @Override
     public int hashCode() {
-        return isFull ? System.identityHashCode(this) : 31 * Objects.hashCode(parent) + (value instanceof ElementValue ? value.hashCode() : System.identityHashCode(value));
+        return isFull
+                ? System.identityHashCode(this)
+                : 31 * Objects.hashCode(parent)
+                        + (value instanceof ElementValue ? value.hashCode() : System.identityHashCode(value));
     }
 
     private List<PathNode> getEntries() {

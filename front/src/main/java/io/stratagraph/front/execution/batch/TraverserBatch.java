@@ -1,11 +1,11 @@
 package io.stratagraph.front.execution.batch;
 
-import io.stratagraph.model.ElementId;
-import java.util.List;
-import io.stratagraph.front.plan.value.VertexValue;
 import io.stratagraph.front.plan.value.Values;
+import io.stratagraph.front.plan.value.VertexValue;
+import io.stratagraph.model.ElementId;
 import java.util.ArrayDeque;
 import java.util.Arrays;
+import java.util.List;
 import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
@@ -18,7 +18,7 @@ public final class TraverserBatch {
     public static final int MAX_SIZE = 1024;
 
     /** A vertex stays an {@link ElementId} until a step asks for it as a value; moves, tests and counts do not. */
-private @Nullable Object[] values;
+    private @Nullable Object[] values;
     /** The input of the enclosing child plan from which each row descends; 0 by default. */
     private int @Nullable [] groups;
     /** The number of equal traversers that each row stands for; 1 by default. */
@@ -81,9 +81,11 @@ private @Nullable Object[] values;
     }
 
     /** Returns false if every row is one traverser. */
-public boolean hasBulks() { return bulks != null; }
+    public boolean hasBulks() {
+        return bulks != null;
+    }
 
-public long getBulk(int index) {
+    public long getBulk(int index) {
         return bulks == null ? 1 : bulks[index];
     }
 

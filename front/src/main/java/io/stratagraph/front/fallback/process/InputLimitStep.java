@@ -28,16 +28,17 @@ final class InputLimitStep<S> extends AbstractStep<S, S> {
      */
     static void insertInto(Traversal.Admin<?, ?> traversal) {
         boolean followsMutation = false;
-boolean followsEffect = false;
+        boolean followsEffect = false;
         for (int index = 0; index < traversal.getSteps().size(); index++) {
             Step<?, ?> step = traversal.getSteps().get(index);
-            if ((followsMutation || !followsEffect) && step instanceof RangeGlobalStepContract<?> range
+            if ((followsMutation || !followsEffect)
+                    && step instanceof RangeGlobalStepContract<?> range
                     && range.getHighRange() > 0
                     && !TraversalHelper.hasRepeatStepParent(traversal)) {
                 traversal.addStep(index++, new InputLimitStep<>(traversal, range.getHighRange()));
             }
             followsEffect = followsEffect || StepEffects.hasEffects(step);
-followsMutation = followsMutation || StepEffects.containsStep(step, StepEffects::isMutation);
+            followsMutation = followsMutation || StepEffects.containsStep(step, StepEffects::isMutation);
         }
     }
 

@@ -5,11 +5,6 @@ import org.apache.tinkerpop.gremlin.process.traversal.Step;
 import org.apache.tinkerpop.gremlin.process.traversal.Traversal;
 import org.apache.tinkerpop.gremlin.process.traversal.Traverser;
 import org.apache.tinkerpop.gremlin.process.traversal.step.Barrier;
-import org.apache.tinkerpop.gremlin.process.traversal.step.filter.TailGlobalStep;
-import org.apache.tinkerpop.gremlin.process.traversal.step.map.OrderGlobalStep;
-import org.apache.tinkerpop.gremlin.process.traversal.step.map.FlatMapStep;
-import org.apache.tinkerpop.gremlin.process.traversal.step.map.VertexStep;
-
 import org.apache.tinkerpop.gremlin.process.traversal.step.TraversalParent;
 import org.apache.tinkerpop.gremlin.process.traversal.step.branch.BranchStep;
 import org.apache.tinkerpop.gremlin.process.traversal.step.branch.LocalStep;
@@ -20,9 +15,13 @@ import org.apache.tinkerpop.gremlin.process.traversal.step.filter.DedupGlobalSte
 import org.apache.tinkerpop.gremlin.process.traversal.step.filter.DropStep;
 import org.apache.tinkerpop.gremlin.process.traversal.step.filter.RangeGlobalStepContract;
 import org.apache.tinkerpop.gremlin.process.traversal.step.filter.SampleGlobalStep;
+import org.apache.tinkerpop.gremlin.process.traversal.step.filter.TailGlobalStep;
+import org.apache.tinkerpop.gremlin.process.traversal.step.map.FlatMapStep;
 import org.apache.tinkerpop.gremlin.process.traversal.step.map.FoldStep;
 import org.apache.tinkerpop.gremlin.process.traversal.step.map.MatchStep;
 import org.apache.tinkerpop.gremlin.process.traversal.step.map.NoOpBarrierStep;
+import org.apache.tinkerpop.gremlin.process.traversal.step.map.OrderGlobalStep;
+import org.apache.tinkerpop.gremlin.process.traversal.step.map.VertexStep;
 import org.apache.tinkerpop.gremlin.process.traversal.step.sideEffect.StartStep;
 import org.apache.tinkerpop.gremlin.process.traversal.step.util.AbstractStep;
 import org.apache.tinkerpop.gremlin.process.traversal.step.util.ComputerAwareStep;
@@ -50,7 +49,7 @@ final class UnbulkStep<S> extends AbstractStep<S, S> {
      */
     static void insertInto(Traversal.Admin<?, ?> traversal, WorkBudget budget) {
         insertAfterSorts(traversal, budget);
-boolean needsUnitBulk = false;
+        boolean needsUnitBulk = false;
         for (int index = traversal.getSteps().size() - 1; index >= 0; index--) {
             Step<?, ?> step = traversal.getSteps().get(index);
             if (step instanceof ReducingBarrierStep || step instanceof DedupGlobalStep) {
@@ -73,8 +72,11 @@ boolean needsUnitBulk = false;
         boolean reordersCopies = false;
         for (int index = traversal.getSteps().size() - 1; index >= 0; index--) {
             Step<?, ?> step = traversal.getSteps().get(index);
-switch (step) {
-                case OrderGlobalStep<?, ?> _ -> { if (reordersCopies) { traversal.addStep(index + 1, new UnbulkStep<>(traversal, budget)); }
+            switch (step) {
+                case OrderGlobalStep<?, ?> _ -> {
+                    if (reordersCopies) {
+                        traversal.addStep(index + 1, new UnbulkStep<>(traversal, budget));
+                    }
                     reordersCopies = false;
                 }
                 case FoldStep<?, ?> _, RangeGlobalStepContract<?> _, TailGlobalStep<?> _ -> isOrderUsed = true;

@@ -22,9 +22,10 @@ public record PlanRewriter(PathMode pathMode, boolean distinguishesRows, boolean
         ShortestPathRule.replaceLoops(plan, usage);
         ProjectionRules.restrictKeys(plan, usage, pathMode);
         if (pathMode != PathMode.FULL) {
-// A path would show a folded list of summaries.
-SummaryRule.summarizeEdges(plan); }
-int endIndex = isMutating ? WriteScheduler.findIndependentPrefix(plan) : plan.size();
+            // A path would show a folded list of summaries.
+            SummaryRule.summarizeEdges(plan);
+        }
+        int endIndex = isMutating ? WriteScheduler.findIndependentPrefix(plan) : plan.size();
         FrontierRules.reduceFrontiers(plan, endIndex, usage, pathMode != PathMode.FULL && !distinguishesRows);
         if (isMutating) {
             WriteScheduler.scheduleWrites(plan, usage.hasSingleInput());

@@ -1,6 +1,5 @@
 package io.stratagraph.front.plan.rewrite;
 
-import io.stratagraph.front.plan.PlanNode.Unbatch;
 import io.stratagraph.front.plan.KeyDemand;
 import io.stratagraph.front.plan.PlanNode;
 import io.stratagraph.front.plan.PlanNode.Drop;
@@ -15,6 +14,7 @@ import io.stratagraph.front.plan.PlanNode.Repeat;
 import io.stratagraph.front.plan.PlanNode.Search;
 import io.stratagraph.front.plan.PlanNode.SetProperty;
 import io.stratagraph.front.plan.PlanNode.ShortestPath;
+import io.stratagraph.front.plan.PlanNode.Unbatch;
 import io.stratagraph.front.plan.Plans;
 import java.util.ArrayList;
 import java.util.List;
@@ -37,8 +37,10 @@ final class PrefetchRules {
             if (Plans.containsNode(node, PrefetchRules::isCostlyToRepeat) || Plans.isStateful(node)) {
                 break;
             }
-            if (node instanceof Unbatch) { continue; }
-if (!Plans.containsWrite(node)) {
+            if (node instanceof Unbatch) {
+                continue;
+            }
+            if (!Plans.containsWrite(node)) {
                 reads.add(node);
                 continue;
             }

@@ -210,7 +210,7 @@ public final class PushdownRules {
         PlanNode consumer = findNode(findNode(next) instanceof Range ? next + 1 : next);
         if (draft.order == null && consumer instanceof Reduce reduce && reduce.reduction() == Reduction.COUNT) {
             draft.output = Output.COUNT;
-draft.keys = null;
+            draft.keys = null;
             plan.subList(start, next).clear();
         }
     }

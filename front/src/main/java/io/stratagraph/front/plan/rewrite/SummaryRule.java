@@ -1,17 +1,17 @@
 package io.stratagraph.front.plan.rewrite;
 
-import io.stratagraph.model.query.AdjacencyQuery;
+import io.stratagraph.front.plan.PlanNode;
 import io.stratagraph.front.plan.PlanNode.Apply;
 import io.stratagraph.front.plan.PlanNode.Compute;
 import io.stratagraph.front.plan.PlanNode.Expand;
-import java.util.List;
-import io.stratagraph.front.plan.PlanNode;
-import io.stratagraph.front.plan.value.PropertyView;
 import io.stratagraph.front.plan.PlanNode.ReadProperties;
 import io.stratagraph.front.plan.PlanNode.Reduce;
-import io.stratagraph.front.plan.value.Reduction;
-import java.util.Set;
 import io.stratagraph.front.plan.PlanNode.Unfold;
+import io.stratagraph.front.plan.value.PropertyView;
+import io.stratagraph.front.plan.value.Reduction;
+import io.stratagraph.model.query.AdjacencyQuery;
+import java.util.List;
+import java.util.Set;
 
 /** Lets storage reduce {@code outE().values(key)} where only the sum, mean, minimum or maximum of the values is used. */
 final class SummaryRule {
@@ -41,14 +41,17 @@ final class SummaryRule {
         if (!(plan.getFirst() instanceof Reduce reduce)) {
             return false;
         }
-        return reduce.reduction() == Reduction.FOLD ? reducesList(plan.subList(1, plan.size())) : reduce.reduction() != Reduction.COUNT;
+        return reduce.reduction() == Reduction.FOLD
+                ? reducesList(plan.subList(1, plan.size()))
+                : reduce.reduction() != Reduction.COUNT;
     }
 
     /** Returns whether {@code plan} takes a list, and ignores it or reduces its items numerically. */
     private static boolean reducesList(List<PlanNode> plan) {
         return !plan.isEmpty()
                 && switch (plan.getFirst()) {
-                    case Compute compute -> compute.name().equals("constant") || NUMERIC_REDUCTIONS.contains(compute.name());
+                    case Compute compute ->
+                        compute.name().equals("constant") || NUMERIC_REDUCTIONS.contains(compute.name());
                     case Unfold _ -> plan.size() > 1 && reducesNumbers(plan.subList(1, plan.size()));
                     case Apply apply -> apply.children().stream().allMatch(SummaryRule::reducesList);
                     default -> false;

@@ -19,8 +19,10 @@ import io.stratagraph.front.plan.PlanNode.Repeat;
 import io.stratagraph.front.plan.PlanNode.Search;
 import io.stratagraph.front.plan.PlanNode.SetProperty;
 import io.stratagraph.front.plan.PlanNode.Unbatch;
+import io.stratagraph.front.plan.PlanNode.Write;
 import io.stratagraph.front.plan.Plans;
 import io.stratagraph.model.query.AdjacencyQuery;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
@@ -53,6 +55,9 @@ final class WriteScheduler {
     }
 
     static void scheduleWrites(List<PlanNode> plan, boolean hasSingleInput) {
+        if (!Plans.containsNode(plan, node -> node instanceof Write)) {
+            return;
+        }
         List<PlanNode> nodes = List.copyOf(plan);
         plan.clear();
         boolean isSingle = hasSingleInput;
@@ -60,8 +65,20 @@ final class WriteScheduler {
             while (end < nodes.size() && !Plans.consumesAllInput(nodes.get(end))) {
                 end++;
             }
-            isSingle = addSegment(nodes.subList(start, end), isSingle, plan);
+            isSingle = addSegment(insertRetests(nodes.subList(start, end)), isSingle, plan);
         }
+    }
+
+    private static List<PlanNode> insertRetests(List<PlanNode> segment) {
+        List<PlanNode> nodes = new ArrayList<>(segment.size());
+        for (int index = 0; index < segment.size(); index++) {
+            nodes.add(segment.get(index));
+            PlanNode retest = Plans.createRetest(segment.get(index));
+            if (retest != null && readsChanges(retest, segment.subList(index + 1, segment.size()))) {
+                nodes.add(retest);
+            }
+        }
+        return nodes;
     }
 
     /** Appends {@code segment} to {@code output}, and returns whether its whole output is at most one traverser. */
@@ -125,7 +142,8 @@ final class WriteScheduler {
             case ReadProperties read -> overlaps(read.getDemand(), changes);
             case Expand expand -> {
                 AdjacencyQuery query = expand.getQuery();
-                yield changes.contains(EDGES) || changes.contains(query.getSummarizedKey())
+                yield changes.contains(EDGES)
+                        || changes.contains(query.getSummarizedKey())
                         || overlaps(new ExpansionDraft(expand).filter.getTestedKeys(), changes)
                         || (query.order() != null
                                 && changes.contains(query.order().key()))

@@ -43,9 +43,11 @@ public final class EdgeValue extends ElementValue implements Edge, TieBreaker.So
         return otherVertex;
     }
 
-    void markCharged() { byteCount = Integer.BYTES; }
+    void markCharged() {
+        byteCount = Integer.BYTES;
+    }
 
-long estimateBytes() {
+    long estimateBytes() {
         if (byteCount == 0) {
             byteCount = Math.toIntExact(Values.estimateEdgeBytes(record));
         }

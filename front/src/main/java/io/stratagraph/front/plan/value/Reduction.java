@@ -1,7 +1,7 @@
 package io.stratagraph.front.plan.value;
 
-import io.stratagraph.model.query.NumberSummary;
 import io.stratagraph.front.query.Reducer;
+import io.stratagraph.model.query.NumberSummary;
 import io.stratagraph.model.value.NumberSum;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -21,7 +21,7 @@ public enum Reduction {
     /** The state of one reduction. */
     public interface Accumulator {
         /** A {@link NumberSummary} stands for its values, and must have a bulk of one. */
-void addValue(@Nullable Object value, long bulk);
+        void addValue(@Nullable Object value, long bulk);
 
         @Nullable
         Object getResult();
@@ -89,7 +89,11 @@ void addValue(@Nullable Object value, long bulk);
 
         @Override
         public void addValue(@Nullable Object value, long bulk) {
-            if (value instanceof NumberSummary summary) { sum.addAll(summary.getSum()); } else { sum.add(requireNumber(value), bulk); }
+            if (value instanceof NumberSummary summary) {
+                sum.addAll(summary.getSum());
+            } else {
+                sum.add(requireNumber(value), bulk);
+            }
         }
 
         @Override
@@ -108,7 +112,11 @@ void addValue(@Nullable Object value, long bulk);
 
         @Override
         public void addValue(@Nullable Object value, long bulk) {
-            if (value instanceof NumberSummary summary) { extremum = reducer.apply(reducer.apply(extremum, summary.getMin()), summary.getMax()); } else { extremum = reducer.apply(extremum, value); }
+            if (value instanceof NumberSummary summary) {
+                extremum = reducer.apply(reducer.apply(extremum, summary.getMin()), summary.getMax());
+            } else {
+                extremum = reducer.apply(extremum, value);
+            }
         }
 
         @Override

@@ -1,7 +1,7 @@
 package io.stratagraph.front.plan.value;
 
-import io.stratagraph.model.ElementId;
 import io.stratagraph.front.query.QueryLimits;
+import io.stratagraph.model.ElementId;
 import io.stratagraph.model.graph.EdgeRecord;
 import io.stratagraph.model.graph.PropertyValue;
 import io.stratagraph.model.graph.VertexRecord;
@@ -109,7 +109,8 @@ public final class Values {
     }
 
     private static long estimateBytes(@Nullable Object value, int depth) {
-        if (value instanceof VertexValue || value instanceof ElementId) { return VERTEX_BYTES;
+        if (value instanceof VertexValue || value instanceof ElementId) {
+            return VERTEX_BYTES;
         }
         if (value instanceof EdgeValue edge) {
             return edge.estimateBytes();
@@ -117,12 +118,13 @@ public final class Values {
         if (value instanceof Number) {
             return SCALAR_BYTES;
         }
-        if (value instanceof String text) { return ENTRY_BYTES + (long) text.length(); }
-if (depth > MAX_NESTING_DEPTH) {
+        if (value instanceof String text) {
+            return ENTRY_BYTES + (long) text.length();
+        }
+        if (depth > MAX_NESTING_DEPTH) {
             throw QueryLimits.newLimitError("nesting levels in a result", MAX_NESTING_DEPTH);
         }
         return switch (value) {
-            
             case Traverser<?> traverser -> estimateBytes(traverser.get(), depth);
             case Property<?> property -> ENTRY_BYTES + estimateBytes(property.value(), depth);
             case Element element -> EDGE_BYTES + sumBytes(IteratorUtils.list(element.properties()), depth);

@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
 /** A vertex: its id and, once a step has read it, a record. Equal by id. */
 public final class VertexValue extends ElementValue implements Vertex, TieBreaker.SortableVertex {
     private final ElementId id;
-private @Nullable Object clientId;
+    private @Nullable Object clientId;
     private @Nullable VertexRecord record;
     /** The keys that {@code record} was read with; null for all. */
     private @Nullable List<String> loadedKeys;
@@ -46,8 +46,10 @@ private @Nullable Object clientId;
 
     @Override
     public Object id() {
-        if (clientId == null) { clientId = id.toValue(); }
-return clientId;
+        if (clientId == null) {
+            clientId = id.toValue();
+        }
+        return clientId;
     }
 
     @Override
