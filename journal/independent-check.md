@@ -2,7 +2,7 @@
 
 Until now the simulator had run 5,000 seeds, the fault runner a few minutes on a busy host, and nothing had run on separate
 machines. This check began with neither the system nor its checkers written by the checker. The machines and the final
-figures are in [guarantees.md](../docs/guarantees.md#results).
+figures are in [fault-runs-0.1.0.md](fault-runs-0.1.0.md).
 
 ## What the simulator found
 
@@ -63,7 +63,7 @@ The whole set ran twice. The second round, in the documentation, had a higher ra
 | Run | Commit | Result |
 | --- | --- | --- |
 | An hour at 1,500 operations/s | `ad28c05` with `6a5c66c` | 393 faults, 1.2 million requests, no violation |
-| 2 of 5, F1, F2, operations, bad disks | The same | No violation |
+| 2 of 5, `reordered_updates`, `front_crashes`, operations, bad disks | The same | No violation |
 | `node_failures`, `node_partitions` on one machine | The same | Keys writable within 0.75 s; p99 limit missed in 11 of 16 cases |
 | `index_pause` on one machine | The same, `3ccb1d1`, `ba6d436` | p99 limit missed in the first (144 ms against 121), met in the others |
 | `index_backlog` on one machine | The same three | 9.2 s after the benchmark had ended, then 12.3 and 11.8 s |
@@ -113,7 +113,7 @@ The writer of this check did not write `2723f39`; a [second reader](release-revi
 
 The read path, the log's writes, the sync interval, the application of commits and the index had changed since the second round, so everything ran
 again on `dd04bf3`, at the same rates. Two fixes followed, a byte bound on ordered edge reads and the order of successors
-([many-machines.md](many-machines.md#the-second-series)). On that code the simulator, the deliberate bugs, F1, F2, 15 minutes of random faults and the
+([many-machines.md](many-machines.md#the-second-series)). On that code the simulator, the deliberate bugs, `reordered_updates`, `front_crashes`, 15 minutes of random faults and the
 power losses ran once more. The G1 options of `b5a716e` came later and were in none of these runs. No run broke P1 to P7.
 
 | Run | Second round, `a29c89a` | Now |

@@ -3,8 +3,8 @@
 ## The problem
 
 A search must reflect every acknowledged write, from any front server, although the index is another tier that can lag,
-pause or lose its disk. Three failures must not occur: two updates applied in the opposite order (F1), a front server
-dying between the storage write and the index write (F2), and catch-up starving live searches (F3).
+pause or lose its disk. Three failures must not occur: two updates applied in the opposite order, a front server
+dying between the storage write and the index write, and catch-up starving live searches.
 
 | System | Index write | Order | Stale hits | Read your writes |
 | --- | --- | --- | --- | --- |
