@@ -98,6 +98,11 @@ public final class IndexNode implements AutoCloseable {
         return ready;
     }
 
+    /** Returns the reason why {@code /health} must fail, if there is one. */
+    public Optional<String> findHealthProblem() {
+        return view.findHealthProblem(ready);
+    }
+
     @Override
     public void close() {
         closed = true;

@@ -25,6 +25,9 @@ public interface RaftHost extends AutoCloseable {
     /** Returns the open replicas in ascending order of group id. */
     List<RaftGroup> getGroups();
 
+    /** Returns for how long the sync of the log that is in progress has been running, or 0 without one. */
+    long getSyncAgeNanos();
+
     /** Returns the ids of the groups that have a log on disk, open or not, in ascending order. */
     List<Integer> getStoredGroupIds();
 

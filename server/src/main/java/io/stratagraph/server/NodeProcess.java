@@ -16,8 +16,9 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -60,7 +61,7 @@ final class NodeProcess {
                         StorageNode.open(runtime, config, RaftOptions.DEFAULT, PartitionOptions.DEFAULT, rebuildDelay))
                 .join();
         listen(runtime, node::start);
-        finishStart(runtime, node::isReady, () -> {
+        finishStart(runtime, node::findHealthProblem, () -> {
             Futures.callOnLoop(runtime.getLoop(), node::handOffLeadership).join();
             runOnLoop(runtime, node::close);
         });
@@ -70,7 +71,7 @@ final class NodeProcess {
         NettyRuntime runtime = createStatefulRuntime(dataDirectory, 1);
         IndexNode node = runtime.callAndWait(() -> new IndexNode(runtime, config));
         listen(runtime, node::start);
-        finishStart(runtime, node::isReady, () -> runOnLoop(runtime, node::close));
+        finishStart(runtime, node::findHealthProblem, () -> runOnLoop(runtime, node::close));
     }
 
     boolean hasFailed() {
@@ -92,8 +93,9 @@ final class NodeProcess {
         runOnLoop(runtime, start);
     }
 
-    private void finishStart(NettyRuntime runtime, BooleanSupplier isReady, Runnable stop) {
-        process.startAdminServer(getAdminAddress(), runtime.getLoop(), isReady);
+    private void finishStart(NettyRuntime runtime, Supplier<Optional<String>> findHealthProblem, Runnable stop) {
+        process.startAdminServer(
+                getAdminAddress(), () -> CompletableFuture.supplyAsync(findHealthProblem, runtime.getLoop()));
         finishStart(runtime, stop);
     }
 

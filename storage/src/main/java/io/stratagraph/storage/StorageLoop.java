@@ -43,7 +43,7 @@ final class StorageLoop implements AutoCloseable {
         this.view = new ClusterView(runtime, config);
         this.raftHost = new DefaultRaftHost(runtime, config.name(), config.address(), view::findAddress, raftOptions);
         this.partitions = new PartitionHost(runtime, view, raftHost, store, partitionOptions);
-        this.placement = new PlacementAgent(loop, view, raftHost, partitions::getRequestCount);
+        this.placement = new PlacementAgent(runtime, view, raftHost, partitions::getRequestCount);
         this.waivers = new WaiverService(config.name(), raftHost);
         waivers.registerHandlers(runtime.getRpc());
     }
@@ -70,7 +70,12 @@ final class StorageLoop implements AutoCloseable {
         return Heartbeat.of(
                 view.getConfig(),
                 new NodeStatus(
-                        partitions.isReady(), placement.describeReplicas(), 0, partitions.describeBackgroundWork()),
+                        partitions.isReady(),
+                        placement.describeReplicas(),
+                        0,
+                        partitions.describeBackgroundWork(),
+                        placement.getSyncMillis(),
+                        List.of()),
                 view.getMap().version());
     }
 

@@ -24,6 +24,7 @@ import io.stratagraph.storage.metadata.MetadataService;
 import io.stratagraph.storage.partition.PartitionHost;
 import io.stratagraph.storage.partition.state.PartitionKeys;
 import io.stratagraph.storage.partition.state.PartitionOptions;
+import io.stratagraph.storage.placement.PeerMonitor;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
@@ -47,6 +48,7 @@ public final class StorageNode implements AutoCloseable {
     private final List<LoopHandle> loops;
     private final StorageLoop firstLoop;
     private final MetadataService metadata;
+    private final PeerMonitor peerMonitor;
 
     private boolean isFirstMap = true;
 
@@ -93,6 +95,7 @@ public final class StorageNode implements AutoCloseable {
                 firstLoop.store,
                 PartitionKeys.getMetadataPrefix(),
                 rebuildDelay);
+        this.peerMonitor = new PeerMonitor(runtime, firstLoop.view);
         registerHandlers(runtime.getRpc());
     }
 
@@ -141,6 +144,11 @@ public final class StorageNode implements AutoCloseable {
                 .orElse(null);
     }
 
+    /** Returns the reason why {@code /health} must fail, if there is one. */
+    public Optional<String> findHealthProblem() {
+        return firstLoop.view.findHealthProblem(isReady);
+    }
+
     /** Returns the host of the first loop. */
     public RaftHost getRaftHost() {
         return firstLoop.raftHost;
@@ -150,6 +158,7 @@ public final class StorageNode implements AutoCloseable {
     public void close() {
         isClosed = true;
         isReady = false;
+        peerMonitor.close();
         loops.forEach(loop -> loop.execute(StorageLoop::close));
     }
 
@@ -222,7 +231,9 @@ public final class StorageNode implements AutoCloseable {
                 parts.stream()
                         .flatMap(part -> part.problems().stream())
                         .distinct()
-                        .toList());
+                        .toList(),
+                parts.stream().mapToLong(NodeStatus::syncMillis).max().orElse(0),
+                peerMonitor.getLinks());
     }
 
     private <T> CompletableFuture<List<T>> callLoops(Function<StorageLoop, CompletableFuture<T>> operation) {

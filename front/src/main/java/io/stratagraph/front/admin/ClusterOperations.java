@@ -41,19 +41,23 @@ public final class ClusterOperations {
     }
 
     @SuppressWarnings("NullAway") // null is the only value of Void.
-    private static CompletableFuture<StatusReport> getStatus(ClusterView view) {
-        CompletableFuture<List<String>> advice = view.createMajorityRecovery()
+    public static CompletableFuture<StatusReport> getStatus(ClusterView view) {
+        CompletableFuture<List<String>> advice = describeOutages(view);
+        return view.callMetadataLeader(MetadataProtocol.GET_STATUS, null)
+                .exceptionallyCompose(error -> advice.thenCompose(lines -> CompletableFuture.failedFuture(
+                        lines.isEmpty() ? error : StratagraphException.retryable(String.join("\n", lines)))))
+                // An election may have ended an outage while the status was awaited.
+                .thenCompose(status -> advice.thenCompose(lines -> lines.isEmpty() ? advice : describeOutages(view))
+                        .thenApply(lines -> StatusReports.create(
+                                status, view.getConfig().metadataVoters().keySet(), lines)));
+    }
+
+    private static CompletableFuture<List<String>> describeOutages(ClusterView view) {
+        return view.createMajorityRecovery()
                 .findOutages()
                 .thenApply(progress -> progress.outages().stream()
                         .map(Outage::describeWithAdvice)
                         .toList());
-        return view.callMetadataLeader(MetadataProtocol.GET_STATUS, null)
-                .exceptionallyCompose(error -> advice.thenCompose(lines -> CompletableFuture.failedFuture(
-                        lines.isEmpty() ? error : StratagraphException.retryable(String.join("\n", lines)))))
-                .thenCombine(
-                        advice,
-                        (status, lines) -> StatusReports.create(
-                                status, view.getConfig().metadataVoters().keySet(), lines));
     }
 
     @SuppressWarnings("NullAway") // null is the only value of Void.

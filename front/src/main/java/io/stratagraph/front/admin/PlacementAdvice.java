@@ -38,6 +38,7 @@ final class PlacementAdvice {
         describeShortage(NodeRole.STORAGE, map.replicaCount());
         describeShortage(NodeRole.INDEX, map.indexReplicaCount());
         describeZones();
+        map.nodes().forEach(this::describeWithheldRebuild);
         describeMetadataOption();
         return notices;
     }
@@ -75,6 +76,27 @@ final class PlacementAdvice {
             notices.add(
                     "The running storage nodes are in 2 zones, so the loss of one zone can stop partitions. Use at least 3 zones.");
         }
+    }
+
+    private void describeWithheldRebuild(NodeInfo node) {
+        if (!upNodes.contains(node.name())
+                && map.findDecommissionState(node.name()) == null
+                && map.findPlacements(node.name()).stream()
+                        .anyMatch(placement -> needsSharedZone(placement.listTargets(), node))) {
+            notices.add(
+                    "Replicas of %s will not be rebuilt, because that would put more replicas into one zone. Restart it or add a node in zone %s; decommissioning it accepts the shared zone."
+                            .formatted(node.name(), node.zone()));
+        }
+    }
+
+    private boolean needsSharedZone(List<String> targets, NodeInfo source) {
+        List<String> candidates = listUsableNodes(source.role())
+                .map(NodeInfo::name)
+                .filter(name -> !targets.contains(name))
+                .toList();
+        return targets.contains(source.name())
+                && !candidates.isEmpty()
+                && candidates.stream().noneMatch(name -> map.keepsZoneSpread(targets, source.name(), name));
     }
 
     private void describeMetadataOption() {

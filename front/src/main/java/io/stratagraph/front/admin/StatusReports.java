@@ -31,6 +31,7 @@ final class StatusReports {
     static StatusReport create(ClusterStatus status, Set<String> configuredVoters, List<String> outageAdvice) {
         ClusterMap map = status.map();
         List<String> attention = new ArrayList<>(outageAdvice);
+        attention.addAll(new LivenessAdvice(status).listNotices());
         Map<String, NodeStatus> liveStatuses = new HashMap<>();
         List<Node> nodes = new ArrayList<>();
         StopCheck stopCheck = new StopCheck(status);
@@ -93,11 +94,6 @@ final class StatusReports {
         NodeInfo node = report.node();
         NodeStatus status = Objects.requireNonNullElse(liveStatus, NodeStatus.of(false));
         Decommission.State decommission = map.findDecommissionState(node.name());
-        if (liveStatus == null && decommission != Decommission.State.LOST) {
-            attention.add(
-                    "%s has sent no heartbeat for %d s. Restart it, or run `node decommission %s` if it is gone for good."
-                            .formatted(node.name(), report.silentMillis() / 1000, node.name()));
-        }
         if (status.indexLag() > MAX_NORMAL_INDEX_LAG) {
             attention.add(
                     "%s is %d index updates behind. It catches up by itself; check its CPU and disk if the lag grows."

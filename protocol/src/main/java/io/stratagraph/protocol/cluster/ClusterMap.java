@@ -19,6 +19,7 @@ import org.jspecify.annotations.Nullable;
  * @param featureVersion the formats that nodes may write
  * @param replicaCount the intended number of storage replicas per partition
  * @param indexReplicaCount the least intended number of replicas per index shard
+ * @param slowNodes the storage nodes that lead nothing for now, because their network or disk is slow
  * @param metadata the placement of the metadata partition
  * @param partitions indexed by partition id; empty until the first placement
  * @param slots has a range for each of {@code partitions}
@@ -33,6 +34,7 @@ public record ClusterMap(
         int indexReplicaCount,
         List<NodeInfo> nodes,
         List<Decommission> decommissions,
+        List<String> slowNodes,
         PartitionPlacement metadata,
         List<PartitionPlacement> partitions,
         SlotTable slots,
@@ -47,6 +49,7 @@ public record ClusterMap(
             Recovery.INITIAL,
             0,
             0,
+            List.of(),
             List.of(),
             List.of(),
             new PartitionPlacement(METADATA_PARTITION, List.of(), List.of(), List.of()),
@@ -98,6 +101,23 @@ public record ClusterMap(
                 .map(Decommission::state)
                 .findFirst()
                 .orElse(null);
+    }
+
+    /** Returns how many of {@code targets}, apart from {@code excluded}, are in the zone of {@code nodeName}. */
+    public int countZonePeers(List<String> targets, String nodeName, @Nullable String excluded) {
+        String zone = getZone(nodeName);
+        return (int) targets.stream()
+                .filter(other -> !other.equals(excluded) && getZone(other).equals(zone))
+                .count();
+    }
+
+    /** Returns whether a replica shares its zone with no more of {@code targets} on {@code target} than on {@code source}. */
+    public boolean keepsZoneSpread(List<String> targets, String source, String target) {
+        return countZonePeers(targets, target, source) <= countZonePeers(targets, source, source);
+    }
+
+    public ClusterMap withSlowNodes(List<String> newSlowNodes) {
+        return copy(fields -> fields.slowNodes = newSlowNodes);
     }
 
     public ClusterMap withVersion(long newVersion) {
@@ -163,6 +183,11 @@ public record ClusterMap(
         });
     }
 
+    private String getZone(String nodeName) {
+        NodeInfo node = findNode(nodeName);
+        return node == null ? "" : node.zone();
+    }
+
     private ClusterMap withMembers(List<NodeInfo> newNodes, List<Decommission> newDecommissions) {
         return copy(fields -> {
             fields.nodes = newNodes;
@@ -186,6 +211,7 @@ public record ClusterMap(
         int indexReplicaCount;
         List<NodeInfo> nodes;
         List<Decommission> decommissions;
+        List<String> slowNodes;
         PartitionPlacement metadata;
         List<PartitionPlacement> partitions;
         SlotTable slots;
@@ -201,6 +227,7 @@ public record ClusterMap(
             indexReplicaCount = map.indexReplicaCount;
             nodes = map.nodes;
             decommissions = map.decommissions;
+            slowNodes = map.slowNodes;
             metadata = map.metadata;
             partitions = map.partitions;
             slots = map.slots;
@@ -218,6 +245,7 @@ public record ClusterMap(
                     indexReplicaCount,
                     nodes,
                     decommissions,
+                    slowNodes,
                     metadata,
                     partitions,
                     slots,

@@ -1,12 +1,34 @@
 package io.stratagraph.protocol.cluster;
 
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /** The metadata leader's view of the cluster, with one report per node of {@code map}. */
 public record ClusterStatus(ClusterMap map, String metadataLeader, List<NodeReport> reports) {
-    /** The last {@code heartbeat} of a node, which is null when this leader has received none. */
-    public record NodeReport(NodeInfo node, long silentMillis, MetadataProtocol.@Nullable Heartbeat heartbeat) {
+    /** Returns the links to each node by the name of the observer, for the observers that are up. */
+    public static Map<String, Map<String, PeerLink>> groupLinksByPeer(List<NodeReport> reports) {
+        Map<String, Map<String, PeerLink>> links = new TreeMap<>();
+        for (NodeReport report : reports) {
+            NodeStatus status = report.findStatus();
+            if (status != null && report.isUp()) {
+                status.links()
+                        .forEach(link -> links.computeIfAbsent(link.peerName(), _ -> new TreeMap<>())
+                                .put(report.node().name(), link));
+            }
+        }
+        return links;
+    }
+
+    /**
+     * What the leader knows about a node.
+     *
+     * @param upMillis for how long its heartbeats have arrived without a period in which it was down
+     * @param heartbeat the last one; null when this leader has received none
+     */
+    public record NodeReport(
+            NodeInfo node, long silentMillis, long upMillis, MetadataProtocol.@Nullable Heartbeat heartbeat) {
         /** A node that has sent no heartbeat for this long is reported as down. */
         public static final long DOWN_MILLIS = 3_000;
 

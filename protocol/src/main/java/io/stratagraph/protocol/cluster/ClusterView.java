@@ -14,6 +14,7 @@ import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -36,6 +37,10 @@ public final class ClusterView implements AutoCloseable {
     private static final long STARTING_HEARTBEAT_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
     private static final long RECOVERY_POLL_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
     private static final int MAX_RECOVERY_POLL_COUNT = 60;
+
+    /** Longer than an election of the metadata partition, which every node would otherwise report. */
+    private static final long MAX_SILENCE_SECONDS = 5;
+
     private static final long LEADER_CALL_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(5);
 
     private final NodeRuntime runtime;
@@ -52,6 +57,7 @@ public final class ClusterView implements AutoCloseable {
     /** Whether a placed map has arrived in which no other address holds this node's name. */
     private volatile boolean isReady;
 
+    private long lastHeartbeatNanos;
     private boolean closed;
 
     public ClusterView(NodeRuntime runtime, NodeConfig config) {
@@ -77,6 +83,22 @@ public final class ClusterView implements AutoCloseable {
 
     /** Like {@link #start(Supplier)}, for a status that is collected from several loops. */
     public void startHeartbeats(Supplier<CompletableFuture<Heartbeat>> heartbeatSupplier) {
+        lastHeartbeatNanos = runtime.getLoop().getNanos();
+        runtime.getRpc()
+                .register(MetadataProtocol.PROBE_NODE, (_, _) -> CompletableFuture.completedFuture(config.name()));
+        collectHeartbeat(heartbeatSupplier);
+    }
+
+    /** Returns why a node that sends heartbeats is unhealthy: it is cut off from the cluster, or its replicas are not ready. */
+    public Optional<String> findHealthProblem(boolean areReplicasReady) {
+        if (runtime.getLoop().getNanos() - lastHeartbeatNanos > TimeUnit.SECONDS.toNanos(MAX_SILENCE_SECONDS)) {
+            return Optional.of("no contact with the metadata leader for over %d s; run `cluster status`"
+                    .formatted(MAX_SILENCE_SECONDS));
+        }
+        return areReplicasReady ? Optional.empty() : Optional.of("not ready");
+    }
+
+    private void collectHeartbeat(Supplier<CompletableFuture<Heartbeat>> heartbeatSupplier) {
         if (!closed) {
             heartbeatSupplier.get().thenAccept(heartbeat -> sendHeartbeat(heartbeat, heartbeatSupplier));
         }
@@ -94,7 +116,9 @@ public final class ClusterView implements AutoCloseable {
                         runtime.failNode(refusal.getDetail(), null);
                         return;
                     }
-                    if (error != null && !isReady) {
+                    if (error == null) {
+                        lastHeartbeatNanos = runtime.getLoop().getNanos();
+                    } else if (!isReady) {
                         checkFeatureVersion();
                     }
                     if (error != null || mapVersion > map.version()) {
@@ -102,7 +126,7 @@ public final class ClusterView implements AutoCloseable {
                     }
                     long delayNanos =
                             heartbeat.status().ready() && error == null ? HEARTBEAT_NANOS : STARTING_HEARTBEAT_NANOS;
-                    runtime.getLoop().schedule(delayNanos, () -> startHeartbeats(heartbeatSupplier));
+                    runtime.getLoop().schedule(delayNanos, () -> collectHeartbeat(heartbeatSupplier));
                 });
     }
 

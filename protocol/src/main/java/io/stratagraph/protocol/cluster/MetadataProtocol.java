@@ -39,6 +39,10 @@ public final class MetadataProtocol {
     public static final RpcMethod<Void, Integer> GET_FEATURE_VERSION =
             RpcMethod.of(25, "getFeatureVersion", Void.class, Integer.class).withWorkClass(WorkClass.COMMIT);
 
+    /** Returns the name of the storage or index node that serves it. */
+    public static final RpcMethod<Void, String> PROBE_NODE =
+            RpcMethod.of(26, "probeNode", Void.class, String.class).withWorkClass(WorkClass.CONSENSUS);
+
     private MetadataProtocol() {}
 
     /**

@@ -8,8 +8,20 @@ import java.util.List;
  * @param replicas the Raft replicas of a storage node
  * @param indexLag the intent records that an index node knows to be unapplied
  * @param problems sentences for the operator, each saying what is wrong and what to do
+ * @param syncMillis how long the log sync in progress has typically been running, on the slowest loop of a storage node
+ * @param links the nodes that a storage node probes
  */
-public record NodeStatus(boolean ready, List<Replica> replicas, long indexLag, List<String> problems) {
+public record NodeStatus(
+        boolean ready,
+        List<Replica> replicas,
+        long indexLag,
+        List<String> problems,
+        long syncMillis,
+        List<PeerLink> links) {
+    public NodeStatus(boolean ready, List<Replica> replicas, long indexLag, List<String> problems) {
+        this(ready, replicas, indexLag, problems, 0, List.of());
+    }
+
     /**
      * One Raft replica.
      *

@@ -65,6 +65,7 @@ public final class DefaultRaftHost implements RaftHost {
     private long tickCount;
     private boolean isFlushScheduled;
     private boolean isStopped;
+    private long syncStartNanos;
     private boolean isClosed;
 
     /**
@@ -129,6 +130,11 @@ public final class DefaultRaftHost implements RaftHost {
     @Override
     public List<RaftGroup> getGroups() {
         return List.copyOf(groups.values());
+    }
+
+    @Override
+    public long getSyncAgeNanos() {
+        return writeAheadLog.isSyncing() ? loop.getNanos() - syncStartNanos : 0;
     }
 
     @Override
@@ -235,6 +241,7 @@ public final class DefaultRaftHost implements RaftHost {
         }
         if (writeAheadLog.canStartSync() && syncPacer.tryAcquire(writeAheadLog.hasChanges(this::isSyncUrgent))) {
             metrics.countSync();
+            syncStartNanos = loop.getNanos();
             writeAheadLog.startSync();
         }
         isFlushScheduled = false;

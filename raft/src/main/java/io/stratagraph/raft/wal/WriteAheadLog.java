@@ -173,6 +173,10 @@ public final class WriteAheadLog implements AutoCloseable {
         }
     }
 
+    public boolean isSyncing() {
+        return isSyncing;
+    }
+
     long getAppendPosition() {
         return framePosition + buffer.getSize();
     }

@@ -45,6 +45,7 @@ record ClusterMapFormat1(
                 indexReplicaCount,
                 nodes,
                 decommissions,
+                List.of(),
                 metadata.toPlacement(),
                 partitions.stream().map(Partition::toPlacement).toList(),
                 SlotTable.divideEvenly(partitions.size()),

@@ -182,15 +182,22 @@ final class MetadataLeader {
                 .thenApply(map -> map.schema().equals(schema));
     }
 
-    ClusterStatus getStatus() {
+    /** A new leader first waits until each node has sent it a heartbeat or is down. */
+    CompletableFuture<ClusterStatus> getStatus() {
         if (isRecreated()) {
             throw createNotLeaderError(config);
         }
-        ClusterMap map = stateSupplier.get().map();
-        return new ClusterStatus(
-                map,
-                config.name(),
-                map.nodes().stream().map(placement::createReport).toList());
+        return Futures.collectAll(listMemberReports().stream()
+                        .filter(report -> !report.isUp() && !report.isDown())
+                        .map(report -> checkLiveness(report.node().name()))
+                        .toList())
+                .thenApply(_ -> {
+                    ClusterMap map = stateSupplier.get().map();
+                    return new ClusterStatus(
+                            map,
+                            config.name(),
+                            map.nodes().stream().map(placement::createReport).toList());
+                });
     }
 
     /**

@@ -119,9 +119,7 @@ public final class MetadataService {
         rpc.register(
                 MetadataProtocol.SET_SCHEMA, (peer, schema) -> requireLeader().setSchema(schema));
         rpc.register(
-                MetadataProtocol.GET_STATUS,
-                (peer, request) ->
-                        CompletableFuture.completedFuture(requireLeader().getStatus()));
+                MetadataProtocol.GET_STATUS, (peer, request) -> requireLeader().getStatus());
         rpc.register(
                 MetadataProtocol.FINALIZE_UPGRADE, (_, _) -> requireLeader().finalizeUpgrade());
         rpc.register(

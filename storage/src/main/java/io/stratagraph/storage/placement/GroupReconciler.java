@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Chooses a leader's next step from its Raft configuration towards its placement. It keeps no state, so a new leader
@@ -17,14 +18,20 @@ import java.util.function.Function;
  * voters than the placement has targets.
  */
 final class GroupReconciler {
-    /** One request to the group's leader. */
-    record Step(String description, Function<RaftGroup, CompletableFuture<Void>> action) {}
+    /** One request to the group's leader. {@code nextLeader} is null unless it is a transfer. */
+    record Step(String description, @Nullable String nextLeader, Function<RaftGroup, CompletableFuture<Void>> action) {
+        Step(String description, Function<RaftGroup, CompletableFuture<Void>> action) {
+            this(description, null, action);
+        }
+    }
 
     private final GroupStatus status;
     private final GroupConfiguration configuration;
     private final List<String> targets;
+    private final List<String> slowNodes;
 
-    GroupReconciler(GroupStatus status, PartitionPlacement placement) {
+    GroupReconciler(GroupStatus status, PartitionPlacement placement, List<String> slowNodes) {
+        this.slowNodes = slowNodes;
         this.status = status;
         this.configuration = status.configuration();
         this.targets = placement.listTargets();
@@ -54,9 +61,18 @@ final class GroupReconciler {
                         .map(name -> new Step("promote " + name, group -> group.promoteLearner(name))));
     }
 
-    /** Returns the transfer to the preferred leader, if that is another voter and could take over now. */
+    /** Returns the transfer to the first target that is not slow, if it could take over now. A slow leader takes any such target. */
     Optional<Step> findPreferredLeaderStep() {
-        return Optional.of(targets.getFirst()).filter(this::canTakeOver).map(GroupReconciler::createTransfer);
+        return targets.stream()
+                .filter(name -> !slowNodes.contains(name))
+                .limit(hasSlowLeader() ? targets.size() : 1)
+                .filter(this::canTakeOver)
+                .findFirst()
+                .map(GroupReconciler::createTransfer);
+    }
+
+    boolean hasSlowLeader() {
+        return status.leaderName() != null && slowNodes.contains(status.leaderName());
     }
 
     /** Removes an unresponsive voter at once, and a working one only when the voters that stay are all caught up. */
@@ -96,6 +112,6 @@ final class GroupReconciler {
     }
 
     private static Step createTransfer(String nodeName) {
-        return new Step("transfer leadership to " + nodeName, group -> group.transferLeadership(nodeName));
+        return new Step("transfer leadership to " + nodeName, nodeName, group -> group.transferLeadership(nodeName));
     }
 }

@@ -3,13 +3,17 @@ package io.stratagraph.storage.placement;
 import io.stratagraph.protocol.cluster.ClusterMap;
 import io.stratagraph.protocol.cluster.ClusterView;
 import io.stratagraph.protocol.cluster.Decommission;
+import io.stratagraph.protocol.cluster.MetadataProtocol;
 import io.stratagraph.protocol.cluster.NodeStatus;
 import io.stratagraph.raft.GroupStatus;
 import io.stratagraph.raft.RaftGroup;
 import io.stratagraph.raft.RaftHost;
 import io.stratagraph.runtime.Cancellable;
 import io.stratagraph.runtime.EventLoop;
+import io.stratagraph.runtime.NodeRuntime;
+import io.stratagraph.runtime.Rpc;
 import io.stratagraph.storage.placement.GroupReconciler.Step;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -37,6 +41,9 @@ public final class PlacementAgent implements AutoCloseable {
     /** A restarted node has cold code and caches, so its second leadership comes this much later, and the rest twice. */
     private static final int WARM_UP_TICKS = 5 * TICKS_PER_SECOND;
 
+    /** A slower node cannot finish its election in time, so a transfer to it would only interrupt the partition. */
+    private static final long MAX_TRANSFER_ROUND_TRIP_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
+
     private static final long HAND_OFF_POLL_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
     private static final long HAND_OFF_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(2);
 
@@ -51,15 +58,22 @@ public final class PlacementAgent implements AutoCloseable {
     }
 
     private final EventLoop loop;
+    private final Rpc rpc;
     private final ClusterView view;
     private final RaftHost host;
     private final IntToLongFunction requestCounts;
     private final Map<Integer, GroupState> states = new HashMap<>();
     private final Cancellable timer;
 
+    /** The age of the log's sync in progress at each tick of the last five seconds. */
+    private final long[] syncAgesNanos = new long[5 * TICKS_PER_SECOND];
+
+    private int nextSyncAgeIndex;
+
     /** {@code requestCounts} returns how many requests this node has received for a partition so far. */
-    public PlacementAgent(EventLoop loop, ClusterView view, RaftHost host, IntToLongFunction requestCounts) {
-        this.loop = loop;
+    public PlacementAgent(NodeRuntime runtime, ClusterView view, RaftHost host, IntToLongFunction requestCounts) {
+        this.loop = runtime.getLoop();
+        this.rpc = runtime.getRpc();
         this.view = view;
         this.host = host;
         this.requestCounts = requestCounts;
@@ -68,6 +82,10 @@ public final class PlacementAgent implements AutoCloseable {
 
     public List<NodeStatus.Replica> describeReplicas() {
         return host.getGroups().stream().map(this::describeReplica).toList();
+    }
+
+    public long getSyncMillis() {
+        return TimeUnit.NANOSECONDS.toMillis(Medians.computeMedian(Arrays.stream(syncAgesNanos)));
     }
 
     /** Transfers every leadership that another voter can take. Completes within about two seconds, and never fails. */
@@ -106,6 +124,8 @@ public final class PlacementAgent implements AutoCloseable {
     }
 
     private void runTick() {
+        syncAgesNanos[nextSyncAgeIndex] = host.getSyncAgeNanos();
+        nextSyncAgeIndex = (nextSyncAgeIndex + 1) % syncAgesNanos.length;
         ClusterMap map = view.getMap();
         if (!map.isPlaced()) {
             return;
@@ -138,12 +158,26 @@ public final class PlacementAgent implements AutoCloseable {
                 .thenCompose(ignored -> findStep(group)
                         .filter(step -> group.getTerm() == term)
                         .map(step -> {
-                            LOG.info("Partition {}: {}", group.getGroupId(), step.description());
                             state.stableLeaderTicks = 0;
-                            return step.action().apply(group);
+                            return probeNextLeader(step).thenCompose(_ -> {
+                                LOG.info("Partition {}: {}", group.getGroupId(), step.description());
+                                return step.action().apply(group);
+                            });
                         })
                         .orElse(CompletableFuture.completedFuture(null)))
                 .whenComplete((ignored, error) -> state.isStepRunning = false);
+    }
+
+    /** Fails if {@code step} is a transfer to a node that does not respond within {@link #MAX_TRANSFER_ROUND_TRIP_NANOS}. */
+    @SuppressWarnings("NullAway") // null is the only value of Void.
+    private CompletableFuture<?> probeNextLeader(Step step) {
+        return step.nextLeader() == null
+                ? CompletableFuture.completedFuture(null)
+                : rpc.call(
+                        view.getRouter().getAddress(step.nextLeader()),
+                        MetadataProtocol.PROBE_NODE,
+                        null,
+                        MAX_TRANSFER_ROUND_TRIP_NANOS);
     }
 
     private Optional<Step> findStep(RaftGroup group) {
@@ -155,7 +189,8 @@ public final class PlacementAgent implements AutoCloseable {
                 .findMembershipStep()
                 .or(() -> reconciler
                         .findPreferredLeaderStep()
-                        .filter(step -> getState(group).stableLeaderTicks >= getTransferDelayTicks(group)));
+                        .filter(step -> reconciler.hasSlowLeader()
+                                || getState(group).stableLeaderTicks >= getTransferDelayTicks(group)));
     }
 
     private long getTransferDelayTicks(RaftGroup group) {
@@ -169,7 +204,10 @@ public final class PlacementAgent implements AutoCloseable {
     }
 
     private GroupReconciler createReconciler(RaftGroup group) {
-        return new GroupReconciler(group.getStatus(), view.getMap().getPlacement(group.getGroupId()));
+        return new GroupReconciler(
+                group.getStatus(),
+                view.getMap().getPlacement(group.getGroupId()),
+                view.getMap().slowNodes());
     }
 
     private GroupState getState(RaftGroup group) {

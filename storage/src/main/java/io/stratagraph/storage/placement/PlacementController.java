@@ -1,19 +1,26 @@
 package io.stratagraph.storage.placement;
 
 import io.stratagraph.protocol.cluster.ClusterMap;
+import io.stratagraph.protocol.cluster.ClusterStatus;
 import io.stratagraph.protocol.cluster.ClusterStatus.NodeReport;
 import io.stratagraph.protocol.cluster.MetadataProtocol.Heartbeat;
 import io.stratagraph.protocol.cluster.NodeInfo;
+import io.stratagraph.protocol.cluster.NodeRole;
 import io.stratagraph.protocol.cluster.NodeStatus;
+import io.stratagraph.protocol.cluster.PeerLink;
 import io.stratagraph.protocol.cluster.Placement;
 import io.stratagraph.protocol.cluster.ShardPlacement;
 import java.time.Duration;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.IntToDoubleFunction;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Turns the heartbeats that one metadata leader receives into changes of the cluster map. Performs no I/O.
@@ -30,11 +37,20 @@ public final class PlacementController {
     /** An index replica that is further behind does not yet replace another. */
     private static final long MAX_SETTLED_INDEX_LAG = 100_000;
 
-    private record ReceivedHeartbeat(Heartbeat heartbeat, long tick) {}
+    private static final Logger LOG = LoggerFactory.getLogger(PlacementController.class);
+
+    /** {@code upTick <= tick}: since then, the node has not been down. */
+    private record ReceivedHeartbeat(Heartbeat heartbeat, long tick, long upTick) {}
 
     private final long rebuildDelayMillis;
     private final Map<String, ReceivedHeartbeat> heartbeats = new HashMap<>();
     private final Map<Integer, Double> requestRates = new HashMap<>();
+    private final SlowNodeDetector slowNodeDetector = new SlowNodeDetector();
+
+    /** The last tick in which at least half of a node's observers reached it. */
+    private final Map<String, Long> reachedTicks = new HashMap<>();
+
+    private Set<String> failedNodes = Set.of();
 
     /** Maps each current placement to the first map version in which this controller saw it. */
     private Map<Placement, Long> placementVersions = new HashMap<>();
@@ -50,7 +66,9 @@ public final class PlacementController {
     }
 
     public void recordHeartbeat(Heartbeat heartbeat) {
-        heartbeats.put(heartbeat.node().name(), new ReceivedHeartbeat(heartbeat, tickCount));
+        ReceivedHeartbeat previous = heartbeats.get(heartbeat.node().name());
+        long upTick = previous != null && createReport(heartbeat.node()).isUp() ? previous.upTick() : tickCount;
+        heartbeats.put(heartbeat.node().name(), new ReceivedHeartbeat(heartbeat, tickCount, upTick));
     }
 
     /** Returns the status in the last heartbeat of {@code nodeName}, however old, or null. */
@@ -61,8 +79,10 @@ public final class PlacementController {
 
     public NodeReport createReport(NodeInfo node) {
         ReceivedHeartbeat received = heartbeats.get(node.name());
-        long silentTicks = tickCount - (received == null ? 0 : received.tick());
-        return new NodeReport(node, silentTicks * TICK.toMillis(), received == null ? null : received.heartbeat());
+        return received == null
+                ? new NodeReport(node, getMillisSince(0), 0, null)
+                : new NodeReport(
+                        node, getMillisSince(received.tick()), getMillisSince(received.upTick()), received.heartbeat());
     }
 
     /** Advances time by one {@link #TICK} and returns the map that should follow {@code map}, or {@code map} itself. */
@@ -72,7 +92,15 @@ public final class PlacementController {
             return map;
         }
         trackPlacements(map);
+        List<NodeReport> reports = map.nodes().stream().map(this::createReport).toList();
+        Map<String, Map<String, PeerLink>> links = ClusterStatus.groupLinksByPeer(reports);
+        links.forEach((name, observed) -> recordReachability(name, observed.values()));
+        List<String> slowNodes = slowNodeDetector.updateSlowNodes(map, computeLatencies(reports, links));
+        if (!slowNodes.equals(map.slowNodes())) {
+            return map.withSlowNodes(slowNodes);
+        }
         ClusterHealth health = assessHealth(map);
+        failedNodes = health.failedNodes();
         IntToDoubleFunction rates =
                 tickCount % LOAD_WINDOW_TICKS == 0 ? partition -> requestRates.getOrDefault(partition, 0.0) : null;
         if (rates == null && health.equals(idleHealth)) {
@@ -81,6 +109,32 @@ public final class PlacementController {
         ClusterMap next = PlacementPlanner.planNextMap(map, health, rates);
         idleHealth = next.equals(map) ? health : null;
         return idleHealth == null ? next : map;
+    }
+
+    private long getMillisSince(long tick) {
+        return (tickCount - tick) * TICK.toMillis();
+    }
+
+    private void recordReachability(String nodeName, Collection<PeerLink> links) {
+        if (2 * links.stream().filter(PeerLink::isWorking).count() >= links.size()) {
+            reachedTicks.put(nodeName, tickCount);
+        }
+    }
+
+    private static Map<String, SlowNodeDetector.Latency> computeLatencies(
+            List<NodeReport> reports, Map<String, Map<String, PeerLink>> links) {
+        Map<String, SlowNodeDetector.Latency> latencies = new HashMap<>();
+        for (NodeReport report : reports) {
+            String name = report.node().name();
+            NodeStatus status = report.findStatus();
+            if (status != null && report.isUp() && report.node().role() == NodeRole.STORAGE) {
+                long roundTripMillis = Medians.computeMedian(links.getOrDefault(name, Map.of()).values().stream()
+                        .filter(PeerLink::isWorking)
+                        .mapToLong(PeerLink::roundTripMillis));
+                latencies.put(name, new SlowNodeDetector.Latency(roundTripMillis, status.syncMillis()));
+            }
+        }
+        return latencies;
     }
 
     private void trackPlacements(ClusterMap map) {
@@ -106,7 +160,14 @@ public final class PlacementController {
             if (received != null && report.isUp()) {
                 health.upNodes().add(node.name());
                 assessLeaders(map, received.heartbeat(), health);
-            } else if (report.silentMillis() >= rebuildDelayMillis) {
+            } else if (report.silentMillis() >= rebuildDelayMillis
+                    && getMillisSince(reachedTicks.getOrDefault(node.name(), 0L)) >= NodeReport.DOWN_MILLIS) {
+                if (!failedNodes.contains(node.name())) {
+                    LOG.warn(
+                            "node={} counts as failed: it has silentMillis={}, and most of its peers do not reach it",
+                            node.name(),
+                            report.silentMillis());
+                }
                 health.failedNodes().add(node.name());
             }
         }

@@ -15,6 +15,8 @@ import org.jspecify.annotations.Nullable;
  * failed and decommissioned nodes, spread each set over zones, and even out the replica counts.
  *
  * <p>Invariant: no edit leaves a set with fewer targets than its minimum. A replica with nowhere to go stays.
+ *
+ * <p>Invariant: a replica moves to a zone with more of its set's replicas only if the operator has decommissioned its node.
  */
 final class ReplicaPlanner {
     /** Each move streams a snapshot into its target, which also serves traffic. */
@@ -27,7 +29,6 @@ final class ReplicaPlanner {
     /** The nodes that may receive a replica. */
     private final List<String> candidates;
 
-    private final Map<String, String> zones = new HashMap<>();
     private final Map<String, Integer> replicaCounts = new HashMap<>();
     private final Map<String, Integer> incomingCounts = new HashMap<>();
 
@@ -39,7 +40,7 @@ final class ReplicaPlanner {
                 .map(NodeInfo::name)
                 .filter(name -> health.upNodes().contains(name) && !mustVacate(name))
                 .toList();
-        map.getNodes(role).forEach(node -> zones.put(node.name(), node.zone()));
+
         for (ReplicaSet set : sets) {
             set.targets.forEach(name -> replicaCounts.merge(name, 1, Integer::sum));
             // A move cannot finish while another of its targets is dead, so it must not hold up that target's repair.
@@ -139,18 +140,18 @@ final class ReplicaPlanner {
     private Optional<String> findTarget(ReplicaSet set, @Nullable String source) {
         return candidates.stream()
                 .filter(name -> !set.targets.contains(name))
+                .filter(name -> source == null
+                        || map.findDecommissionState(source) != null
+                        || set.retiring.contains(name)
+                        || map.keepsZoneSpread(set.targets, source, name))
                 .min(Comparator.<String, Boolean>comparing(name -> !set.retiring.contains(name))
                         .thenComparingInt(name -> countZonePeers(set, name, source))
                         .thenComparingInt(this::getReplicaCount)
                         .thenComparingInt(this::getIncomingCount));
     }
 
-    /** Returns how many targets of {@code set}, apart from {@code excluded}, are in the zone of {@code nodeName}. */
     private int countZonePeers(ReplicaSet set, String nodeName, @Nullable String excluded) {
-        String zone = zones.getOrDefault(nodeName, "");
-        return (int) set.targets.stream()
-                .filter(other -> !other.equals(excluded) && zone.equals(zones.get(other)))
-                .count();
+        return map.countZonePeers(set.targets, nodeName, excluded);
     }
 
     private boolean isHealthy(ReplicaSet set) {
