@@ -157,17 +157,19 @@ public final class IndexNode implements AutoCloseable {
         if (closed) {
             return;
         }
-        for (ShardPlacement shard : map.shards()) {
+        for (ShardPlacement shard : map.listAllShards()) {
             boolean assigned = map.recovery().isServing()
                     && shard.replicas().contains(view.getConfig().name());
             ShardReplica replica = replicas.get(shard.id());
             if (replica != null
                     && assigned
+                    && replica.hasPartitionsOf(shard)
                     && replica.getEpoch() == map.recovery().epoch()) {
                 replica.applySchema();
             } else if (replica != null) {
                 closeReplica(shard.id(), replica);
             } else if (assigned && !closingShardIds.contains(shard.id())) {
+                ShardStore.deleteIfForeign(store, shard);
                 ShardReplica opened = new ShardReplica(runtime, view, store, shard, metrics, this::updateReadiness);
                 replicas.put(shard.id(), opened);
                 opened.start();
@@ -211,7 +213,7 @@ public final class IndexNode implements AutoCloseable {
     private void updateReadiness() {
         ready = !closed
                 && view.isReady()
-                && view.getMap().shards().stream()
+                && view.getMap().listAllShards().stream()
                         .filter(shard ->
                                 shard.replicas().contains(view.getConfig().name()))
                         .map(shard -> replicas.get(shard.id()))

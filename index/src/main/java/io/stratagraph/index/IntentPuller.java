@@ -2,6 +2,7 @@ package io.stratagraph.index;
 
 import io.stratagraph.protocol.cluster.ClusterView;
 import io.stratagraph.protocol.cluster.PartitionRouter;
+import io.stratagraph.protocol.cluster.ShardPlacement;
 import io.stratagraph.protocol.index.IndexMethods;
 import io.stratagraph.protocol.index.PullRequest;
 import io.stratagraph.protocol.index.PullResponse;
@@ -95,6 +96,7 @@ final class IntentPuller {
     private final IndexMetrics metrics;
     private final List<Source> sources;
     private final long epoch;
+    private final String replicaName;
 
     /** Above the id of every index that the store had when the replica opened. */
     private final int nextIndexId;
@@ -122,6 +124,8 @@ final class IntentPuller {
         this.store = store;
         this.listener = listener;
         this.metrics = metrics;
+        this.replicaName = ShardPlacement.getReplicaName(
+                store.getShardId(), view.getConfig().name());
         this.epoch = view.getMap().recovery().epoch();
         this.nextIndexId = store.getIndexes().stream()
                 .mapToInt(index -> index.getId() + 1)
@@ -257,7 +261,7 @@ final class IntentPuller {
         long timestamp =
                 follower.needsBarrier(source.postponedTimestamp) ? source.postponedTimestamp : requiredTimestamp;
         return new PullRequest(
-                view.getConfig().name(),
+                replicaName,
                 epoch,
                 follower.needsBarrier(timestamp) ? timestamp : PullRequest.NO_TIMESTAMP,
                 Math.clamp(view.getConfig().cacheBytes() / CACHE_BYTES_PER_PULL_BYTE, 1, MAX_PULL_BYTES),

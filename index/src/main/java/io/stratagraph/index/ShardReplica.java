@@ -18,6 +18,7 @@ import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -194,6 +195,10 @@ final class ShardReplica implements IntentPuller.Listener {
     /** Describes why the replica's pulls or its build make no progress. */
     Optional<String> findStall() {
         return puller.findStall().or(() -> builder == null ? Optional.empty() : builder.findStall());
+    }
+
+    boolean hasPartitionsOf(ShardPlacement shard) {
+        return followers.keySet().equals(Set.copyOf(shard.partitions()));
     }
 
     long getEpoch() {

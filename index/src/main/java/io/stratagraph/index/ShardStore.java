@@ -1,5 +1,6 @@
 package io.stratagraph.index;
 
+import io.stratagraph.protocol.cluster.ShardPlacement;
 import io.stratagraph.protocol.index.KeyRange;
 import io.stratagraph.runtime.KeyValueStore;
 import io.stratagraph.runtime.NodeRuntime;
@@ -8,6 +9,7 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -85,6 +87,19 @@ final class ShardStore {
         store.write(new WriteBatch()
                 .deleteRange(postings.from(), postings.to())
                 .delete(StoreKeys.getCheckpointKey(shardId)));
+    }
+
+    /** Deletes what is stored under the id of {@code shard} for other partitions: the id of an abandoned build is used again. */
+    static void deleteIfForeign(KeyValueStore store, ShardPlacement shard) {
+        byte[] stored = store.get(StoreKeys.getCheckpointKey(shard.id()));
+        if (stored != null
+                && !Checkpoint.CODEC.fromBytes(stored).positions().keySet().equals(Set.copyOf(shard.partitions()))) {
+            deleteShard(store, shard.id());
+        }
+    }
+
+    int getShardId() {
+        return shardId;
     }
 
     KeyValueStore getKeyValueStore() {

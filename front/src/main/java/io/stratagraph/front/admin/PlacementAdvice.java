@@ -35,6 +35,12 @@ final class PlacementAdvice {
         describeMoves("The metadata partition", List.of(map.metadata()));
         describeMoves("Partition", map.partitions());
         describeMoves("Index shard", map.shards());
+        if (map.isBuildingShards()) {
+            notices.add(
+                    "%d index shards are being built to replace the current %d. Searches switch once all index nodes and indexes are ready."
+                            .formatted(map.standbyShards().size(), map.shards().size()));
+        }
+        describeEmptyNodes();
         describeShortage(NodeRole.STORAGE, map.replicaCount());
         describeShortage(NodeRole.INDEX, map.indexReplicaCount());
         describeZones();
@@ -66,6 +72,16 @@ final class PlacementAdvice {
             notices.add(
                     "Only %d %s nodes can hold the %d intended replicas, so missing ones cannot be rebuilt. Restart or add a node."
                             .formatted(usableCount, role, replicaCount));
+        }
+    }
+
+    private void describeEmptyNodes() {
+        long nodeCount = listUsableNodes(NodeRole.STORAGE).count();
+        int replicaCount = map.getPartitionCount() * map.replicaCount();
+        if (map.isPlaced() && nodeCount > replicaCount) {
+            notices.add(
+                    "%d of the %d storage nodes must stay empty, because the %d partitions have only %d replicas. To use them, restore a backup into a cluster with more --partitions."
+                            .formatted(nodeCount - replicaCount, nodeCount, map.getPartitionCount(), replicaCount));
         }
     }
 

@@ -1,5 +1,6 @@
 package io.stratagraph.front.search;
 
+import io.stratagraph.protocol.cluster.ShardPlacement;
 import io.stratagraph.protocol.index.SearchRequest;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -28,12 +29,13 @@ final class CandidateSource {
         this.scan = scan;
         this.predictor = predictor;
         this.mergeOrder = order == Order.NONE ? null : scan.createPostingOrder(order == Order.DESCENDING);
-        int shardCount = router.getShardCount();
+        List<ShardPlacement> shards = router.getShards();
+        int shardCount = shards.size();
         // Equal searches start at the same shard, so that range() pages through one sequence.
-        int firstShardId = Math.floorMod(scan.ranges().getContentHash(), shardCount);
+        int firstShardIndex = Math.floorMod(scan.ranges().getContentHash(), shardCount);
         List<IndexScan> parts = order == Order.NONE ? List.of(scan) : scan.splitIntoSortedParts();
         for (int i = 0; i < shardCount; i++) {
-            int shardId = (firstShardId + i) % shardCount;
+            int shardId = shards.get((firstShardIndex + i) % shardCount).id();
             for (IndexScan part : parts) {
                 streams.add(new ShardStream(router, shardId, part, timestamp, order == Order.DESCENDING));
             }

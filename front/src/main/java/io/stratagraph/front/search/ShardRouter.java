@@ -3,6 +3,7 @@ package io.stratagraph.front.search;
 import io.stratagraph.model.StratagraphException;
 import io.stratagraph.model.Timestamps;
 import io.stratagraph.protocol.cluster.ClusterView;
+import io.stratagraph.protocol.cluster.ShardPlacement;
 import io.stratagraph.protocol.index.IndexMethods;
 import io.stratagraph.protocol.index.SearchPage;
 import io.stratagraph.protocol.index.SearchRequest;
@@ -70,8 +71,8 @@ final class ShardRouter {
         return view.getEpoch(timestamp);
     }
 
-    int getShardCount() {
-        return view.getMap().shards().size();
+    List<ShardPlacement> getShards() {
+        return view.getMap().shards();
     }
 
     /** Fails as retryable if no replica serves the page within {@link #SEARCH_TIMEOUT_NANOS}. */
@@ -106,8 +107,13 @@ final class ShardRouter {
 
         /** Queues the replicas that are not being awaited, avoided ones last, and asks the first. */
         void startRound() {
-            List<String> nodeNames =
-                    view.getMap().shards().get(request.shardId()).replicas();
+            ShardPlacement shard = view.getMap().findShard(request.shardId());
+            if (shard == null) {
+                result.completeExceptionally(new SnapshotExpiredException(
+                        "Index shard=%d was replaced during the search".formatted(request.shardId())));
+                return;
+            }
+            List<String> nodeNames = shard.replicas();
             int offset = Math.floorMod(request.readTimestamp() / TIME_SLICE + request.shardId(), nodeNames.size());
             List<Replica> probes = new ArrayList<>(0);
             for (int i = 0; i < nodeNames.size(); i++) {

@@ -23,7 +23,9 @@ import org.jspecify.annotations.Nullable;
  * @param metadata the placement of the metadata partition
  * @param partitions indexed by partition id; empty until the first placement
  * @param slots has a range for each of {@code partitions}
- * @param shards indexed by shard id
+ * @param shards the index shards that searches use, with consecutive ids
+ * @param standbyShards empty, or a second set of shards for all partitions: with higher ids while it is built to replace
+ *     {@code shards}, and with lower ids while it serves the searches that began before that
  */
 public record ClusterMap(
         long version,
@@ -39,6 +41,7 @@ public record ClusterMap(
         List<PartitionPlacement> partitions,
         SlotTable slots,
         List<ShardPlacement> shards,
+        List<ShardPlacement> standbyShards,
         Schema schema) {
     public static final int METADATA_PARTITION = -1;
 
@@ -55,6 +58,7 @@ public record ClusterMap(
             new PartitionPlacement(METADATA_PARTITION, List.of(), List.of(), List.of()),
             List.of(),
             SlotTable.EMPTY,
+            List.of(),
             List.of(),
             Schema.EMPTY);
 
@@ -86,9 +90,31 @@ public record ClusterMap(
         return partition == METADATA_PARTITION ? metadata : partitions.get(partition);
     }
 
+    /** Returns the serving and the standby shards. */
+    public List<ShardPlacement> listAllShards() {
+        return standbyShards.isEmpty()
+                ? shards
+                : Stream.concat(shards.stream(), standbyShards.stream()).toList();
+    }
+
+    public @Nullable ShardPlacement findShard(int shardId) {
+        for (ShardPlacement shard : listAllShards()) {
+            if (shard.id() == shardId) {
+                return shard;
+            }
+        }
+        return null;
+    }
+
+    /** Returns whether the standby shards are meant to replace the serving ones. */
+    public boolean isBuildingShards() {
+        return !standbyShards.isEmpty()
+                && standbyShards.getFirst().id() > shards.getFirst().id();
+    }
+
     /** Returns the placements that have a replica on {@code nodeName}. */
     public List<Placement> findPlacements(String nodeName) {
-        return Stream.of(List.of(metadata), partitions, shards)
+        return Stream.of(List.of(metadata), partitions, shards, standbyShards)
                 .<Placement>flatMap(List::stream)
                 .filter(placement -> placement.replicas().contains(nodeName))
                 .toList();
@@ -114,6 +140,13 @@ public record ClusterMap(
     /** Returns whether a replica shares its zone with no more of {@code targets} on {@code target} than on {@code source}. */
     public boolean keepsZoneSpread(List<String> targets, String source, String target) {
         return countZonePeers(targets, target, source) <= countZonePeers(targets, source, source);
+    }
+
+    public ClusterMap withShards(List<ShardPlacement> newShards, List<ShardPlacement> newStandbyShards) {
+        return copy(fields -> {
+            fields.shards = newShards;
+            fields.standbyShards = newStandbyShards;
+        });
     }
 
     public ClusterMap withSlowNodes(List<String> newSlowNodes) {
@@ -216,6 +249,7 @@ public record ClusterMap(
         List<PartitionPlacement> partitions;
         SlotTable slots;
         List<ShardPlacement> shards;
+        List<ShardPlacement> standbyShards;
         Schema schema;
 
         Fields(ClusterMap map) {
@@ -232,6 +266,7 @@ public record ClusterMap(
             partitions = map.partitions;
             slots = map.slots;
             shards = map.shards;
+            standbyShards = map.standbyShards;
             schema = map.schema;
         }
 
@@ -250,6 +285,7 @@ public record ClusterMap(
                     partitions,
                     slots,
                     shards,
+                    standbyShards,
                     schema);
         }
     }

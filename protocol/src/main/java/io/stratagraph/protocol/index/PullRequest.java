@@ -5,7 +5,7 @@ import java.util.List;
 /**
  * Asks one storage node for the intent records of partitions that it leads.
  *
- * @param replicaName the index node whose durable positions these are; {@link #NO_REPLICA} for a front server
+ * @param replicaName the shard replica whose durable positions these are; {@link #NO_REPLICA} for a front server
  * @param epoch the caller's recovery epoch; a partition in another one is unavailable
  * @param readTimestamp {@link #NO_TIMESTAMP}, or the timestamp at which the pull counts as a read: the leader needs
  *     its timestamp lease, raises its highest read timestamp and reports its pending writes

@@ -50,6 +50,7 @@ record ClusterMapFormat1(
                 partitions.stream().map(Partition::toPlacement).toList(),
                 SlotTable.divideEvenly(partitions.size()),
                 shards.stream().map(Shard::toPlacement).toList(),
+                List.of(),
                 schema);
     }
 }

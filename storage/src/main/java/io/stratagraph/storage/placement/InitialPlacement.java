@@ -24,11 +24,11 @@ public final class InitialPlacement {
     public static ClusterMap placeIfComplete(ClusterMap map, NodeConfig config) {
         ClusterShape shape = config.shape();
         List<NodeInfo> storageNodes = interleaveZones(map.getNodes(NodeRole.STORAGE));
-        List<NodeInfo> indexNodes = interleaveZones(map.getNodes(NodeRole.INDEX));
+
         if (map.isPlaced()
                 || config.metadataVoters().keySet().stream().anyMatch(name -> map.findNode(name) == null)
                 || storageNodes.size() < shape.storageNodeCount()
-                || indexNodes.size() < shape.indexNodeCount()) {
+                || map.getNodes(NodeRole.INDEX).size() < shape.indexNodeCount()) {
             return map;
         }
         List<PartitionPlacement> partitions = IntStream.range(0, shape.partitionCount())
@@ -37,17 +37,8 @@ public final class InitialPlacement {
                     return new PartitionPlacement(id, replicas, replicas, List.of());
                 })
                 .toList();
-        int shardCount = Math.min(indexNodes.size() / shape.indexReplicaCount(), shape.partitionCount());
-        List<ShardPlacement> shards = IntStream.range(0, shardCount)
-                .mapToObj(id -> new ShardPlacement(
-                        id,
-                        IntStream.range(0, shape.partitionCount())
-                                .filter(partition -> partition % shardCount == id)
-                                .boxed()
-                                .toList(),
-                        chooseReplicas(indexNodes, id * shape.indexReplicaCount(), shape.indexReplicaCount()),
-                        List.of()))
-                .toList();
+        List<ShardPlacement> shards =
+                placeShards(map.getNodes(NodeRole.INDEX), shape.partitionCount(), shape.indexReplicaCount(), 0);
         return map.withReplicaCounts(shape.replicaCount(), shape.indexReplicaCount())
                 .withSlots(SlotTable.divideEvenly(partitions.size()))
                 .withPlacements(
@@ -58,6 +49,26 @@ public final class InitialPlacement {
                                 List.of()),
                         partitions,
                         shards);
+    }
+
+    static int computeShardCount(int nodeCount, int partitionCount, int replicaCount) {
+        return Math.min(nodeCount / replicaCount, partitionCount);
+    }
+
+    /** Divides the partitions into as many shards as {@code nodes} can hold, with ids from {@code firstId}. */
+    static List<ShardPlacement> placeShards(List<NodeInfo> nodes, int partitionCount, int replicaCount, int firstId) {
+        List<NodeInfo> orderedNodes = interleaveZones(nodes);
+        int shardCount = computeShardCount(nodes.size(), partitionCount, replicaCount);
+        return IntStream.range(0, shardCount)
+                .mapToObj(index -> new ShardPlacement(
+                        firstId + index,
+                        IntStream.range(0, partitionCount)
+                                .filter(partition -> partition % shardCount == index)
+                                .boxed()
+                                .toList(),
+                        chooseReplicas(orderedNodes, index * replicaCount, replicaCount),
+                        List.of()))
+                .toList();
     }
 
     /**

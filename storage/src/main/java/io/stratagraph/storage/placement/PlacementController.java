@@ -34,6 +34,9 @@ public final class PlacementController {
     /** Request rates are averaged over this many ticks, and leaders move by load at most once in that time. */
     private static final int LOAD_WINDOW_TICKS = 120;
 
+    /** A map counts as stable once it is unchanged for this fraction of the rebuild delay. */
+    private static final int STABLE_PERIODS_PER_REBUILD_DELAY = 4;
+
     /** An index replica that is further behind does not yet replace another. */
     private static final long MAX_SETTLED_INDEX_LAG = 100_000;
 
@@ -56,6 +59,7 @@ public final class PlacementController {
     private Map<Placement, Long> placementVersions = new HashMap<>();
 
     private long trackedVersion;
+    private long trackedVersionTick;
     private long tickCount;
 
     /** The health for which the map of {@code trackedVersion} needed no change. */
@@ -101,6 +105,14 @@ public final class PlacementController {
         }
         ClusterHealth health = assessHealth(map);
         failedNodes = health.failedNodes();
+        ClusterMap resharded = ShardPlanner.planNextMap(
+                map,
+                health,
+                getMillisSince(trackedVersionTick) >= rebuildDelayMillis / STABLE_PERIODS_PER_REBUILD_DELAY,
+                name -> hasReportedUnder(name, map));
+        if (!resharded.standbyShards().equals(map.standbyShards())) {
+            return resharded;
+        }
         IntToDoubleFunction rates =
                 tickCount % LOAD_WINDOW_TICKS == 0 ? partition -> requestRates.getOrDefault(partition, 0.0) : null;
         if (rates == null && health.equals(idleHealth)) {
@@ -142,12 +154,14 @@ public final class PlacementController {
             return;
         }
         Map<Placement, Long> versions = new HashMap<>();
-        for (List<? extends Placement> placements : List.of(List.of(map.metadata()), map.partitions(), map.shards())) {
+        for (List<? extends Placement> placements :
+                List.of(List.of(map.metadata()), map.partitions(), map.listAllShards())) {
             placements.forEach(
                     placement -> versions.put(placement, placementVersions.getOrDefault(placement, map.version())));
         }
         placementVersions = versions;
         trackedVersion = map.version();
+        trackedVersionTick = tickCount;
         idleHealth = null;
     }
 
@@ -171,7 +185,7 @@ public final class PlacementController {
                 health.failedNodes().add(node.name());
             }
         }
-        for (ShardPlacement shard : map.shards()) {
+        for (ShardPlacement shard : map.listAllShards()) {
             if (shard.listTargets().stream()
                     .allMatch(name -> health.upNodes().contains(name) && isServing(name, shard))) {
                 health.settledShards().add(shard.id());
@@ -200,6 +214,11 @@ public final class PlacementController {
                 && isCurrent(received.heartbeat(), shard)
                 && received.heartbeat().status().ready()
                 && received.heartbeat().status().indexLag() <= MAX_SETTLED_INDEX_LAG;
+    }
+
+    private boolean hasReportedUnder(String nodeName, ClusterMap map) {
+        ReceivedHeartbeat received = heartbeats.get(nodeName);
+        return received != null && received.heartbeat().mapVersion() == map.version();
     }
 
     private boolean isCurrent(Heartbeat heartbeat, Placement placement) {

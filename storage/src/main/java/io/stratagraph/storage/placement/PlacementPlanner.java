@@ -6,6 +6,7 @@ import io.stratagraph.protocol.cluster.NodeRole;
 import io.stratagraph.protocol.cluster.PartitionPlacement;
 import io.stratagraph.protocol.cluster.ShardPlacement;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.IntToDoubleFunction;
 import org.jspecify.annotations.Nullable;
 
@@ -70,12 +71,19 @@ final class PlacementPlanner {
                 .map(shard -> new ReplicaSet(shard, health.settledShards().contains(shard.id()), true))
                 .toList();
         ReplicaPlanner replicas = planReplicas(NodeRole.INDEX, sets, map.indexReplicaCount());
-        if (sets.stream().noneMatch(ReplicaSet::isMoving)) {
+        // Nodes that suffice for a further shard wait for it, instead of first copying a larger one.
+        boolean expectsMoreShards = InitialPlacement.computeShardCount(
+                        replicas.getCandidates().size(), map.getPartitionCount(), map.indexReplicaCount())
+                > sets.size();
+        if (!expectsMoreShards && !map.isBuildingShards() && sets.stream().noneMatch(ReplicaSet::isMoving)) {
             replicas.occupyIdleNodes();
         }
         return sets.stream()
                 .map(set -> new ShardPlacement(
-                        set.id, map.shards().get(set.id).partitions(), set.listReplicas(), set.retiring))
+                        set.id,
+                        Objects.requireNonNull(map.findShard(set.id)).partitions(),
+                        set.listReplicas(),
+                        set.retiring))
                 .toList();
     }
 

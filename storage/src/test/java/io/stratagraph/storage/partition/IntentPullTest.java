@@ -10,6 +10,7 @@ import io.stratagraph.model.graph.Mutation;
 import io.stratagraph.model.schema.IndexDefinition;
 import io.stratagraph.model.schema.IndexType;
 import io.stratagraph.model.schema.Schema;
+import io.stratagraph.protocol.cluster.ShardPlacement;
 import io.stratagraph.protocol.index.IndexMethods;
 import io.stratagraph.protocol.index.IntentBatch;
 import io.stratagraph.protocol.index.PostingScanRequest;
@@ -189,7 +190,7 @@ class IntentPullTest {
     private PullRequest createRequest(
             long readTimestamp, long appliedPosition, long durablePosition, int maxByteCount) {
         return new PullRequest(
-                StorageCluster.INDEX_NODE_NAME,
+                ShardPlacement.getReplicaName(0, StorageCluster.INDEX_NODE_NAME),
                 client.getEpoch(),
                 readTimestamp,
                 maxByteCount,

@@ -222,7 +222,11 @@ public final class Front {
     }
 
     public <T> T read(Function<GraphTransaction, CompletableFuture<T>> body) {
-        return run(() -> transactions.runRead(getDeadlineNanos(), body));
+        return simulation.await(startRead(TIMEOUT, body));
+    }
+
+    <T> CompletableFuture<T> startRead(Duration timeout, Function<GraphTransaction, CompletableFuture<T>> body) {
+        return startOperation(() -> transactions.runRead(runtime.getLoop().getNanos() + timeout.toNanos(), body));
     }
 
     static List<Long> getIds(List<VertexRecord> vertices) {

@@ -107,10 +107,10 @@ public final class PullService {
 
     /** Proposes to trim the records that every replica of the partition's index shard has made durable. */
     void trimConsumedRecords() {
-        long position = term.context.view().getMap().shards().stream()
+        long position = term.context.view().getMap().listAllShards().stream()
                 .filter(shard -> shard.partitions().contains(term.state.getPartition()))
-                .map(ShardPlacement::replicas)
-                .flatMap(List::stream)
+                .flatMap(
+                        shard -> shard.replicas().stream().map(name -> ShardPlacement.getReplicaName(shard.id(), name)))
                 .mapToLong(replica -> durablePositions.getOrDefault(replica, 0L))
                 .min()
                 .orElse(0);

@@ -1,5 +1,6 @@
 package io.stratagraph.verification.simulator.fault;
 
+import io.stratagraph.protocol.cluster.NodeRole;
 import io.stratagraph.simulation.SimulatedNode;
 import io.stratagraph.verification.simulator.cluster.ClusterNode;
 import io.stratagraph.verification.simulator.cluster.OperatorClient;
@@ -7,6 +8,7 @@ import io.stratagraph.verification.simulator.cluster.SimulatedCluster;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Adds nodes and replaces running or destroyed ones, so that replicas move while other faults strike. */
@@ -27,9 +29,14 @@ final class MembershipFaults {
 
     Map<String, Fault> getFaults() {
         return Map.of(
-                "new node", this::addNode,
-                "decommission", victim -> replaceNode(victim, () -> {}),
-                "permanent loss", victim -> replaceNode(victim, () -> victim.retire(SimulatedNode::crash)));
+                "new node",
+                this::addNode,
+                "new index shard",
+                _ -> addShard(),
+                "decommission",
+                victim -> replaceNode(victim, () -> {}),
+                "permanent loss",
+                victim -> replaceNode(victim, () -> victim.retire(SimulatedNode::crash)));
     }
 
     /** Returns the nodes whose decommission has not finished. */
@@ -43,6 +50,16 @@ final class MembershipFaults {
         }
         changeCount++;
         cluster.addNode(peer.getRole());
+        return () -> {};
+    }
+
+    private @Nullable Runnable addShard() {
+        if (changeCount == MAX_CHANGE_COUNT) {
+            return null;
+        }
+        changeCount++;
+        IntStream.range(0, cluster.getLayout().shape().indexReplicaCount())
+                .forEach(_ -> cluster.addNode(NodeRole.INDEX));
         return () -> {};
     }
 
