@@ -1,5 +1,6 @@
 package io.stratagraph.verification.simulator;
 
+import org.junit.jupiter.params.provider.CsvSource;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.stratagraph.front.admin.ClusterOperations;
@@ -80,10 +81,9 @@ class PartialFailureTest {
         assertLeadsNothingUntilRepair(victim.getName(), delay::cancel);
     }
 
-    @Test
-    void movesLeadershipOffNodeWithSlowDisk() {
-        SimulatedNode victim = getMachine("storage4");
-        victim.setSyncLatency(Duration.ofMillis(100), Duration.ofMillis(300));
+    @ParameterizedTest
+@CsvSource({"storage4, 100, 300", "storage1, 100, 300", "storage1, 800, 1000"})
+void movesLeadershipOffNodeWithSlowDisk(String name, long minMillis, long maxMillis) { SimulatedNode victim = getMachine(name); victim.setSyncLatency(Duration.ofMillis(minMillis), Duration.ofMillis(maxMillis));
 
         assertLeadsNothingUntilRepair(
                 victim.getName(), () -> victim.setSyncLatency(Duration.ofMillis(1), Duration.ofMillis(2)));
