@@ -29,7 +29,7 @@ final class ResidencyManager {
     private static final long RETENTION_NANOS = TimeUnit.MINUTES.toNanos(10);
 
     /** The postings of an index share one array. */
-    private static final long MAX_BUDGET_BYTES = 1 << 30;
+    private static final long MAX_INDEX_BYTES = 1 << 30;
 
     private static final int PAGE_POSTING_COUNT = 32_768;
     private static final int PAGE_BYTES = 512 << 10;
@@ -46,14 +46,18 @@ final class ResidencyManager {
     private final EventLoop loop;
     private final KeyValueReader store;
     private final long budgetBytes;
+private final long maxIndexBytes;
     private Map<IndexPostings, Usage> usages = Map.of();
     private @Nullable IndexPostings loadingIndex;
     private long residentBytes;
 
-    ResidencyManager(EventLoop loop, KeyValueReader store, long budgetBytes) {
+    ResidencyManager(EventLoop loop, KeyValueReader store, long budgetBytes) { this(loop, store, budgetBytes, MAX_INDEX_BYTES); }
+
+ResidencyManager(EventLoop loop, KeyValueReader store, long budgetBytes, long maxIndexBytes) {
         this.loop = loop;
         this.store = store;
-        this.budgetBytes = Math.min(budgetBytes, MAX_BUDGET_BYTES);
+        this.budgetBytes = budgetBytes;
+this.maxIndexBytes = maxIndexBytes;
     }
 
     /** Returns the memory of the resident indexes at the last update. */
@@ -77,7 +81,7 @@ final class ResidencyManager {
             if (index.isResident()) {
                 if (nowNanos - usage.lastSearchNanos > RETENTION_NANOS) {
                     index.stopResidency();
-                } else if (residentBytes + index.getResidentBytes() > budgetBytes) {
+                } else if (exceedsLimits(index.getResidentBytes())) {
                     rejectIndex(index);
                 }
             } else if (searchCount >= MIN_SEARCH_COUNT
@@ -91,12 +95,14 @@ final class ResidencyManager {
         }
     }
 
-    private void readPages(IndexPostings index, byte[] fromKey, List<PackedChanges> pages) {
+    private boolean exceedsLimits(long indexBytes) { return indexBytes > maxIndexBytes || residentBytes + indexBytes > budgetBytes; }
+
+private void readPages(IndexPostings index, byte[] fromKey, List<PackedChanges> pages) {
         byte[] prefix = index.getPrefix();
         loop.runInBackground(() -> readPage(prefix, fromKey)).whenComplete((page, error) -> {
             long loadedBytes =
                     pages.stream().mapToLong(PackedChanges::getAllocatedBytes).sum();
-            if (error != null || !usages.containsKey(index) || residentBytes + loadedBytes > budgetBytes) {
+            if (error != null || !usages.containsKey(index) || exceedsLimits(loadedBytes)) {
                 finishLoad(index, null);
             } else if (page.size() == 0) {
                 loop.runInBackground(() -> PackedChanges.concatenate(pages))
