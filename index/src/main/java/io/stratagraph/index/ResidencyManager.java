@@ -46,18 +46,20 @@ final class ResidencyManager {
     private final EventLoop loop;
     private final KeyValueReader store;
     private final long budgetBytes;
-private final long maxIndexBytes;
+    private final long maxIndexBytes;
     private Map<IndexPostings, Usage> usages = Map.of();
     private @Nullable IndexPostings loadingIndex;
     private long residentBytes;
 
-    ResidencyManager(EventLoop loop, KeyValueReader store, long budgetBytes) { this(loop, store, budgetBytes, MAX_INDEX_BYTES); }
+    ResidencyManager(EventLoop loop, KeyValueReader store, long budgetBytes) {
+        this(loop, store, budgetBytes, MAX_INDEX_BYTES);
+    }
 
-ResidencyManager(EventLoop loop, KeyValueReader store, long budgetBytes, long maxIndexBytes) {
+    ResidencyManager(EventLoop loop, KeyValueReader store, long budgetBytes, long maxIndexBytes) {
         this.loop = loop;
         this.store = store;
         this.budgetBytes = budgetBytes;
-this.maxIndexBytes = maxIndexBytes;
+        this.maxIndexBytes = maxIndexBytes;
     }
 
     /** Returns the memory of the resident indexes at the last update. */
@@ -95,9 +97,11 @@ this.maxIndexBytes = maxIndexBytes;
         }
     }
 
-    private boolean exceedsLimits(long indexBytes) { return indexBytes > maxIndexBytes || residentBytes + indexBytes > budgetBytes; }
+    private boolean exceedsLimits(long indexBytes) {
+        return indexBytes > maxIndexBytes || residentBytes + indexBytes > budgetBytes;
+    }
 
-private void readPages(IndexPostings index, byte[] fromKey, List<PackedChanges> pages) {
+    private void readPages(IndexPostings index, byte[] fromKey, List<PackedChanges> pages) {
         byte[] prefix = index.getPrefix();
         loop.runInBackground(() -> readPage(prefix, fromKey)).whenComplete((page, error) -> {
             long loadedBytes =

@@ -1,52 +1,60 @@
 package io.stratagraph.index;
 
-import java.time.Duration;
+import static org.assertj.core.api.Assertions.assertThat;
+
 import io.stratagraph.model.ElementId;
-import io.stratagraph.model.schema.IndexKeys;
-import java.util.stream.IntStream;
 import io.stratagraph.model.graph.IntentRecord;
+import io.stratagraph.model.schema.IndexKeys;
+import io.stratagraph.protocol.index.KeyRange;
 import io.stratagraph.protocol.index.KeyRanges;
+import io.stratagraph.protocol.index.SearchRequest;
+import io.stratagraph.runtime.NodeRuntime;
+import io.stratagraph.simulation.Simulation;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
-import io.stratagraph.runtime.NodeRuntime;
-import io.stratagraph.protocol.index.SearchRequest;
-import io.stratagraph.simulation.Simulation;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import static org.assertj.core.api.Assertions.assertThat;
-import io.stratagraph.protocol.index.KeyRange;
 
 class ResidencyManagerTest {
-private static final long MAX_INDEX_BYTES = 30_000;
+    private static final long MAX_INDEX_BYTES = 30_000;
 
-private final Simulation simulation = new Simulation(1);
-private final NodeRuntime runtime = simulation.addNode("index1").start();
-private final ShardStore store = new ShardStore(runtime, runtime.openStore("index"), 0, 1 << 20, Map::of);
+    private final Simulation simulation = new Simulation(1);
+    private final NodeRuntime runtime = simulation.addNode("index1").start();
+    private final ShardStore store = new ShardStore(runtime, runtime.openStore("index"), 0, 1 << 20, Map::of);
 
-@Test
-void limitsEachIndexAndNotTheirSumToMaxIndexBytes() {
-  ResidencyManager manager = new ResidencyManager(runtime.getLoop(), store.getKeyValueStore(), 100 * MAX_INDEX_BYTES, MAX_INDEX_BYTES);
-  List<IndexPostings> indexes = List.of(buildIndex(0, 800), buildIndex(1, 8_000), buildIndex(2, 800), buildIndex(3, 800));
+    @Test
+    void limitsEachIndexAndNotTheirSumToMaxIndexBytes() {
+        ResidencyManager manager = new ResidencyManager(
+                runtime.getLoop(), store.getKeyValueStore(), 100 * MAX_INDEX_BYTES, MAX_INDEX_BYTES);
+        List<IndexPostings> indexes =
+                List.of(buildIndex(0, 800), buildIndex(1, 8_000), buildIndex(2, 800), buildIndex(3, 800));
 
-  for (int round = 0; round <= indexes.size(); round++) {
-    IntStream.range(0, 10).forEach(_ -> indexes.forEach(this::searchIndex));
-    runtime.getLoop().execute(() -> manager.update(indexes));
-    simulation.runFor(Duration.ofSeconds(1));
-  }
+        for (int round = 0; round <= indexes.size(); round++) {
+            IntStream.range(0, 10).forEach(_ -> indexes.forEach(this::searchIndex));
+            runtime.getLoop().execute(() -> manager.update(indexes));
+            simulation.runFor(Duration.ofSeconds(1));
+        }
 
-  assertThat(indexes).extracting(IndexPostings::isResident).containsExactly(true, false, true, true);
-  assertThat(manager.getResidentBytes()).isGreaterThan(MAX_INDEX_BYTES);
-}
+        assertThat(indexes).extracting(IndexPostings::isResident).containsExactly(true, false, true, true);
+        assertThat(manager.getResidentBytes()).isGreaterThan(MAX_INDEX_BYTES);
+    }
 
-private IndexPostings buildIndex(int indexId, int vertexCount) {
-  IndexPostings index = store.resetIndex(indexId);
-  for (long vertex = 0; vertex < vertexCount; vertex++) { index.apply(new IntentRecord(indexId, ElementId.of(vertex), IndexKeys.encodeLong(vertex), true, 1)); }
-  index.markBuilt(0);
-  simulation.await(store.writeBack());
-  return index;
-}
+    private IndexPostings buildIndex(int indexId, int vertexCount) {
+        IndexPostings index = store.resetIndex(indexId);
+        for (long vertex = 0; vertex < vertexCount; vertex++) {
+            index.apply(new IntentRecord(indexId, ElementId.of(vertex), IndexKeys.encodeLong(vertex), true, 1));
+        }
+        index.markBuilt(0);
+        simulation.await(store.writeBack());
+        return index;
+    }
 
-private void searchIndex(IndexPostings index) {
-  KeyRanges ranges = KeyRanges.of(new KeyRange(IndexKeys.encodeLong(0), IndexKeys.encodeLong(1)));
-  index.search(store.getKeyValueStore(), new SearchRequest(0, index.getId(), 0, Long.MAX_VALUE, ranges, null, false, 1), List.of());
-}
+    private void searchIndex(IndexPostings index) {
+        KeyRanges ranges = KeyRanges.of(new KeyRange(IndexKeys.encodeLong(0), IndexKeys.encodeLong(1)));
+        index.search(
+                store.getKeyValueStore(),
+                new SearchRequest(0, index.getId(), 0, Long.MAX_VALUE, ranges, null, false, 1),
+                List.of());
+    }
 }

@@ -1,6 +1,5 @@
 package io.stratagraph.verification.simulator;
 
-import org.junit.jupiter.params.provider.CsvSource;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.stratagraph.front.admin.ClusterOperations;
@@ -33,6 +32,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Slow nodes, broken links and lost zones on six storage nodes in three zones, while a client keeps writing. */
@@ -82,8 +82,10 @@ class PartialFailureTest {
     }
 
     @ParameterizedTest
-@CsvSource({"storage4, 100, 300", "storage1, 100, 300", "storage1, 800, 1000"})
-void movesLeadershipOffNodeWithSlowDisk(String name, long minMillis, long maxMillis) { SimulatedNode victim = getMachine(name); victim.setSyncLatency(Duration.ofMillis(minMillis), Duration.ofMillis(maxMillis));
+    @CsvSource({"storage4, 100, 300", "storage1, 100, 300", "storage1, 800, 1000"})
+    void movesLeadershipOffNodeWithSlowDisk(String name, long minMillis, long maxMillis) {
+        SimulatedNode victim = getMachine(name);
+        victim.setSyncLatency(Duration.ofMillis(minMillis), Duration.ofMillis(maxMillis));
 
         assertLeadsNothingUntilRepair(
                 victim.getName(), () -> victim.setSyncLatency(Duration.ofMillis(1), Duration.ofMillis(2)));
