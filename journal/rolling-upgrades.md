@@ -28,3 +28,5 @@ then called the first loop through a method that is not thread-safe. After that 
 
 `RollingUpgradeTest` compiles `verification/next-release.patch` and rolls real processes. Its first run failed in the harness,
 which restarted a front server with the older build after the finalization; the node refused, as it should.
+Its second run found a real fault: `cluster upgrade finalize` failed as retryable, because the metadata leadership returns to a
+restarted node just when the operator runs it. The front server now repeats the call with the new leader.

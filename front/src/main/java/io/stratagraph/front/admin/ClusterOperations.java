@@ -43,7 +43,7 @@ public final class ClusterOperations {
     @SuppressWarnings("NullAway") // null is the only value of Void.
     public static CompletableFuture<StatusReport> getStatus(ClusterView view) {
         CompletableFuture<List<String>> advice = describeOutages(view);
-        return view.callMetadataLeader(MetadataProtocol.GET_STATUS, null)
+        return view.callAcrossLeaders(MetadataProtocol.GET_STATUS, null)
                 .exceptionallyCompose(error -> advice.thenCompose(lines -> CompletableFuture.failedFuture(
                         lines.isEmpty() ? error : StratagraphException.retryable(String.join("\n", lines)))))
                 // An election may have ended an outage while the status was awaited.
@@ -62,7 +62,7 @@ public final class ClusterOperations {
 
     @SuppressWarnings("NullAway") // null is the only value of Void.
     public static CompletableFuture<AdminProtocol.UpgradeResult> finalizeUpgrade(ClusterView view) {
-        return view.callMetadataLeader(MetadataProtocol.FINALIZE_UPGRADE, null)
+        return view.callAcrossLeaders(MetadataProtocol.FINALIZE_UPGRADE, null)
                 .thenApply(AdminProtocol.UpgradeResult::new);
     }
 }

@@ -14,6 +14,7 @@ import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
@@ -235,6 +236,18 @@ public final class ClusterView implements AutoCloseable {
     /** Finds the metadata leader and calls it once. Every failure to reach it is retryable, so be idempotent. */
     public <Q, R> CompletableFuture<R> callMetadataLeader(RpcMethod<Q, R> method, Q request) {
         return getTimestamp().thenCompose(ignored -> callKnownLeader(method, request, LEADER_CALL_TIMEOUT_NANOS));
+    }
+
+    /** Like {@link #callMetadataLeader}, and repeats a failed call if another node has become the leader meanwhile. */
+    public <Q, R> CompletableFuture<R> callAcrossLeaders(RpcMethod<Q, R> method, Q request) {
+        return getTimestamp().thenCompose(_ -> {
+            String leaderName = timestamps.getLeaderName();
+            return callKnownLeader(method, request, LEADER_CALL_TIMEOUT_NANOS)
+                    .exceptionallyCompose(error -> getTimestamp()
+                            .thenCompose(_ -> Objects.equals(leaderName, timestamps.getLeaderName())
+                                    ? CompletableFuture.failedFuture(error)
+                                    : callAcrossLeaders(method, request)));
+        });
     }
 
     /**

@@ -4,7 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.stratagraph.front.admin.ClusterOperations;
 import io.stratagraph.model.ElementId;
+import io.stratagraph.model.FeatureVersion;
 import io.stratagraph.model.graph.VertexRecord;
+import io.stratagraph.protocol.admin.AdminProtocol;
 import io.stratagraph.protocol.admin.StatusReport;
 import io.stratagraph.protocol.cluster.ClusterShape;
 import io.stratagraph.protocol.cluster.MetadataProtocol;
@@ -16,6 +18,7 @@ import io.stratagraph.runtime.Cancellable;
 import io.stratagraph.simulation.LoopConditions;
 import io.stratagraph.simulation.SimulatedNode;
 import io.stratagraph.simulation.Simulation;
+import io.stratagraph.storage.StorageNode;
 import io.stratagraph.storage.partition.state.PartitionOptions;
 import io.stratagraph.verification.simulator.cluster.ClusterNode;
 import io.stratagraph.verification.simulator.cluster.FrontProcess;
@@ -189,6 +192,20 @@ class PartialFailureTest {
         assertProgress();
         simulation.getNetwork().heal();
         cluster.waitUntilEmpty("these nodes are unhealthy", Duration.ofSeconds(15), this::listUnhealthyStorageNodes);
+    }
+
+    @Test
+    void finalizesUpgradeWhileMetadataLeadershipMoves() {
+        StorageNode leader = cluster.getNode(getStatus().metadataLeader()).findStorage();
+        getMachine("index1").pause();
+        CompletableFuture<AdminProtocol.UpgradeResult> result =
+                front.call(process -> ClusterOperations.finalizeUpgrade(process.view()));
+        simulation.runFor(Duration.ofMillis(100));
+
+        simulation.await(leader.handOffLeadership());
+        getMachine("index1").resume();
+
+        assertThat(simulation.await(result).featureVersion()).isEqualTo(FeatureVersion.LATEST.getNumber());
     }
 
     private void assertLeadsNothingUntilRepair(String name, Runnable repair) {
