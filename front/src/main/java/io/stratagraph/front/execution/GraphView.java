@@ -25,6 +25,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.LongConsumer;
 import java.util.function.Supplier;
@@ -183,15 +184,26 @@ final class GraphView {
                 transaction.setProperty(
                         vertex.getId(), key, value == null ? List.of() : List.of(PropertyValue.of(value)));
             }
-            case EdgeValue edge -> {
-                checkNotRemoved(edge);
-                EdgeRecord previous = getEdge(edge);
-                Map<String, Object> properties = new LinkedHashMap<>(previous.properties());
-                properties.compute(key, (_, _) -> value);
-                transaction.updateEdge(previous, properties);
-                recordChange(new EdgeRecord(previous.key(), properties));
-            }
+            case EdgeValue edge -> updateEdge(edge, properties -> properties.compute(key, (_, _) -> value));
         }
+    }
+
+    /** Sets the only value of each key of {@code changes}. An edge is copied once for all of them. */
+    void setProperties(ElementValue element, Map<String, Object> changes) {
+        if (element instanceof EdgeValue edge && !changes.isEmpty()) {
+            updateEdge(edge, properties -> properties.putAll(changes));
+        } else {
+            changes.forEach((key, value) -> setProperty(element, key, value));
+        }
+    }
+
+    private void updateEdge(EdgeValue edge, Consumer<Map<String, Object>> update) {
+        checkNotRemoved(edge);
+        EdgeRecord previous = getEdge(edge);
+        Map<String, Object> properties = new LinkedHashMap<>(previous.properties());
+        update.accept(properties);
+        transaction.updateEdge(previous, properties);
+        recordChange(new EdgeRecord(previous.key(), properties));
     }
 
     void addEdge(EdgeRecord edge) {

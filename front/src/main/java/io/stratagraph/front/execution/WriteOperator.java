@@ -8,6 +8,7 @@ import io.stratagraph.front.plan.PlanNode.Drop;
 import io.stratagraph.front.plan.PlanNode.DropProperties;
 import io.stratagraph.front.plan.PlanNode.MergeEdge;
 import io.stratagraph.front.plan.PlanNode.MergeVertex;
+import io.stratagraph.front.plan.PlanNode.SetProperties;
 import io.stratagraph.front.plan.PlanNode.SetProperty;
 import io.stratagraph.front.plan.PlanNode.Write;
 import io.stratagraph.front.plan.value.EdgeValue;
@@ -91,6 +92,12 @@ final class WriteOperator implements Operator {
                         write.hasCardinality() ? VertexValue.class : ElementValue.class,
                         "property()");
                 graph.setProperty(element, write.key(), requireValue(values[0], write.key()));
+                yield Operator.emitBatch(input);
+            }
+            case SetProperties write -> {
+                graph.setProperties(
+                        Values.castValue(input.getValue(0), ElementValue.class, "property()"), write.properties());
+                scope.context.recordWork(write.properties().size());
                 yield Operator.emitBatch(input);
             }
             case Drop _ -> dropElement(Values.castValue(input.getValue(0), ElementValue.class, "drop()"));
@@ -237,8 +244,7 @@ final class WriteOperator implements Operator {
                 TraverserBatch match = elements.poll(demand);
                 if (match != null && !match.isEmpty()) {
                     hasMatched = true;
-                    changes.forEach((key, value) ->
-                            graph.setProperty((ElementValue) Objects.requireNonNull(match.getValue(0)), key, value));
+                    graph.setProperties((ElementValue) Objects.requireNonNull(match.getValue(0)), changes);
                 } else if (match != null && !hasMatched) {
                     Operator created = moveTo(creation.get());
                     output = created;

@@ -309,6 +309,9 @@ public sealed interface PlanNode {
     /** {@code property} with single cardinality and one operand. Only a vertex accepts an explicit cardinality. */
     record SetProperty(String key, List<List<PlanNode>> children, boolean hasCardinality) implements Write {}
 
+    /** {@code property(map)} with literal values. */
+    record SetProperties(Map<String, Object> properties) implements Write {}
+
     /** {@code properties(keys).drop()}. */
     record DropProperties(List<String> keys) implements Write {}
 

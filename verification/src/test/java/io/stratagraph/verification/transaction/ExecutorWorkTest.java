@@ -11,6 +11,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -117,6 +118,18 @@ class ExecutorWorkTest {
 
         assertThat(outcome.results()).containsExactly(7L, DEGREE - 900L, DEGREE - 899L);
         assertThat(outcome.keyReadCount()).isLessThan(DEGREE / 2);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"g.V(0)", "g.V(0).outE()"})
+    void setsThousandsOfPropertiesFromOneMap(String elements) {
+        ScriptRunner small = new ScriptRunner(2);
+        small.commitWrites(transaction -> transaction.addEdge(ScriptRunner.createEdge(0, 1, 0)));
+        String entries = LongStream.range(0, 10_000)
+                .mapToObj(index -> "k" + index + ":1")
+                .collect(Collectors.joining(","));
+        small.runScript(elements + ".property([" + entries + "]).iterate()");
+        assertThat(small.runScript(elements + ".values().sum()").results()).containsExactly(10_000L);
     }
 
     @Test

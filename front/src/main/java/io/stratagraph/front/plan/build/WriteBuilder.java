@@ -14,6 +14,7 @@ import io.stratagraph.front.plan.PlanNode.Label;
 import io.stratagraph.front.plan.PlanNode.MergeEdge;
 import io.stratagraph.front.plan.PlanNode.MergeVertex;
 import io.stratagraph.front.plan.PlanNode.Select;
+import io.stratagraph.front.plan.PlanNode.SetProperties;
 import io.stratagraph.front.plan.PlanNode.SetProperty;
 import io.stratagraph.front.query.PropertyFilters;
 import io.stratagraph.model.ElementId;
@@ -156,6 +157,12 @@ final class WriteBuilder {
     }
 
     private void addSetProperty(Object[] arguments) {
+        if (arguments.length == 1 && arguments[0] instanceof Map<?, ?> map) {
+            Map<String, Object> properties = new LinkedHashMap<>();
+            map.forEach((key, value) -> properties.put(Arguments.toKey(key), Arguments.toScalar(value)));
+            builder.nodes.add(new SetProperties(properties));
+            return;
+        }
         int keyIndex = getKeyIndex(arguments);
         Object value = arguments[keyIndex + 1];
         List<PlanNode> operand = value instanceof Bytecode

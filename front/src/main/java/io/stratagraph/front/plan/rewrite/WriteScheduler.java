@@ -17,6 +17,7 @@ import io.stratagraph.front.plan.PlanNode.MergeVertex;
 import io.stratagraph.front.plan.PlanNode.ReadProperties;
 import io.stratagraph.front.plan.PlanNode.Repeat;
 import io.stratagraph.front.plan.PlanNode.Search;
+import io.stratagraph.front.plan.PlanNode.SetProperties;
 import io.stratagraph.front.plan.PlanNode.SetProperty;
 import io.stratagraph.front.plan.PlanNode.Unbatch;
 import io.stratagraph.front.plan.PlanNode.Write;
@@ -117,6 +118,7 @@ final class WriteScheduler {
             switch (node) {
                 case AddVertex _ -> changes.add(VERTICES);
                 case AddEdge _ -> changes.add(EDGES);
+                case SetProperties write -> changes.addAll(write.properties().keySet());
                 case SetProperty write -> changes.add(write.key());
                 case MergeVertex merge -> {
                     changes.add(VERTICES);
