@@ -58,6 +58,9 @@ public final class PartitionRoute {
     /** Those of the cluster map, in its order, and any other node that was named as leader since. */
     private List<Replica> replicas = new ArrayList<>();
 
+    /** Those of replicas that left the cluster map with open calls. Only its monitor makes a read leave a silent replica. */
+    private final List<ReplicaMonitor> removedMonitors = new ArrayList<>();
+
     private String leaderName = "";
 
     /** Changes of {@code leaderName} since a leader last responded. */
@@ -142,6 +145,11 @@ public final class PartitionRoute {
     }
 
     void update(ClusterMap map, List<String> replicaNames) {
+        for (Replica replica : replicas) {
+            if (replica.monitor.hasOpenCalls() && !replicaNames.contains(replica.getName())) {
+                removedMonitors.add(replica.monitor);
+            }
+        }
         replicas = new ArrayList<>(replicaNames.stream().map(this::getReplica).toList());
         String ownZone = view.getConfig().node().zone();
         for (Replica replica : replicas) {
@@ -239,7 +247,9 @@ public final class PartitionRoute {
 
     /** Returns whether the route needs another tick. */
     boolean tick(long nowNanos) {
-        boolean needsTick = false;
+        removedMonitors.removeIf(monitor -> !monitor.hasOpenCalls());
+        removedMonitors.forEach(ReplicaMonitor::tick);
+        boolean needsTick = !removedMonitors.isEmpty();
         boolean hasSlowReplica = false;
         for (Replica replica : replicas) {
             needsTick |= replica.monitor.tick();

@@ -89,6 +89,10 @@ public final class ReplicaMonitor {
         }
     }
 
+    boolean hasOpenCalls() {
+        return openCallCount > 0;
+    }
+
     /** Returns whether the monitor needs another tick. */
     boolean tick() {
         if (openCallCount == 0 && silentTickCount < PROBE_PERIOD_TICKS && !isUnreachable) {

@@ -14,6 +14,7 @@ import io.stratagraph.model.graph.PropertyValue;
 import io.stratagraph.model.graph.VertexRecord;
 import io.stratagraph.model.query.AdjacencyQuery;
 import io.stratagraph.model.query.VertexQuery;
+import io.stratagraph.protocol.cluster.NodeRole;
 import io.stratagraph.protocol.cluster.RoutingMethods;
 import io.stratagraph.protocol.storage.ReadBatch;
 import io.stratagraph.protocol.storage.ReadBatchResponse;
@@ -146,6 +147,30 @@ class ReadRoutingTest {
                 .hasMessageContaining("reached its timeout during a read of partition=0");
 
         assertThat(readRequests).hasSize(1);
+    }
+
+    @Test
+    void resendsAReadWhoseReplicaLeavesTheClusterMapAndStopsResponding() {
+        String nodeName = front.view().getRouter().getLeader(1);
+        SimulatedNode node = cluster.getNode(nodeName).getMachine();
+        simulation
+                .getNetwork()
+                .addInterceptor(
+                        message -> isReadRequest(message) && message.getTarget().equals(node));
+        CompletableFuture<List<VertexRecord>> read = startRead(createContext(TIMEOUT), ids.subList(1, 2));
+        cluster.addNode(NodeRole.STORAGE);
+        cluster.waitUntilReady(TIMEOUT);
+        simulation.await(front.call(_ -> front.view().decommissionNode(nodeName)));
+        while (front.view().getMap().partitions().get(1).replicas().contains(nodeName) && !read.isDone()) {
+            simulation.await(front.call(_ -> front.view().getTimestamp()));
+        }
+        assertThat(read).isNotDone();
+
+        simulation.getNetwork().partition(List.of(frontNode), List.of(node));
+        simulation.runFor(Duration.ofSeconds(1));
+
+        assertThat(read).isDone();
+        assertThat(read.resultNow()).hasSize(1).doesNotContainNull();
     }
 
     @Test
