@@ -25,6 +25,9 @@ final class IndexPostings {
     private final byte[] prefix;
     private final RetiredPostings retired;
     private ChangeBuffer recentChanges = new ChangeBuffer();
+
+    /** The bytes of all postings applied since the last write-back began, which bound those in {@code recentChanges}. */
+    private long recentByteCount;
     /** Read by the write-back thread; never modified. */
     private ChangeBuffer frozenChanges = new ChangeBuffer();
 
@@ -74,6 +77,7 @@ final class IndexPostings {
 
     void apply(IntentRecord record) {
         byte[] posting = Postings.encode(record);
+        recentByteCount += posting.length;
         if (!record.live()) {
             retired.add(posting, record.timestamp());
             recentChanges.update(posting, old -> old == PostingChange.ADDED ? null : PostingChange.RETIRED);
@@ -130,6 +134,10 @@ final class IndexPostings {
         return recentChanges.size();
     }
 
+    long getRecentByteCount() {
+        return recentByteCount;
+    }
+
     long getRetiredByteCount() {
         return retired.getByteCount();
     }
@@ -182,6 +190,7 @@ final class IndexPostings {
     Consumer<WriteBatch> freezeChanges() {
         ChangeBuffer changes = recentChanges;
         frozenChanges = changes;
+        recentByteCount = 0;
         recentChanges = new ChangeBuffer();
         ResidentUpdate update = resident == null ? null : new ResidentUpdate(resident);
         residentUpdate = update;

@@ -17,6 +17,9 @@ final class PageReader {
 
     private static final int SEEK_WORK = 16;
 
+    /** Ends a page of large postings at about 512 KiB. */
+    private static final int POSTING_BYTES_PER_WORK = 64;
+
     private final boolean descending;
     private final int maxPostingCount;
     /** In the direction of the scan. */
@@ -53,7 +56,7 @@ final class PageReader {
             previous = posting;
             byte[] skipTarget = findSkipTarget(posting);
             if (skipTarget == null) {
-                work++;
+                work += 1 + posting.length / POSTING_BYTES_PER_WORK;
                 if (cursor.isLive()) {
                     postings.add(posting);
                 }

@@ -30,6 +30,9 @@ final class ShardStore {
     private static final int MAX_WRITE_BACK_COUNT = 131_072;
     private static final int CACHE_BYTES_PER_RETIRED_BYTE = 16;
 
+    /** Larger postings count as several changes, so that the limits bound the buffer in bytes too. */
+    private static final int POSTING_BYTES_PER_CHANGE = 64;
+
     /**
      * This and {@link #MAX_FLUSH_INTERVAL_NANOS} bound the records that storage retains and a restart applies again. Every
      * few flushes make the store rewrite a whole level, however small they are; see journal/search-and-request-costs.md.
@@ -211,7 +214,7 @@ final class ShardStore {
     private long countRecentChanges() {
         long count = 0;
         for (IndexPostings index : indexes.values()) {
-            count += index.getRecentChangeCount();
+            count += Math.max(index.getRecentChangeCount(), index.getRecentByteCount() / POSTING_BYTES_PER_CHANGE);
         }
         return count;
     }

@@ -2,6 +2,9 @@ package io.stratagraph.index;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.stratagraph.model.ElementId;
+import io.stratagraph.model.graph.IntentRecord;
+import io.stratagraph.model.schema.IndexType;
 import io.stratagraph.runtime.NodeRuntime;
 import io.stratagraph.simulation.Simulation;
 import java.time.Duration;
@@ -40,5 +43,22 @@ class ShardStoreTest {
         runtime.getLoop().execute(store::flushIfDue);
         simulation.runFor(Duration.ofSeconds(10));
         return store.getDurablePosition(0);
+    }
+
+    @Test
+    void boundsBufferOfLargePostingsInBytes() {
+        Simulation ownSimulation = new Simulation(2);
+        NodeRuntime ownRuntime = ownSimulation.addNode("index1").start();
+        ShardStore shard = new ShardStore(ownRuntime, ownRuntime.openStore("index"), 0, 16 << 20, Map::of);
+        IndexPostings index = shard.resetIndex(0);
+
+        for (long vertex = 0; vertex < 60; vertex++) {
+            index.apply(
+                    new IntentRecord(0, ElementId.of(vertex), IndexType.STRING.encodeKey("x".repeat(40_000)), true, 1));
+        }
+
+        assertThat(shard.isBufferFull()).isTrue();
+        ownSimulation.await(shard.writeBack());
+        assertThat(shard.isBufferFull()).isFalse();
     }
 }

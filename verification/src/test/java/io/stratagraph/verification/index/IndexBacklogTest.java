@@ -4,11 +4,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.stratagraph.model.ElementId;
 import io.stratagraph.model.graph.VertexRecord;
+import io.stratagraph.model.query.Operator;
+import io.stratagraph.model.query.PropertyFilter;
+import io.stratagraph.model.query.VertexQuery;
 import io.stratagraph.model.schema.IndexType;
 import io.stratagraph.protocol.cluster.MetadataProtocol;
 import io.stratagraph.protocol.index.IndexMethods;
 import io.stratagraph.protocol.index.PostingScanResponse;
 import io.stratagraph.protocol.index.PullResponse;
+import io.stratagraph.protocol.index.SearchResponse;
 import io.stratagraph.runtime.RpcMethod;
 import io.stratagraph.runtime.work.WorkClass;
 import io.stratagraph.simulation.SimulatedMessage;
@@ -76,6 +80,25 @@ class IndexBacklogTest {
                                 getByteCount(message, IndexMethods.SCAN_POSTINGS, PostingScanResponse.class))
                         .isLessThan(1100 << 10));
         front.assertAllReplicasExact();
+    }
+
+    @Test
+    void boundsSearchPagesOfLargeValues() {
+        front.applySchema(Front.STRING_INDEX);
+        front.addVertices(40, id -> id + "x".repeat(VALUE_BYTES));
+        List<Integer> pageSizes = new ArrayList<>();
+        cluster.simulation.getNetwork().addInterceptor(message -> {
+            if (message.getMethod().id() == IndexMethods.SEARCH.id() && !message.isRequest()) {
+                pageSizes.add(getByteCount(message, IndexMethods.SEARCH, SearchResponse.class));
+            }
+            return false;
+        });
+        VertexQuery query = Front.createQuery(PropertyFilter.of(Front.KEY, Operator.GT, ""));
+
+        assertThat(Front.getIds(front.search(reader -> reader.planSearch(query), Integer.MAX_VALUE)))
+                .hasSize(40)
+                .doesNotHaveDuplicates();
+        assertThat(pageSizes).hasSizeGreaterThan(2).allMatch(size -> size < 650 << 10);
     }
 
     @Test
