@@ -1,0 +1,82 @@
+package io.stratagraph.verification.wire;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.tngtech.archunit.core.domain.JavaField;
+import com.tngtech.archunit.core.domain.JavaModifier;
+import com.tngtech.archunit.core.importer.ClassFileImporter;
+import com.tngtech.archunit.core.importer.ImportOption;
+import io.stratagraph.model.graph.Mutation;
+import io.stratagraph.model.graph.ReadCondition;
+import io.stratagraph.model.query.AdjacencyPage;
+import io.stratagraph.protocol.storage.ReadOperation;
+import io.stratagraph.protocol.storage.ReadResult;
+import io.stratagraph.runtime.RpcMethod;
+import java.lang.reflect.AnnotatedParameterizedType;
+import java.lang.reflect.AnnotatedType;
+import java.lang.reflect.Field;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.apache.commons.lang3.reflect.FieldUtils;
+import org.junit.jupiter.api.Test;
+
+/** Compares the node-to-node messages with the golden file of the wire version; {@code bin/write-wire-format} writes it. */
+class NodeWireFormatTest {
+    private static final int LAST_RELEASED_WIRE_VERSION = 2;
+
+    /** The types that messages carry inside byte arrays. */
+    private static final List<Class<?>> EMBEDDED_TYPES =
+            List.of(ReadOperation.class, ReadResult.class, AdjacencyPage.class, Mutation.class, ReadCondition.class);
+
+    @Test
+    void messagesMatchTheirWireVersion() throws Exception {
+        int version = (int) FieldUtils.readDeclaredStaticField(
+                Class.forName("io.stratagraph.runtime.net.Greeting"), "MAX_WIRE_VERSION", true);
+        Path goldenFile = Path.of("wire-format", "version-" + version + ".txt");
+        String description = describeMessages();
+        if (Boolean.getBoolean("wireFormat.write") && version > LAST_RELEASED_WIRE_VERSION) {
+            Files.writeString(goldenFile, description);
+        }
+
+        assertThat(goldenFile)
+                .as(
+                        "The messages differ from wireVersion=%d: %srun bin/write-wire-format",
+                        version, version > LAST_RELEASED_WIRE_VERSION ? "" : "raise Greeting.MAX_WIRE_VERSION and ")
+                .hasContent(description);
+    }
+
+    private static String describeMessages() throws IllegalAccessException {
+        WireLayouts layouts = new WireLayouts();
+        EMBEDDED_TYPES.forEach(layouts::addClass);
+        Map<Integer, String> signaturesById = new TreeMap<>();
+        for (Field field : findMethodFields()) {
+            RpcMethod<?, ?> method = (RpcMethod<?, ?>) FieldUtils.readStaticField(field, true);
+            AnnotatedType[] types =
+                    ((AnnotatedParameterizedType) field.getAnnotatedType()).getAnnotatedActualTypeArguments();
+            String signature = "method %d %s(%s): %s"
+                    .formatted(method.id(), method.name(), layouts.addType(types[0]), layouts.addType(types[1]));
+            assertThat(signaturesById.computeIfAbsent(method.id(), _ -> signature))
+                    .as("The only method with id=%d", method.id())
+                    .isEqualTo(signature);
+        }
+        List<String> lines = new ArrayList<>(signaturesById.values());
+        lines.addAll(layouts.getDefinitions());
+        return String.join("\n", lines) + "\n";
+    }
+
+    private static List<Field> findMethodFields() {
+        return new ClassFileImporter()
+                        .withImportOption(ImportOption.Predefined.DO_NOT_INCLUDE_TESTS)
+                        .importPackages("io.stratagraph")
+                        .stream()
+                        .flatMap(type -> type.getFields().stream())
+                        .filter(field -> field.getRawType().isEquivalentTo(RpcMethod.class)
+                                && field.getModifiers().contains(JavaModifier.STATIC))
+                        .map(JavaField::reflect)
+                        .toList();
+    }
+}
