@@ -22,6 +22,7 @@ fallback, and the "fast path" is what the executor replaced.
 | Entry | Subject |
 | --- | --- |
 | [replica-placement](replica-placement.md) | Rebuilding, moving and draining replicas |
+| [partial-failures](partial-failures.md) | Slow nodes and broken links |
 | [cluster-identity](cluster-identity.md) | Binding nodes and directories to one cluster |
 | [rolling-upgrades](rolling-upgrades.md) | Upgrading without a stop |
 | [node-process](node-process.md) | One entry point and one set of JVM options |
@@ -58,6 +59,7 @@ fallback, and the "fast path" is what the executor replaced.
 | --- | --- |
 | [index-freshness](index-freshness.md) | Searches that reflect every acknowledged write |
 | [equal-values-in-indexes](equal-values-in-indexes.md) | One key for equal values |
+| [index-shard-growth](index-shard-growth.md) | Adding shards with index nodes |
 | [search-and-request-costs](search-and-request-costs.md) | The fixed costs of a search and of a request |
 
 ## Queries
