@@ -1,5 +1,6 @@
 package io.stratagraph.raft;
 
+import java.util.stream.Stream;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.stratagraph.raft.SimulatedRaftCluster.Member;
@@ -132,7 +133,7 @@ class RandomFaultsTest {
         }
 
         private void injectFault(Member member) {
-            switch (random.nextInt(12)) {
+            switch (random.nextInt(13)) {
                 case 0 -> member.node.kill();
                 case 1 -> member.node.crash();
                 case 2 -> member.node.pause();
@@ -142,12 +143,9 @@ class RandomFaultsTest {
                 case 7, 8, 9 -> loseData(member);
                 case 10 ->
                     member.node.setSyncLatency(Duration.ofNanos(100_000), Duration.ofMillis(random.nextInt(1, 200)));
-                default ->
-                    cluster.members.stream()
-                            .filter(ignored -> random.nextInt(4) > 0)
-                            .forEach(this::stopMember);
-            }
-        }
+                case 11 -> pickMostMembers().forEach(other -> other.node.crash()); default -> pickMostMembers().forEach(this::stopMember); } }
+
+private Stream<Member> pickMostMembers() { return cluster.members.stream().filter(ignored -> random.nextInt(4) > 0); }
 
         private void loseData(Member member) {
             damagedMembers.removeIf(damaged -> damaged.node.isRunning()
