@@ -71,13 +71,12 @@ public final class CallDispatcher {
 
     /** Cancels the connection's calls and runs the listeners, behind the consensus and commit messages that it delivered. Thread-safe. */
     public void onConnectionClosed(long connectionId) {
-        loop.execute(() -> loop.execute(WorkClass.COMMIT, () -> {
+        Runnable notification = () -> {
             contexts.keySet().stream()
                     .filter(key -> key.connectionId() == connectionId)
                     .toList()
                     .forEach(this::cancelContext);
-            closeListeners.forEach(listener -> listener.accept(connectionId));
-        }));
+            closeListeners.forEach(listener -> listener.accept(connectionId)); }; loop.execute(() -> loop.execute(WorkClass.CONSENSUS, () -> loop.execute(WorkClass.COMMIT, notification)));
     }
 
     private void cancelContext(CallKey key) {

@@ -158,7 +158,7 @@ abstract class Connection extends ChannelInboundHandlerAdapter {
     final long getQueuedBytes() {
         Channel current = channel;
         return isEstablished && current != null && current.isActive() && !current.isWritable()
-                ? unwrittenBytes + current.bytesBeforeWritable() + HIGH_WATER_BYTES
+                ? unwrittenBytes + current.bytesBeforeWritable() + HIGH_WATER_BYTES / 2
                 : unwrittenBytes;
     }
 
