@@ -1,6 +1,5 @@
 package io.stratagraph.raft;
 
-import java.util.stream.Stream;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.stratagraph.raft.SimulatedRaftCluster.Member;
@@ -15,6 +14,7 @@ import java.util.Map;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 /**
@@ -143,9 +143,14 @@ class RandomFaultsTest {
                 case 7, 8, 9 -> loseData(member);
                 case 10 ->
                     member.node.setSyncLatency(Duration.ofNanos(100_000), Duration.ofMillis(random.nextInt(1, 200)));
-                case 11 -> pickMostMembers().forEach(other -> other.node.crash()); default -> pickMostMembers().forEach(this::stopMember); } }
+                case 11 -> pickMostMembers().forEach(other -> other.node.crash());
+                default -> pickMostMembers().forEach(this::stopMember);
+            }
+        }
 
-private Stream<Member> pickMostMembers() { return cluster.members.stream().filter(ignored -> random.nextInt(4) > 0); }
+        private Stream<Member> pickMostMembers() {
+            return cluster.members.stream().filter(ignored -> random.nextInt(4) > 0);
+        }
 
         private void loseData(Member member) {
             damagedMembers.removeIf(damaged -> damaged.node.isRunning()

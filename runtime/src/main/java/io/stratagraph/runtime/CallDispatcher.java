@@ -76,7 +76,9 @@ public final class CallDispatcher {
                     .filter(key -> key.connectionId() == connectionId)
                     .toList()
                     .forEach(this::cancelContext);
-            closeListeners.forEach(listener -> listener.accept(connectionId)); }; loop.execute(() -> loop.execute(WorkClass.CONSENSUS, () -> loop.execute(WorkClass.COMMIT, notification)));
+            closeListeners.forEach(listener -> listener.accept(connectionId));
+        };
+        loop.execute(() -> loop.execute(WorkClass.CONSENSUS, () -> loop.execute(WorkClass.COMMIT, notification)));
     }
 
     private void cancelContext(CallKey key) {

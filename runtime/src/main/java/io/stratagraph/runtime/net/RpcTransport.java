@@ -98,6 +98,10 @@ public final class RpcTransport implements AutoCloseable {
                     connection.attach(channel, null);
                     inbound.put(connectionId, connection);
                     socketLoop.getNettyLoop().register(channel);
+                    if (isStopped) {
+                        // The listener closes asynchronously, so stop() can miss this connection.
+                        closeAfterStop(connection);
+                    }
                 });
         listener = bound;
         return new NodeAddress(address.host(), ((InetSocketAddress) bound.localAddress()).getPort());
@@ -111,9 +115,11 @@ public final class RpcTransport implements AutoCloseable {
         if (bound != null) {
             bound.close();
         }
-        Stream.concat(inbound.values().stream(), outbound.values().stream())
-                .forEach(connection ->
-                        connection.socketLoop.execute(() -> connection.close("this node is out of service")));
+        Stream.concat(inbound.values().stream(), outbound.values().stream()).forEach(RpcTransport::closeAfterStop);
+    }
+
+    private static void closeAfterStop(Connection connection) {
+        connection.socketLoop.execute(() -> connection.close("this node is out of service"));
     }
 
     /** Stops the transport and all of its loops. Blocks, so it must not be called on a loop. */
