@@ -65,3 +65,35 @@ between loops woke a thread. Index nodes were nearly idle, so their interval was
 | Syncs at least 2 ms apart instead of 1 ms | They had taken a quarter of the storage node's CPU. Kept, without a run of its own |
 | Client flushes follow the send interval, up to 4 ms | They had taken 11% of a lane. Kept, without a run of its own |
 | Local clusters get half as many loops | One loop on 32 cores |
+
+## Against 0.1.0, with the new executor, read path and miss path
+
+Three alternating runs each on one 32-core host, 45,000/s, 2 million edges. The figures are median operations per core, for 0.1.0 and then the candidate.
+
+| Candidate | Per core | Traversal p99 in ms |
+| --- | --- | --- |
+| `170dc78`: the fixes of wrong answers, before this transport | 5,368; 5,208, within the spread | 17; 19 |
+| `9536d018` | 5,338; 4,667 | 19; 34 |
+| `d3de4406` with the peer floor below, on a slower machine | 4,368; 4,027 | 28; 156 |
+
+## Thirty machines
+
+Single runs at 150,000/s, 20 million edges and about 48 keys per operation, on two sets of machines.
+
+| Set | Build | Front and storage cores | Traversal p50, p99 in ms |
+| --- | --- | --- | --- |
+| 1 | 0.1.0, one lane, 1 ms ticks | 7.7, 12.2 | 55, 190; 0.6% failed |
+| 1 | Two lanes, three storage loops | 13.5, 21.8 | 80, 224 |
+| 1 | The same with reads in the own zone, at 69 keys (leaders at 63 keys: 13.7, 22.1; 72, 221) | 14.1, 23.5 | 88, 311 |
+| 2 | One lane, one loop | 9.4, 14.3 | 77; 6% failed |
+| 2 | Two lanes, three loops, an interval of at least 5 ms | 13.1, 19.7 | 55, 143 |
+
+We expected more loops to raise the ceiling. They did not: both versions complete about 160,000/s, and ours uses 1.8 times the CPU. Most of that
+comes with the extra loops and the 45 partitions in place of 30: a read carries 2.2 keys, and a front machine switches threads 49,000 times a second.
+
+Under overload, requests first waited for seconds without being refused. The responses to reads ran as plain tasks, where admission control did not see
+them. Queued by class, the same overload completed 160,000/s instead of 145,000/s, with a p50 of 545 ms instead of 3,080.
+
+The controller chose only 0.5 to 1 ms, because saturated lanes cannot reach the frame budget anyway. A floor of peers divided by budget would give about
+the 5 ms of the last row. It is not kept, because the one-host comparison that included it had a p99 of 156 ms. That build also had the new write-back
+interval of 1 s and other changes, so the cause is not isolated. Time the floor and the write-back interval separately next.
