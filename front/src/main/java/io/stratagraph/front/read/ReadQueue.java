@@ -168,7 +168,7 @@ final class ReadQueue {
                     ? outage.refuseRead()
                     : findRequestError(part, nowNanos);
         }
-        if (isShed(call, nowNanos)) {
+        if (isShed(call, nowNanos) && part.getContext().isSheddable()) {
             return StratagraphException.retryable("Partition=%d is overloaded: a read waited for waitMillis=%d"
                     .formatted(partition, TimeUnit.NANOSECONDS.toMillis(nowNanos - call.createdNanos)));
         }

@@ -260,13 +260,9 @@ public final class RequestDispatcher {
                     && !tryAdmit(startNanos, requestCount, Priority.HEAVY, listener)) {
                 return null;
             }
-            return new QueryRequest(
-                    query,
-                    compilation,
-                    options,
-                    loop,
-                    new ActiveRequest(memory, startNanos, options.timeoutMillis()),
-                    responder);
+            ActiveRequest request = new ActiveRequest(memory, startNanos, options.timeoutMillis());
+            request.getContext().setSheddable(!query.isMutating());
+            return new QueryRequest(query, compilation, options, loop, request, responder);
         } catch (StratagraphException e) {
             listener.accept(ClientError.of(e));
         } catch (RuntimeException | OutOfMemoryError | StackOverflowError e) {

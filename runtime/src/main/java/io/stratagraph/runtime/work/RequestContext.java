@@ -18,6 +18,7 @@ public final class RequestContext implements AutoCloseable {
     private final MemoryAccount memory;
     private WorkClass workClass;
     private long workUnits;
+    private boolean isSheddable = true;
     private @Nullable StratagraphException cancellation;
 
     /** A request has two or three, for which hashing would cost more than a scan. */
@@ -45,6 +46,15 @@ public final class RequestContext implements AutoCloseable {
         if (workUnits > SHORT_READ_WORK_UNITS && workClass == WorkClass.SHORT_READ) {
             workClass = WorkClass.BACKGROUND;
         }
+    }
+
+    /** Returns whether a congested queue may fail the request before its deadline. */
+    public boolean isSheddable() {
+        return isSheddable;
+    }
+
+    public void setSheddable(boolean isSheddable) {
+        this.isSheddable = isSheddable;
     }
 
     public long getWorkUnits() {
