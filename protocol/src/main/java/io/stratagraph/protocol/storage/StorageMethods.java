@@ -3,6 +3,7 @@ package io.stratagraph.protocol.storage;
 import io.stratagraph.model.schema.EdgeOrder;
 import io.stratagraph.protocol.cluster.PartitionRouter.Redirect;
 import io.stratagraph.runtime.RpcMethod;
+import io.stratagraph.runtime.work.WorkClass;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -23,6 +24,16 @@ public final class StorageMethods {
 
     /** {@code percent} is 100 only when the move is complete; {@code redirect} is null in a leader's response. */
     public record EdgeOrderProgress(int percent, @Nullable Redirect redirect) {}
+
+    /** Takes a partition, and is served by its leader. */
+    public static final RpcMethod<Integer, LabelCountsResponse> GET_LABEL_COUNTS = RpcMethod.of(
+                    66, "storage.getLabelCounts", Integer.class, LabelCountsResponse.class)
+            .withWorkClass(WorkClass.BACKGROUND)
+            .withPartition(partition -> partition);
+
+    /** {@code redirect} is null in a leader's response. */
+    public record LabelCountsResponse(
+            LabelCounts counts, @Nullable Redirect redirect) {}
 
     /** Like {@link #READ} for each read. Streaming: the first response is immediate, and the reads that wait follow. */
     public static final RpcMethod<ReadBatch, ReadBatchResponse> READ_BATCH = RpcMethod.of(

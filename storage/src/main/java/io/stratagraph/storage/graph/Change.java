@@ -66,6 +66,10 @@ record Change(byte[] chunk, int offset) {
         return getFieldLength(AFTER) < 0;
     }
 
+    boolean hasDelta() {
+        return getFieldLength(DELTA) >= 0;
+    }
+
     int getSpaceOrdinal(KeyLayout layout) {
         return layout.getSpaceOrdinal(chunk, offset + HEADER_LENGTH);
     }

@@ -17,18 +17,21 @@ public final class DirtyState {
     private final NavigableMap<byte[], byte @Nullable []> entries;
 
     private final LookupKeyWriter lookupKeys;
+    private final LabelWriter labels;
 
     DirtyState(
             List<Slice> records,
             long endAddress,
             long appendedBytes,
             NavigableMap<byte[], byte @Nullable []> entries,
-            LookupKeyWriter lookupKeys) {
+            LookupKeyWriter lookupKeys,
+            LabelWriter labels) {
         this.records = records;
         this.endAddress = endAddress;
         this.appendedBytes = appendedBytes;
         this.entries = entries;
         this.lookupKeys = lookupKeys;
+        this.labels = labels;
     }
 
     /**
@@ -53,7 +56,13 @@ public final class DirtyState {
             }
         }
         lookupKeys.writeTo(batch, newestChanges);
+        labels.writeTo(batch, changes, entries);
         entries.forEach((key, value) -> batch.put(key, Objects.requireNonNull(value)));
+    }
+
+    /** See {@link StoredMetadata#readFirstUncountedKey}. Valid after {@link #writeTo}. */
+    byte[] getFirstUncountedKey() {
+        return labels.getFirstUncountedKey();
     }
 
     long getEndAddress() {

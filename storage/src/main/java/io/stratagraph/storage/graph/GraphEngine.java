@@ -8,10 +8,12 @@ import io.stratagraph.runtime.EventLoop;
 import io.stratagraph.runtime.KeyValueStore;
 import io.stratagraph.runtime.NodeRuntime;
 import io.stratagraph.runtime.work.WorkClass;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.ToIntFunction;
 import java.util.function.ToLongFunction;
 
 /**
@@ -66,16 +68,24 @@ public final class GraphEngine {
         return diskReads.addScan(WorkClass.SHORT_READ, null, read);
     }
 
-    /** Returns a sentence for the operator while edges are being moved to a new order, and otherwise none. */
+    /** Returns a sentence for the operator about each migration of stored data that is running. */
     public List<String> describeMigration() {
-        return openStores.stream()
-                .filter(GraphStore::isMigratingEdgeOrder)
-                .mapToInt(GraphStore::getEdgeOrderPercent)
-                .min()
-                .stream()
-                .mapToObj(percent -> "Moving edges to a new order, %d%% done. Until it ends, ordered reads may be slow."
-                        .formatted(percent))
-                .toList();
+        List<String> sentences = new ArrayList<>();
+        int orderPercent = getLowestPercent(GraphStore::getEdgeOrderPercent);
+        if (orderPercent < 100) {
+            sentences.add("Moving edges to a new order, %d%% done. Until it ends, ordered reads may be slow."
+                    .formatted(orderPercent));
+        }
+        int countedPercent = getLowestPercent(GraphStore::getCountedPercent);
+        if (countedPercent < 100) {
+            sentences.add("Adding label keys and counts, %d%% done. Until it ends, a scan of a label may be slow."
+                    .formatted(countedPercent));
+        }
+        return sentences;
+    }
+
+    private int getLowestPercent(ToIntFunction<GraphStore> progress) {
+        return openStores.stream().mapToInt(progress).min().orElse(100);
     }
 
     void release(GraphStore store) {

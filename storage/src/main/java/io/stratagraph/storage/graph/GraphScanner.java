@@ -11,7 +11,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
-import java.util.function.Function;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -21,28 +20,40 @@ final class GraphScanner {
 
     record Page(int examinedCount, byte @Nullable [] cursor) {}
 
+    /** The entries of a snapshot. */
+    @FunctionalInterface
+    interface Source {
+        /** See {@link LabelKeys#scanStored}. */
+        EntryCursor openCursor(KeyRange range, byte[][] vertexLabels);
+    }
+
     private final KeyLayout layout;
     private final NameDictionary names;
-    private final Function<KeyRange, EntryCursor> snapshot;
+    private final Source snapshot;
     private final int maxPageEntries;
 
-    GraphScanner(KeyLayout layout, NameDictionary names, Function<KeyRange, EntryCursor> snapshot, int maxPageEntries) {
+    GraphScanner(KeyLayout layout, NameDictionary names, Source snapshot, int maxPageEntries) {
         this.layout = layout;
         this.names = names;
         this.snapshot = snapshot;
         this.maxPageEntries = maxPageEntries;
     }
 
+    /** Reports only the vertices with one of the query's labels as examined. */
     ReadResult.VertexScan scanVertices(ReadOperation.VertexScan scan) {
         VertexMatcher matcher = new VertexMatcher(scan.query(), names);
         List<String> keys = scan.query().returnsRecord() ? scan.query().propertyKeys() : List.of();
         List<VertexRecord> vertices = new ArrayList<>();
-        Page page = scanPage(KeySpace.VERTEX, scan.cursor(), scan.maxExamined(), (key, row) -> {
+        byte[][] labels =
+                names.encodeAll(scan.query().labels().stream().distinct().toList());
+        int[] examinedCount = {0};
+        Page page = scanPage(KeySpace.VERTEX, labels, scan.cursor(), scan.maxExamined(), () -> 0, (key, row) -> {
+            examinedCount[0] += NameDictionary.isAcceptedAt(row, 0, labels) ? 1 : 0;
             if (matcher.matches(Slice.of(row))) {
                 vertices.add(decodeVertex(key, row, keys));
             }
         });
-        return new ReadResult.VertexScan(vertices, page.examinedCount, page.cursor);
+        return new ReadResult.VertexScan(vertices, examinedCount[0], page.cursor);
     }
 
     ReadResult.EdgeScan scanEdges(ReadOperation.EdgeScan scan, byte @Nullable [] cursor) {
@@ -62,14 +73,14 @@ final class GraphScanner {
 
     byte @Nullable [] scanPostings(
             List<IndexDefinition> indexes, byte @Nullable [] cursor, int maxExamined, Consumer<IntentRecord> postings) {
-        byte[][] labels =
-                names.encodeAll(indexes.stream().map(IndexDefinition::label).toList());
+        byte[][] labels = names.encodeAll(
+                indexes.stream().map(IndexDefinition::label).distinct().toList());
         List<String> keys = indexes.stream().map(IndexDefinition::property).toList();
         // Every word of a text repeats the vertex id, so postings can be far larger than their rows.
         long[] postingBytes = {0};
         Consumer<IntentRecord> countedPostings =
                 postings.andThen(posting -> postingBytes[0] += posting.estimateByteCount());
-        return scanPage(KeySpace.VERTEX, cursor, maxExamined, () -> postingBytes[0], (key, row) -> {
+        return scanPage(KeySpace.VERTEX, labels, cursor, maxExamined, () -> postingBytes[0], (key, row) -> {
                     if (NameDictionary.isAcceptedAt(row, 0, labels)) {
                         VertexTable.derivePostings(indexes, decodeVertex(key, row, keys), true, 0, countedPostings);
                     }
@@ -82,12 +93,13 @@ final class GraphScanner {
     }
 
     Page scanPage(KeySpace space, byte @Nullable [] cursor, int maxExamined, BiConsumer<byte[], byte[]> visitor) {
-        return scanPage(space, cursor, maxExamined, () -> 0, visitor);
+        return scanPage(space, VersionedStore.ALL_LABELS, cursor, maxExamined, () -> 0, visitor);
     }
 
     /** Ends the page when the entries or the visitor's {@code outputBytes} reach {@link #MAX_PAGE_BYTES}. */
     private Page scanPage(
             KeySpace space,
+            byte[][] vertexLabels,
             byte @Nullable [] cursor,
             int maxExamined,
             LongSupplier outputBytes,
@@ -99,7 +111,7 @@ final class GraphScanner {
         int maxCount = Math.clamp(maxExamined, 1, maxPageEntries);
         int count = 0;
         long byteCount = 0;
-        try (EntryCursor entries = snapshot.apply(range)) {
+        try (EntryCursor entries = snapshot.openCursor(range, vertexLabels)) {
             while (entries.next()) {
                 if (count == maxCount || Math.max(byteCount, outputBytes.getAsLong()) >= MAX_PAGE_BYTES) {
                     return new Page(count, entries.getKey());

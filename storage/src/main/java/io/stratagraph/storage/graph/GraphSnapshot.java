@@ -31,7 +31,12 @@ public final class GraphSnapshot implements AutoCloseable {
             NameDictionary names) {
         this.disk = disk;
         this.overlay = overlay;
-        this.scanner = new GraphScanner(layout, names, this::openCursor, MAX_PAGE_ENTRIES);
+        this.scanner = new GraphScanner(
+                layout,
+                names,
+                (range, vertexLabels) -> Overlay.merge(
+                        new LabelKeys(disk, layout).scanStored(range, vertexLabels), overlay, range, false),
+                MAX_PAGE_ENTRIES);
         this.auditReader = new AuditReader(this, scanner, layout, names);
     }
 

@@ -14,10 +14,12 @@ import io.stratagraph.model.graph.ReadCondition;
 import io.stratagraph.model.query.AdjacencyQuery;
 import io.stratagraph.model.query.EdgeRanges;
 import io.stratagraph.model.schema.Schema;
+import io.stratagraph.protocol.storage.LabelCounts;
 import io.stratagraph.protocol.storage.ReadOperation;
 import io.stratagraph.protocol.storage.ReadResult;
 import io.stratagraph.runtime.EventLoop;
 import io.stratagraph.runtime.Futures;
+import io.stratagraph.runtime.KeyValueSnapshot;
 import io.stratagraph.runtime.KeyValueStore;
 import io.stratagraph.runtime.work.RequestContext;
 import io.stratagraph.runtime.work.WorkClass;
@@ -69,6 +71,9 @@ public final class GraphStore implements AutoCloseable {
     private final CommitLoader commitLoader;
     private final CacheWarmer warmer;
 
+    /** As of the last write-back; see {@link LabelWriter}. */
+    private byte[] firstUncountedKey;
+
     GraphStore(GraphEngine engine, KeyLayout layout, GroupCache cache) {
         this.engine = engine;
         this.layout = layout;
@@ -77,6 +82,7 @@ public final class GraphStore implements AutoCloseable {
         KeyValueStore disk = engine.getStateStore();
         metadata = new StoredMetadata(layout);
         store = new VersionedStore(disk, engine.getDiskReads(), layout, cache, metadata.readMaxTimestamp(disk));
+        firstUncountedKey = metadata.readFirstUncountedKey(disk);
         names = new NameDictionary(metadata.readNames(disk), (name, token) -> metadata.writeName(store, name, token));
         edgeLayouts = new EdgeLayouts(
                 layout,
@@ -332,12 +338,14 @@ public final class GraphStore implements AutoCloseable {
     public DirtyState captureDirtyState() {
         return store.captureDirtyState(
                 new StoredEntry(metadata.getHeaderKey(), StoredMetadata.encodeHeader(store.getMaxTimestamp())),
-                new LookupKeyWriter(engine.getStateStore(), layout, new EdgeFormat(layout, names.getReadOnlyCopy())));
+                new LookupKeyWriter(engine.getStateStore(), layout, new EdgeFormat(layout, names.getReadOnlyCopy())),
+                new LabelWriter(engine.getStateStore(), layout, firstUncountedKey));
     }
 
     /** Records that the state store holds {@code state}, and drops the oldest history beyond this replica's budget. */
     public void markWritten(DirtyState state) {
         store.markWritten(state);
+        firstUncountedKey = state.getFirstUncountedKey();
         store.limitHistory(engine.getHistoryBytesPerStore());
     }
 
@@ -354,6 +362,25 @@ public final class GraphStore implements AutoCloseable {
     /** Returns 100 once all edges are stored in the schema's edge order, and until then the share that was visited. */
     public int getEdgeOrderPercent() {
         return isMigratingEdgeOrder() ? Math.min(99, (int) (100 * migration.getProgress(layout))) : 100;
+    }
+
+    /** Returns 100 once the data of release 0.1.0 has its label keys and counts. Each write-back advances it. */
+    public int getCountedPercent() {
+        return store.getMaxTimestamp() == 0 ? 100 : LabelWriter.getCountedPercent(layout, firstUncountedKey);
+    }
+
+    /** Reads the counts as of the last write-back. Fails as {@code RETRYABLE} while {@link #getCountedPercent} is below 100. */
+    public CompletableFuture<LabelCounts> readLabelCounts() {
+        return engine.readStateStore(() -> {
+                    try (KeyValueSnapshot disk = engine.getStateStore().createSnapshot()) {
+                        return new LabelKeys(disk, layout)
+                                .readCounts(new NameDictionary(metadata.readNames(disk), (_, _) -> {}));
+                    }
+                })
+                .thenApply(counts -> {
+                    store.checkReadable(Long.MAX_VALUE);
+                    return counts;
+                });
     }
 
     VersionedStore getVersionedStore() {

@@ -17,7 +17,9 @@ enum KeySpace {
     /** One key per claim. */
     CLAIM,
     /** Orders the claims that expire by their expiry timestamp, which takes the position of the hash. */
-    CLAIM_EXPIRY;
+    CLAIM_EXPIRY,
+    /** Finds the vertices of a label, which takes the position of the owner. */
+    VERTEX_BY_LABEL;
 
     static final int COUNT = values().length;
 

@@ -26,8 +26,13 @@ record StoreView(
 
     /** Iterates over {@code range} in ascending order, and consults only the buckets that it passes. */
     EntryCursor scan(KeyRange range) {
+        return scan(range, VersionedStore.ALL_LABELS);
+    }
+
+    /** Like the other overload; see {@link LabelKeys#scanStored} for {@code vertexLabels}. */
+    EntryCursor scan(KeyRange range, byte[][] vertexLabels) {
         return new OverlayCursor(
-                EntryCursor.of(disk.scan(range.fromKey(), range.toKey())),
+                new LabelKeys(disk, layout).scanStored(range, vertexLabels),
                 streamOverlays(range)
                         .flatMap(overlay -> overlay.entrySet().stream())
                         .iterator(),

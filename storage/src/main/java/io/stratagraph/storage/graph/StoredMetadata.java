@@ -7,19 +7,24 @@ import io.stratagraph.model.codec.KeyPrefixes;
 import io.stratagraph.model.codec.typed.Codecs;
 import io.stratagraph.runtime.KeyValueIterator;
 import io.stratagraph.runtime.KeyValueReader;
+import io.stratagraph.runtime.WriteBatch;
 import java.util.ArrayList;
 import java.util.List;
 
-/** The keys of {@link KeySpace#METADATA}: a header, the state of the sweeps and one key per dictionary token. */
+/** The keys of {@link KeySpace#METADATA}: a header, the state of the sweeps, dictionary tokens and label counts. */
 final class StoredMetadata {
     static final int FORMAT_VERSION = 1;
 
     private static final Codec<EdgeLayouts.State> LAYOUTS_CODEC = Codecs.forType(EdgeLayouts.State.class);
     private static final Codec<Integer> COUNT_CODEC = Codecs.forType(Integer.class);
+    static final Codec<Long> LABEL_COUNT_CODEC = Codecs.forType(Long.class);
+
     private static final int HEADER = 0;
     private static final int EDGE_LAYOUTS = 1;
     private static final int NAME = 2;
     private static final int SWEPT_INDEX_COUNT = 3;
+    private static final int LABEL_COUNT = 4;
+    private static final int FIRST_UNCOUNTED_KEY = 5;
 
     private final KeyLayout layout;
 
@@ -88,6 +93,29 @@ final class StoredMetadata {
         ByteWriter key = startKey(NAME);
         key.writeInt(token);
         store.writeUnversioned(key.toByteArray(), Codecs.STRING.toBytes(name));
+    }
+
+    /** Returns the key that counts the entries of {@code space} with the encoded {@code label}, or all of them if that is empty. */
+    byte[] getLabelCountKey(KeySpace space, byte[] label) {
+        ByteWriter key = startKey(LABEL_COUNT);
+        key.writeByte(space.ordinal());
+        key.writeRaw(label);
+        return key.toByteArray();
+    }
+
+    static long readLabelCount(KeyValueReader disk, byte[] countKey) {
+        byte[] value = disk.get(countKey);
+        return value == null ? 0 : LABEL_COUNT_CODEC.fromBytes(value);
+    }
+
+    /** Returns the key below which all vertices and outgoing halves are counted, and all vertices have their label key. */
+    byte[] readFirstUncountedKey(KeyValueReader disk) {
+        byte[] value = disk.get(startKey(FIRST_UNCOUNTED_KEY).toByteArray());
+        return value == null ? layout.getFirstKey(KeySpace.VERTEX) : value;
+    }
+
+    void writeFirstUncountedKey(WriteBatch batch, byte[] key) {
+        batch.put(startKey(FIRST_UNCOUNTED_KEY).toByteArray(), key);
     }
 
     private ByteWriter startKey(int kind) {

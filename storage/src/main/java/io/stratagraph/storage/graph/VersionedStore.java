@@ -381,11 +381,16 @@ final class VersionedStore {
         log.collect(Long.MAX_VALUE, writtenAddress, maxBytes);
     }
 
-    DirtyState captureDirtyState(StoredEntry header, LookupKeyWriter lookupKeys) {
+    DirtyState captureDirtyState(StoredEntry header, LookupKeyWriter lookupKeys, LabelWriter labels) {
         NavigableMap<byte[], byte @Nullable []> entries = unwrittenRows.copyRange(layout.getRange(KeySpace.VERTEX));
         entries.put(header.key(), header.value());
         return new DirtyState(
-                log.sliceFrom(writtenAddress), log.getEndAddress(), log.getAppendedBytes(), entries, lookupKeys);
+                log.sliceFrom(writtenAddress),
+                log.getEndAddress(),
+                log.getAppendedBytes(),
+                entries,
+                lookupKeys,
+                labels);
     }
 
     void markWritten(DirtyState state) {

@@ -1,11 +1,14 @@
 package io.stratagraph.storage.partition;
 
+import io.stratagraph.model.StratagraphException;
 import io.stratagraph.protocol.cluster.RecoveryMethods;
+import io.stratagraph.protocol.storage.LabelCounts;
 import io.stratagraph.raft.KeyValueSnapshots;
 import io.stratagraph.raft.RaftGroup;
 import io.stratagraph.raft.RaftHost;
 import io.stratagraph.raft.StateMachine;
 import io.stratagraph.raft.UnanimousElection;
+import io.stratagraph.storage.graph.GraphStore;
 import io.stratagraph.storage.partition.leader.PartitionLeader;
 import io.stratagraph.storage.partition.read.FollowerReads;
 import io.stratagraph.storage.partition.read.ReadService;
@@ -107,6 +110,18 @@ final class PartitionReplica implements StateMachine {
         return loaded == null ? null : loaded.state;
     }
 
+    /** Counts the applied commits, which it writes back first. The replica must be loaded. */
+    CompletableFuture<LabelCounts> readLabelCounts() {
+        GraphStore graph = Objects.requireNonNull(loaded).state.getGraph();
+        return loaded.writer
+                .writeNow()
+                .exceptionally(_ -> {
+                    throw StratagraphException.retryable(
+                            "The replica of partition=%d was closed".formatted(keys.partition()));
+                })
+                .thenCompose(_ -> graph.readLabelCounts());
+    }
+
     @Override
     public boolean prepareToApply(long index, byte[] entry, Runnable onReady) {
         return entry.length == 0
@@ -186,7 +201,8 @@ final class PartitionReplica implements StateMachine {
                         context.loop().getNanos(),
                         servesReads ? historyNanos : Math.min(historyNanos, FOLLOWER_HISTORY_NANOS)));
         if (state.getOutcomes().collect(state.getLowWatermark(), oracle)
-                || state.getGraph().getDirtyBytes() > 0) {
+                || state.getGraph().getDirtyBytes() > 0
+                || state.getGraph().getCountedPercent() < 100) {
             loaded.writer.markChanged();
         }
         if (leader != null) {

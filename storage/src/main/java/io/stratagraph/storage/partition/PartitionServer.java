@@ -12,9 +12,11 @@ import io.stratagraph.protocol.index.PostingScanRequest;
 import io.stratagraph.protocol.index.PostingScanResponse;
 import io.stratagraph.protocol.index.PullRequest;
 import io.stratagraph.protocol.index.PullResponse;
+import io.stratagraph.protocol.storage.LabelCounts;
 import io.stratagraph.protocol.storage.StorageMethods;
 import io.stratagraph.protocol.storage.StorageMethods.EdgeOrderProgress;
 import io.stratagraph.protocol.storage.StorageMethods.EdgeOrderRequest;
+import io.stratagraph.protocol.storage.StorageMethods.LabelCountsResponse;
 import io.stratagraph.protocol.transaction.TransactionMethods;
 import io.stratagraph.protocol.transaction.TransactionMethods.ResolveRequest;
 import io.stratagraph.protocol.transaction.TransactionStatus;
@@ -65,6 +67,7 @@ final class PartitionServer {
                 (_, partition) -> completedFuture(getResolvedTimestamp(partition)));
         rpc.register(
                 StorageMethods.GET_EDGE_ORDER_PROGRESS, (_, request) -> completedFuture(getEdgeOrderProgress(request)));
+        rpc.register(StorageMethods.GET_LABEL_COUNTS, (_, partition) -> readLabelCounts(partition));
         rpc.register(RecoveryMethods.ADVANCE, (_, request) -> completedFuture(advanceRecovery(request)));
         rpc.register(IndexMethods.PULL, (_, request) -> pull(request));
         rpc.register(IndexMethods.SCAN_POSTINGS, (_, request) -> scanPostings(request));
@@ -107,6 +110,14 @@ final class PartitionServer {
         PartitionState state = leader.term.state;
         boolean hasOrders = state.getSchema().edgeOrders().equals(request.orders());
         return new EdgeOrderProgress(hasOrders ? state.getGraph().getEdgeOrderPercent() : 0, null);
+    }
+
+    private CompletableFuture<LabelCountsResponse> readLabelCounts(int partition) {
+        PartitionReplica replica = host.findReplica(partition);
+        return replica == null || replica.getLeader() == null
+                ? completedFuture(
+                        new LabelCountsResponse(LabelCounts.EMPTY, new Redirect(host.getLeaderHint(partition))))
+                : replica.readLabelCounts().thenApply(counts -> new LabelCountsResponse(counts, null));
     }
 
     private CompletableFuture<PullResponse> pull(PullRequest request) {

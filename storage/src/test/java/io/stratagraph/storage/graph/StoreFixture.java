@@ -33,6 +33,7 @@ final class StoreFixture {
     final CountingStore disk;
     final GraphEngine engine;
     private Schema schema = Schema.EMPTY;
+    private DirtyState lastWrittenState;
     GraphStore graph;
 
     StoreFixture(long seed, long cacheBytes) {
@@ -96,8 +97,13 @@ final class StoreFixture {
                 .isEmpty();
     }
 
+    /** The batch stays unmarked until the next one is captured. */
     DirtyState writeWithoutMarking() {
+        if (lastWrittenState != null) {
+            graph.markWritten(lastWrittenState);
+        }
         DirtyState state = graph.captureDirtyState();
+        lastWrittenState = state;
         WriteBatch batch = new WriteBatch();
         runOffLoop(() -> state.writeTo(batch));
         disk.write(batch);
@@ -106,6 +112,7 @@ final class StoreFixture {
 
     void writeBack() {
         graph.markWritten(writeWithoutMarking());
+        lastWrittenState = null;
     }
 
     /** Writes back and opens the store again, which empties its cache and history. */
@@ -116,6 +123,7 @@ final class StoreFixture {
 
     void openWithoutWriteBack() {
         graph.close();
+        lastWrittenState = null;
         openGraph();
         graph.setSchema(schema);
     }

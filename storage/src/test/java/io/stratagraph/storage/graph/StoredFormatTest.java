@@ -19,7 +19,7 @@ import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 
-/** Pins the bytes of docs/formats.md. A change of the expected text needs a new {@link StoredMetadata#FORMAT_VERSION}. */
+/** Pins the bytes of docs/formats.md. A change of an expected line needs a new {@link StoredMetadata#FORMAT_VERSION}. */
 class StoredFormatTest {
     private static final HexFormat HEX = HexFormat.of();
 
@@ -53,12 +53,18 @@ class StoredFormatTest {
                 07ff00000000000200000002=0161
                 07ff00000000000200000003=0174
                 07ff00000000000200000004=0170
+                07ff00000000000401=01
+                07ff0000000000040101=01
+                07ff00000000000402=01
+                07ff0000000000040204=01
+                07ff000000000005=07ff02ffffffffffffffffffffffff
                 07ff01100b05e50201=01020a01000501780309000000000000000300000000000000010100020e
                 07ff02100b05e502010401037efa0a0162020901=0201
                 07ff03fb9b64050a01620401037efa0201020901=0201
                 07ff04100b05e50201040a016201037efa=
                 07ff05904dea2c0302016b=0801
                 07ff06000000000000000802016b=
+                07ff07c79ab7f901100b05e50201=
                 """);
     }
 
