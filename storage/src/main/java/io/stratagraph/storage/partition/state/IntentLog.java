@@ -16,7 +16,8 @@ import java.util.function.Consumer;
  * The intent records of a partition, at dense positions from 1 that are the same on every replica.
  *
  * <p>The state store holds one key per chunk of {@link #CHUNK_SIZE} positions. The chunks that are not completely
- * written, and a few before them, are also in memory, so an index replica that keeps up causes no read.
+ * written, and a few before them, are also in memory, so an index replica that keeps up causes no read. Only the last two
+ * are objects, because a young collection pauses the node for as long as it copies live objects.
  */
 public final class IntentLog {
     public static final int CHUNK_SIZE = 256;
@@ -27,8 +28,14 @@ public final class IntentLog {
     private final KeyValueReader store;
     private final long maxRecordCount;
 
-    /** The records after position {@code tailStart}, which is a multiple of {@link #CHUNK_SIZE}. */
-    private final List<IntentRecord> tail = new ArrayList<>();
+    /** The encoded full chunks after position {@code tailStart}, which is a multiple of {@link #CHUNK_SIZE}. */
+    private final List<byte[]> fullChunks = new ArrayList<>();
+
+    /** The records of the last of {@link #fullChunks}. */
+    private List<IntentRecord> lastFullChunk = List.of();
+
+    /** The records after {@link #fullChunks}, fewer than {@link #CHUNK_SIZE}. */
+    private List<IntentRecord> partialChunk = new ArrayList<>();
 
     private long tailStart;
 
@@ -55,8 +62,8 @@ public final class IntentLog {
         this.capturedEnd = end;
         this.tailStart = end - end % CHUNK_SIZE;
         if (tailStart < end) {
-            tail.addAll(findChunk(tailStart / CHUNK_SIZE));
-            if (tail.isEmpty()) {
+            partialChunk.addAll(findChunk(tailStart / CHUNK_SIZE));
+            if (partialChunk.isEmpty()) {
                 throw createMissingChunkError(tailStart / CHUNK_SIZE);
             }
         }
@@ -64,7 +71,7 @@ public final class IntentLog {
 
     /** Returns the position of the last record, or 0. */
     public long getEnd() {
-        return tailStart + tail.size();
+        return tailStart + (long) fullChunks.size() * CHUNK_SIZE + partialChunk.size();
     }
 
     public long getTrimmedPosition() {
@@ -72,7 +79,12 @@ public final class IntentLog {
     }
 
     void append(IntentRecord record) {
-        tail.add(record);
+        partialChunk.add(record);
+        if (partialChunk.size() == CHUNK_SIZE) {
+            fullChunks.add(CHUNK_CODEC.toBytes(partialChunk));
+            lastFullChunk = partialChunk;
+            partialChunk = new ArrayList<>(CHUNK_SIZE);
+        }
         trimmedPosition = Math.max(trimmedPosition, getEnd() - maxRecordCount);
     }
 
@@ -88,7 +100,7 @@ public final class IntentLog {
     /** Returns the records that follow {@code position}, through the one with which they reach {@code maxByteCount}. */
     public List<IntentRecord> readAfter(long position, int maxByteCount) {
         List<IntentRecord> records = new ArrayList<>();
-        copyRecords(tail, position - tailStart, maxByteCount, records);
+        copyFromMemory(position, maxByteCount, records);
         return records;
     }
 
@@ -122,10 +134,25 @@ public final class IntentLog {
                     openChunk = end % CHUNK_SIZE == 0 ? List.of() : page.lastChunk;
                     openChunkNumber = page.lastNumber;
                     if (isInMemory(end)) {
-                        copyRecords(tail, end - tailStart, page.remainingBytes, page.records);
+                        copyFromMemory(end, page.remainingBytes, page.records);
                     }
                     return page.records;
                 });
+    }
+
+    private void copyFromMemory(long position, long maxByteCount, List<IntentRecord> target) {
+        long remainingBytes = maxByteCount;
+        for (long next = position; next < getEnd() && remainingBytes > 0; next += CHUNK_SIZE - next % CHUNK_SIZE) {
+            List<IntentRecord> chunk = getChunkInMemory((int) ((next - tailStart) / CHUNK_SIZE));
+            remainingBytes = copyRecords(chunk, next % CHUNK_SIZE, remainingBytes, target);
+        }
+    }
+
+    private List<IntentRecord> getChunkInMemory(int index) {
+        if (index == fullChunks.size()) {
+            return partialChunk;
+        }
+        return index == fullChunks.size() - 1 ? lastFullChunk : CHUNK_CODEC.fromBytes(fullChunks.get(index));
     }
 
     /** Copies {@code source} from {@code startIndex} until {@code maxByteCount} is reached, and returns what remains of that. */
@@ -151,31 +178,31 @@ public final class IntentLog {
     }
 
     /**
-     * Captures the changes since the last call, whose own changes must have been written. The returned action encodes
-     * them and may run on another thread.
+     * Captures the changes since the last call, whose own changes must have been written. The returned action may run
+     * on another thread.
      */
     Consumer<WriteBatch> captureChanges() {
         long evictedEnd = (capturedEnd / CHUNK_SIZE - CACHED_CHUNK_COUNT) * CHUNK_SIZE;
         if (evictedEnd > tailStart) {
-            tail.subList(0, (int) (evictedEnd - tailStart)).clear();
+            fullChunks.subList(0, (int) ((evictedEnd - tailStart) / CHUNK_SIZE)).clear();
             tailStart = evictedEnd;
         }
         long firstDeletedChunk = firstStoredChunk;
         long firstKeptChunk = trimmedPosition / CHUNK_SIZE;
         long firstChangedChunk = Math.max(capturedEnd / CHUNK_SIZE, firstKeptChunk);
-        List<IntentRecord> changed = capturedEnd == getEnd()
-                ? List.of()
-                : List.copyOf(tail.subList((int) (firstChangedChunk * CHUNK_SIZE - tailStart), tail.size()));
+        List<byte[]> changed =
+                new ArrayList<>(fullChunks.subList((int) (firstChangedChunk - tailStart / CHUNK_SIZE), fullChunks.size()));
+        if (capturedEnd < getEnd() && !partialChunk.isEmpty()) {
+            changed.add(CHUNK_CODEC.toBytes(partialChunk));
+        }
         firstStoredChunk = firstKeptChunk;
         capturedEnd = getEnd();
         return batch -> {
             for (long number = firstDeletedChunk; number < firstKeptChunk; number++) {
                 batch.delete(keys.getKey(Section.INTENTS, number));
             }
-            for (int offset = 0; offset < changed.size(); offset += CHUNK_SIZE) {
-                batch.put(
-                        keys.getKey(Section.INTENTS, firstChangedChunk + offset / CHUNK_SIZE),
-                        CHUNK_CODEC.toBytes(changed.subList(offset, Math.min(changed.size(), offset + CHUNK_SIZE))));
+            for (int index = 0; index < changed.size(); index++) {
+                batch.put(keys.getKey(Section.INTENTS, firstChangedChunk + index), changed.get(index));
             }
         };
     }
