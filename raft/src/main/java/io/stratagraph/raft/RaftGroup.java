@@ -25,10 +25,16 @@ public interface RaftGroup {
      */
     long propose(byte[] command);
 
+    /** Runs {@code task} just before proposals are next synced or sent, so that it can batch commands without delaying them. */
+    void runBeforeReplication(Runnable task);
+
     /** Like {@link #propose}; completes with the log index directly after {@link StateMachine#apply} has returned. */
     CompletableFuture<Long> replicate(byte[] command);
 
-    /** Tells a follower, ahead of the next heartbeat, that the leader of {@code term} has committed {@code index}. */
+    /**
+     * Tells a follower, ahead of the next heartbeat, that the leader of {@code term} has committed {@code index}. For about
+     * a second it then applies each committed entry at once; otherwise it may collect them for up to a tick.
+     */
     void learnCommitIndex(long term, long index);
 
     long getTerm();

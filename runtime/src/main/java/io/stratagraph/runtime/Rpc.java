@@ -37,9 +37,6 @@ public interface Rpc {
      */
     void runBeforeSend(NodeAddress address, Runnable task);
 
-    /** Like {@link #runBeforeSend}, for the next frame of one-way consensus messages. */
-    void runBeforeConsensusSend(NodeAddress address, Runnable task);
-
     /** Returns the current least time between two frames to one address, which grows with the node's traffic and peers. */
     long getSendIntervalNanos();
 

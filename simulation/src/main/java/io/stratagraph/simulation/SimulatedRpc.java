@@ -96,11 +96,6 @@ final class SimulatedRpc implements Rpc {
     }
 
     @Override
-    public void runBeforeConsensusSend(NodeAddress address, Runnable task) {
-        runBeforeSend(address, task);
-    }
-
-    @Override
     public long getSendIntervalNanos() {
         return node.getLoopConditions().sendInterval().toNanos();
     }

@@ -32,8 +32,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Drives the replicas of one loop. Events only mark groups; at the end of the loop iteration {@link #flush} sends their
- * responses and starts one sync for all of them. Appends are built when the transport's frame for the follower is due,
- * so they hold as many entries as possible.
+ * responses and starts one sync for all of them. The {@link ReplicationPacer} delays syncs and appends, and
+ * both are built only when they are due, so they hold as many commands as possible.
  *
  * <p>Any exception from a replica, the log or a state machine takes the node out of service: it must not continue with
  * a state that may differ from that of its peers.
@@ -49,11 +49,8 @@ public final class DefaultRaftHost implements RaftHost {
     private final RaftOptions options;
     private final PeerTransport transport;
     private final StallMonitor stallMonitor;
-    private final SyncPacer syncPacer;
-
-    /** Followers sync at a least distance, so appends keep it too while the transport's own interval is shorter. */
-    private final SyncPacer appendPacer;
-
+    private final ReplicationPacer pacer;
+    private final ArrayDeque<Runnable> proposalTasks = new ArrayDeque<>();
     private final Set<String> appendReceivers = new TreeSet<>();
     private final RaftMetrics metrics;
     private final RestartRecords restartRecords;
@@ -66,6 +63,7 @@ public final class DefaultRaftHost implements RaftHost {
     private boolean isFlushScheduled;
     private boolean isStopped;
     private long syncStartNanos;
+    private boolean isSyncAwaited;
     private boolean isClosed;
 
     /**
@@ -89,8 +87,7 @@ public final class DefaultRaftHost implements RaftHost {
         this.transport = new PeerTransport(rpc, nodeName, address, addressResolver);
         this.restartRecords = new RestartRecords(runtime, nodeName);
         this.stallMonitor = new StallMonitor(loop.getNanos());
-        this.syncPacer = new SyncPacer(loop, rpc::getSendIntervalNanos, this::scheduleFlush);
-        this.appendPacer = new SyncPacer(loop, () -> 0, this::scheduleFlush);
+        this.pacer = new ReplicationPacer(loop, rpc::getSendIntervalNanos, this::scheduleFlush);
         this.metrics = new RaftMetrics(runtime.getMeterRegistry(), runtime.getLoopIndex());
         try {
             this.writeAheadLog = new WriteAheadLog(
@@ -183,7 +180,13 @@ public final class DefaultRaftHost implements RaftHost {
         return runtime.getMemoryPool().getLimitBytes() / (2L * Math.max(1, groups.size()));
     }
 
-    /** Has every leader add an append to the next frame for {@code receiver}. */
+    /** See {@link RaftGroup#runBeforeReplication}. */
+    void enqueueProposalTask(Runnable task) {
+        proposalTasks.add(task);
+        scheduleFlush();
+    }
+
+    /** Has every leader send an append to {@code receiver} when appends are next due. */
     void requestAppends(String receiver) {
         appendReceivers.add(receiver);
         scheduleFlush();
@@ -227,31 +230,38 @@ public final class DefaultRaftHost implements RaftHost {
     }
 
     private void flush() {
-        while (!groupsToFlush.isEmpty() && !isStopped) {
-            groupsToFlush.removeFirst().flush(Math.min(options.cacheBytesPerGroup(), getGroupMemoryBytes()));
+        flushGroups();
+        if (isSyncAwaited && !writeAheadLog.isSyncing()) {
+            isSyncAwaited = false;
+            pacer.onSyncCompleted();
+        }
+        boolean hasProposals = !proposalTasks.isEmpty();
+        boolean isSyncDue = (writeAheadLog.canStartSync() || (hasProposals && !isSyncAwaited)) && pacer.tryStartSync();
+        boolean areAppendsDue = (hasProposals || !appendReceivers.isEmpty()) && pacer.trySendAppends();
+        while ((isSyncDue || areAppendsDue) && !proposalTasks.isEmpty() && !isStopped) {
+            proposalTasks.removeFirst().run();
+            flushGroups();
         }
         if (isStopped) {
             return;
         }
-        boolean isTransportPacing = runtime.getRpc().getSendIntervalNanos() >= SyncPacer.MIN_INTERVAL_NANOS;
-        if (!appendReceivers.isEmpty() && (isTransportPacing || appendPacer.tryAcquire(true))) {
-            appendReceivers.forEach(
-                    receiver -> transport.runBeforeFrame(receiver, name -> runGuarded(() -> sendEntries(name))));
+        isFlushScheduled = false;
+        if (areAppendsDue) {
+            appendReceivers.forEach(this::sendEntries);
             appendReceivers.clear();
         }
-        if (writeAheadLog.canStartSync() && syncPacer.tryAcquire(writeAheadLog.hasChanges(this::isSyncUrgent))) {
+        if (isSyncDue && writeAheadLog.canStartSync()) {
             metrics.countSync();
             syncStartNanos = loop.getNanos();
+            isSyncAwaited = true;
             writeAheadLog.startSync();
         }
-        isFlushScheduled = false;
     }
 
-    private boolean isSyncUrgent(int groupId) {
-        HostedGroup group = groups.get(groupId);
-        return group == null
-                || !group.isLeader()
-                || group.getConfiguration().voters().size() == 1;
+    private void flushGroups() {
+        while (!groupsToFlush.isEmpty() && !isStopped) {
+            groupsToFlush.removeFirst().flush(Math.min(options.cacheBytesPerGroup(), getGroupMemoryBytes()));
+        }
     }
 
     private void sendEntries(String receiver) {

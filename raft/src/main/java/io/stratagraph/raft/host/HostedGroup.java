@@ -43,6 +43,11 @@ final class HostedGroup implements RaftGroup, ReplicaEffects {
     /** Converts the loop's slice size to the bytes that one task applies, so that catching up delays no heartbeat. */
     private static final int APPLY_BYTES_PER_WORK_UNIT = 32;
 
+    /** A follower collects this share of a slice. Applying many entries together takes less CPU time per entry. */
+    private static final int COLLECTED_BYTES_PER_WORK_UNIT = APPLY_BYTES_PER_WORK_UNIT / 4;
+
+    private static final int EAGER_APPLY_TICKS = 20;
+
     private final DefaultRaftHost host;
     private final NodeRuntime runtime;
     private final GroupLog log;
@@ -58,6 +63,12 @@ final class HostedGroup implements RaftGroup, ReplicaEffects {
 
     private boolean isFlushRequested;
     private boolean isApplyQueued;
+
+    /** Entries through this index are applied without waiting for further ones. */
+    private long dueIndex;
+
+    /** While positive, reads may be waiting for this follower, so it collects no entries. */
+    private int eagerApplyTicks;
 
     /** Set while the state machine loads what the next entry reads. */
     private boolean isApplyLoading;
@@ -110,8 +121,15 @@ final class HostedGroup implements RaftGroup, ReplicaEffects {
     }
 
     @Override
+    public void runBeforeReplication(Runnable task) {
+        host.enqueueProposalTask(task);
+    }
+
+    @Override
     public void learnCommitIndex(long term, long index) {
+        eagerApplyTicks = EAGER_APPLY_TICKS;
         replica.learnCommitIndex(term, index);
+        enqueueApplyTaskIfDue();
     }
 
     @Override
@@ -234,10 +252,7 @@ final class HostedGroup implements RaftGroup, ReplicaEffects {
             isFlushRequested = true;
             host.enqueueFlush(this);
         }
-        if (!isApplyQueued && hasEntriesToApply()) {
-            isApplyQueued = true;
-            host.enqueueApplyTask(this::runApplyTask);
-        }
+        enqueueApplyTaskIfDue();
     }
 
     @Override
@@ -329,7 +344,9 @@ final class HostedGroup implements RaftGroup, ReplicaEffects {
     void tick(boolean isHeartbeatTick) {
         replica.tick(isHeartbeatTick);
         endOutdatedLeadership();
+        eagerApplyTicks = Math.max(0, eagerApplyTicks - 1);
         if (hasEntriesToApply()) {
+            dueIndex = getApplicableIndex();
             requestFlush();
         }
         Leader leader = replica.getLeader();
@@ -409,6 +426,27 @@ final class HostedGroup implements RaftGroup, ReplicaEffects {
 
     private boolean hasEntriesToApply() {
         return !isClosed && replica.getAppliedIndex() < getApplicableIndex() && !replica.isStateMissing();
+    }
+
+    private void enqueueApplyTaskIfDue() {
+        if (isApplyQueued || !hasEntriesToApply()) {
+            return;
+        }
+        if (!isCollectingEntries()) {
+            dueIndex = getApplicableIndex();
+        }
+        if (replica.getAppliedIndex() < dueIndex) {
+            isApplyQueued = true;
+            host.enqueueApplyTask(this::runApplyTask);
+        }
+    }
+
+    /** Returns whether this is a follower without readers whose few unapplied entries are followed by uncommitted ones. */
+    private boolean isCollectingEntries() {
+        return replica.getLeader() == null
+                && eagerApplyTicks == 0
+                && replica.getCommitIndex() < log.getLastIndex()
+                && log.getCachedBytes() < (long) runtime.getLoop().getSliceWorkUnits() * COLLECTED_BYTES_PER_WORK_UNIT;
     }
 
     /** Runs ahead of {@link #flush}, so that the entries are applied in this loop iteration. */

@@ -9,7 +9,6 @@ import io.stratagraph.runtime.RpcPeer;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -17,7 +16,6 @@ import org.jspecify.annotations.Nullable;
 final class PeerTransport {
     private static final class Peer {
         final String name;
-        boolean isAwaitingFrame;
 
         @Nullable
         NodeAddress reportedAddress;
@@ -57,19 +55,6 @@ final class PeerTransport {
                     target,
                     RaftMethods.DELIVER,
                     new Envelope(nodeName, receiver, address, stallTicks, formatGate.getAdmittedVersion(), message));
-        }
-    }
-
-    /** Passes {@code receiver} to {@code task} just before its next frame leaves, unless a task waits for that already. */
-    void runBeforeFrame(String receiver, Consumer<String> task) {
-        Peer peer = getPeer(receiver);
-        NodeAddress target = peer.isAwaitingFrame ? null : getAddress(receiver);
-        if (target != null) {
-            peer.isAwaitingFrame = true;
-            rpc.runBeforeConsensusSend(target, () -> {
-                peer.isAwaitingFrame = false;
-                task.accept(receiver);
-            });
         }
     }
 

@@ -152,6 +152,10 @@ public final class GroupLog implements ReplicaLog {
         }
     }
 
+    public long getCachedBytes() {
+        return cache.getByteCount();
+    }
+
     /** Drops cached durable entries through {@code index}, and later ones while the cache exceeds {@code maxBytes}. */
     public void trimCache(long index, long maxBytes) {
         cache.removeThrough(Math.min(index, durableIndex));

@@ -13,7 +13,6 @@ import java.util.Objects;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
-import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -124,16 +123,6 @@ public final class WriteAheadLog implements AutoCloseable {
             currentCapacity = 0;
             groupLogs.values().forEach(this::markDirty);
         }
-    }
-
-    /** Returns whether the next frame holds a change of a group that passes {@code groupFilter}. */
-    public boolean hasChanges(IntPredicate groupFilter) {
-        for (GroupLog log : dirtyLogs) {
-            if (groupFilter.test(log.getGroupId())) {
-                return true;
-            }
-        }
-        return false;
     }
 
     public boolean canStartSync() {

@@ -7,7 +7,7 @@ import io.stratagraph.runtime.work.WorkClass;
  * backlog on one delays the others.
  */
 enum ConnectionKind {
-    /** Raft's one-way messages. */
+    /** Raft's one-way messages, which Raft itself paces. */
     CONSENSUS,
     /** Timestamps, commits and short reads, which share frames. */
     DATA,

@@ -87,13 +87,6 @@ public final class NettyRpc implements Rpc {
     }
 
     @Override
-    public void runBeforeConsensusSend(NodeAddress address, Runnable task) {
-        loop.checkOnLoop();
-        frameTimer.runBeforeSend(
-                transport.getConnection(address, ConnectionKind.CONSENSUS).getOpenFrame(), task);
-    }
-
-    @Override
     public long getSendIntervalNanos() {
         return transport.pacer.getIntervalNanos();
     }

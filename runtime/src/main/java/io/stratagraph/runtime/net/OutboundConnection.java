@@ -48,7 +48,7 @@ final class OutboundConnection extends Connection {
 
     @Override
     long getIntervalNanos() {
-        return kind == ConnectionKind.BULK ? 0 : transport.pacer.getIntervalNanos();
+        return kind != ConnectionKind.DATA ? 0 : transport.pacer.getIntervalNanos();
     }
 
     @Override

@@ -17,7 +17,7 @@ import java.util.function.LongUnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Packs a leader's commands into log entries, in order. The commands of one loop iteration share an entry, and commands
+ * Packs a leader's commands into log entries, in order. The commands that Raft replicates together share an entry, and commands
  * that nobody waits for are held briefly for the next one. No command is proposed outside the term that produced it.
  */
 final class CommandBatcher {
@@ -56,7 +56,7 @@ final class CommandBatcher {
         this.metrics = context.metrics();
     }
 
-    /** Proposes {@code command} at the end of this loop iteration. */
+    /** Proposes {@code command} in time for Raft's next sync or append. */
     void append(Command command) {
         enqueue(command);
         expedite();
@@ -71,11 +71,11 @@ final class CommandBatcher {
         scheduleTimer(HOLD_NANOS);
     }
 
-    /** Proposes the held commands at the end of this loop iteration. */
+    /** Proposes the held commands in time for Raft's next sync or append. */
     void expedite() {
         if (!isFlushScheduled && !unproposed.isEmpty()) {
             isFlushScheduled = true;
-            loop.runBeforeFlush(() -> {
+            group.runBeforeReplication(() -> {
                 isFlushScheduled = false;
                 flush();
             });
@@ -140,7 +140,7 @@ final class CommandBatcher {
         if (remainingNanos > 0 && !unproposed.isEmpty()) {
             scheduleTimer(remainingNanos);
         } else {
-            flush();
+            expedite();
         }
     }
 

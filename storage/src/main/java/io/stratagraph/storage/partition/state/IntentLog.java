@@ -190,8 +190,8 @@ public final class IntentLog {
         long firstDeletedChunk = firstStoredChunk;
         long firstKeptChunk = trimmedPosition / CHUNK_SIZE;
         long firstChangedChunk = Math.max(capturedEnd / CHUNK_SIZE, firstKeptChunk);
-        List<byte[]> changed =
-                new ArrayList<>(fullChunks.subList((int) (firstChangedChunk - tailStart / CHUNK_SIZE), fullChunks.size()));
+        List<byte[]> changed = new ArrayList<>(
+                fullChunks.subList((int) (firstChangedChunk - tailStart / CHUNK_SIZE), fullChunks.size()));
         if (capturedEnd < getEnd() && !partialChunk.isEmpty()) {
             changed.add(CHUNK_CODEC.toBytes(partialChunk));
         }
