@@ -1,5 +1,7 @@
 package io.stratagraph.verification.faults.client;
 
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.Set;
 import io.stratagraph.verification.faults.history.Promise;
 import io.stratagraph.verification.faults.history.Violation;
 import java.util.ArrayList;
@@ -25,10 +27,14 @@ import org.apache.tinkerpop.gremlin.structure.util.empty.EmptyGraph;
 /**
  * Accounts with unique emails and edges, of whose writes any part may be lost. No history can predict what remains, so
  * the checks compare the ways in which a client can read it: by id, by claim, by index and from both ends of an edge.
+ *
+ * <p>A recovery may remove an email only from its second holder. Every other account therefore draws from emails of its own, and
+ * must always have one.
  */
 public final class LossyAccounts {
     private static final int ACCOUNT_COUNT = 200;
-    private static final int EMAIL_COUNT = 300;
+    private static final int SHARED_EMAIL_COUNT = 150;
+private static final int EXCLUSIVE_EMAILS_PER_ACCOUNT = 3;
     private static final int WRITER_COUNT = 8;
     private static final String LABEL = "fault_owner";
     private static final String LINK = "fault_link";
@@ -39,6 +45,9 @@ public final class LossyAccounts {
     private final List<String> ids;
     private final List<String> emails;
 
+/** The id and the email of each write that may have been applied. */
+private final Set<List<String>> assignments = ConcurrentHashMap.newKeySet();
+
     /** All ids and emails start with {@code prefix}. */
     public LossyAccounts(FrontConnections connections, String prefix) {
         this.connections = connections;
@@ -46,7 +55,7 @@ public final class LossyAccounts {
         this.ids = IntStream.range(0, ACCOUNT_COUNT)
                 .mapToObj(number -> prefix + "/account" + number)
                 .toList();
-        this.emails = IntStream.range(0, EMAIL_COUNT)
+        this.emails = IntStream.range(0, SHARED_EMAIL_COUNT + ACCOUNT_COUNT / 2 * EXCLUSIVE_EMAILS_PER_ACCOUNT)
                 .mapToObj(number -> prefix + "/email" + number)
                 .toList();
     }
@@ -55,9 +64,11 @@ public final class LossyAccounts {
     public long writeRandomly(Random random, int requestCount) throws InterruptedException {
         List<Callable<List<Object>>> requests = new ArrayList<>();
         for (int request = 0; request < requestCount; request++) {
-            String id = ids.get(random.nextInt(ACCOUNT_COUNT));
-            String email = emails.get(random.nextInt(EMAIL_COUNT));
-            GraphTraversal<?, ?> write = switch (random.nextInt(12)) {
+            int accountIndex = random.nextInt(ACCOUNT_COUNT);
+String id = ids.get(accountIndex);
+String email = emails.get(hasExclusiveEmails(accountIndex) ? SHARED_EMAIL_COUNT + accountIndex / 2 * EXCLUSIVE_EMAILS_PER_ACCOUNT + random.nextInt(EXCLUSIVE_EMAILS_PER_ACCOUNT) : random.nextInt(SHARED_EMAIL_COUNT));
+int kind = random.nextInt(12);
+            GraphTraversal<?, ?> write = switch (kind) {
                 case 0, 1, 2 -> G.addV(LABEL).property(T.id, id).property("email", email);
                 case 3, 4 -> G.V(id).property("email", email);
                 case 5 -> G.V(id).drop();
@@ -70,13 +81,40 @@ public final class LossyAccounts {
                             .from("source");
             };
             int frontIndex = request % connections.getFrontCount();
-            requests.add(() -> connections.submit(frontIndex, write.discard()));
+            Callable<List<Object>> call = () -> connections.submit(frontIndex, write.id());
+requests.add(kind <= 4 ? () -> recordAssignment(id, email, call) : call);
         }
         try (ExecutorService writers = Executors.newFixedThreadPool(WRITER_COUNT)) {
             return writers.invokeAll(requests).stream()
                     .filter(result -> result.state() == Future.State.SUCCESS)
                     .count();
         }
+    }
+
+    private List<Object> recordAssignment(String id, String email, Callable<List<Object>> write) throws Exception {
+        try {
+            List<Object> results = write.call();
+            if (!results.isEmpty()) { assignments.add(List.of(id, email)); }
+            return results;
+        } catch (ExecutionException | TimeoutException e) {
+            if (!isConstraintViolation(e)) { assignments.add(List.of(id, email)); }
+            throw e;
+        }
+    }
+
+    /** Returns the accounts that lack an email although no other account holds one of theirs. Precedes any write after the recovery. */
+    public List<Violation> findRemovedEmails(Set<List<String>> earlierAssignments) throws InterruptedException, ExecutionException, TimeoutException {
+        List<List<String>> accounts = readAccounts(G.V(ids.toArray()));
+        return accounts.stream()
+                .filter(account -> account.size() == 1)
+                .map(List::getFirst)
+                .filter(id -> accounts.stream().noneMatch(other -> earlierAssignments.contains(List.of(id, other.getLast()))))
+                .map(id -> new Violation(Promise.DURABILITY, "account=%s has lost an email that no other account holds".formatted(id)))
+                .toList();
+    }
+
+    public Set<List<String>> getAssignments() {
+        return Set.copyOf(assignments);
     }
 
     /** Returns every account and every edge. */
@@ -132,7 +170,7 @@ public final class LossyAccounts {
             connections.submit(
                     0, G.addV(LABEL).property(T.id, id).property("email", email).discard());
         } catch (ExecutionException e) {
-            if (e.toString().contains("CONSTRAINT_VIOLATION:")) {
+            if (isConstraintViolation(e)) {
                 return true;
             }
             throw e;
@@ -180,4 +218,8 @@ public final class LossyAccounts {
         excludedRows.forEach(remaining::remove);
         return remaining;
     }
+
+private static boolean isConstraintViolation(Exception error) { return error.toString().contains("CONSTRAINT_VIOLATION:"); }
+
+private static boolean hasExclusiveEmails(int accountIndex) { return accountIndex % 2 == 0; }
 }

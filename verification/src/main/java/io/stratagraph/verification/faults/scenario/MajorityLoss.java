@@ -1,5 +1,6 @@
 package io.stratagraph.verification.faults.scenario;
 
+import java.util.Set;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.stratagraph.protocol.cluster.NodeRole;
 import io.stratagraph.verification.faults.client.Clients;
@@ -41,6 +42,7 @@ final class MajorityLoss implements Scenario {
     private final Random random;
     private final Mode mode;
     private final String keyPrefix;
+private Set<List<String>> emailAssignments = Set.of();
 
     private MajorityLoss(ClusterUnderTest cluster, EventLog log, Random random, Mode mode) {
         this.cluster = cluster;
@@ -84,6 +86,7 @@ final class MajorityLoss implements Scenario {
             cluster.killNodes(minority);
             log.addCount(
                     "acknowledged writes that the minority lacks", accounts.writeRandomly(random, WRITES_PER_PHASE));
+emailAssignments = accounts.getAssignments();
         }
         cluster.killNodes(majority);
         cluster.launchNodes(minority);
@@ -158,7 +161,8 @@ final class MajorityLoss implements Scenario {
         List<List<String>> expectedRows;
         try (FrontConnections connections = new FrontConnections(cluster)) {
             LossyAccounts accounts = new LossyAccounts(connections, keyPrefix);
-            accounts.findViolations().forEach(log::reportViolation);
+            accounts.findRemovedEmails(emailAssignments).forEach(log::reportViolation);
+accounts.findViolations().forEach(log::reportViolation);
             accounts.writeRandomly(random, WRITES_PER_PHASE);
             accounts.findViolations().forEach(log::reportViolation);
             expectedRows = accounts.readState();
