@@ -115,6 +115,7 @@ fallback, and the "fast path" is what the executor replaced.
 | --- | --- |
 | [simulator](simulator.md) | The simulator and its history checker |
 | [fault-runner](fault-runner.md) | Checking real processes from outside |
+| [recovery-stalls](recovery-stalls.md) | Why 28 of 17,000 recoveries never ended |
 | [benchmark-checker](benchmark-checker.md) | Checking every answer of the benchmark |
 | [independent-check](independent-check.md) | The long fault runs, and a review of the checkers |
 | [fault-runs-0.1.0](fault-runs-0.1.0.md) | The final fault runs of release 0.1.0 |

@@ -44,9 +44,15 @@ public final class RecoveryClient {
         long startNanos = System.nanoTime();
         Progress progress = poll(List.of());
         while (!progress.outages().isEmpty()) {
-            List<Outage> blocking = filterOutages(progress, Cause.LAST_REPLICA_UNREACHABLE, Cause.UNRECOVERABLE);
+            List<Outage> blocking = filterOutages(progress, Cause.LAST_REPLICA_UNREACHABLE);
             List<Outage> losses = filterOutages(progress, Cause.MAJORITY_LOST);
-            List<Outage> waiting = filterOutages(progress, Cause.MINORITY_UNREACHABLE, Cause.MAJORITY_UNREACHABLE);
+            // A node that is still starting may have the map that makes the metadata partition recoverable.
+            List<Outage> waiting = filterOutages(
+                    progress,
+                    Cause.MAP_MISSING,
+                    Cause.MINORITY_UNREACHABLE,
+                    Cause.MAJORITY_UNREACHABLE,
+                    Cause.UNRECOVERABLE);
             if (!blocking.isEmpty()) {
                 throw new CommandException(joinLines(blocking, Outage::describeWithAdvice));
             }

@@ -90,7 +90,8 @@ public final class SimulatedMessage {
         return this;
     }
 
-    void reportLoss() {
+    /** Ends a streaming call as TCP would. An interceptor that never delivers this message must call it. */
+    public void reportLoss() {
         lossHandler.run();
     }
 

@@ -159,6 +159,7 @@ public final class StorageNode implements AutoCloseable {
         isClosed = true;
         isReady = false;
         peerMonitor.close();
+        metadata.close();
         loops.forEach(loop -> loop.execute(StorageLoop::close));
     }
 

@@ -12,8 +12,11 @@ import io.stratagraph.protocol.audit.GraphAuditMethods.Records;
 import io.stratagraph.protocol.backup.PinnedSnapshot;
 import io.stratagraph.protocol.cluster.ClusterMap;
 import io.stratagraph.protocol.cluster.ClusterView;
+import io.stratagraph.protocol.cluster.MetadataProtocol;
 import io.stratagraph.protocol.cluster.PartitionPlacement;
+import io.stratagraph.protocol.cluster.ReplicaMonitor;
 import io.stratagraph.runtime.Futures;
+import io.stratagraph.runtime.NodeAddress;
 import io.stratagraph.runtime.NodeRuntime;
 import io.stratagraph.runtime.Rpc;
 import java.util.ArrayList;
@@ -33,7 +36,9 @@ import org.jspecify.annotations.Nullable;
 /** Sends the reads of {@link GraphAuditMethods} to the nodes that keep one snapshot of all partitions. */
 final class AuditSnapshot {
     private static final int CONCURRENT_SCAN_COUNT = 16;
-    private static final long READ_TIMEOUT_NANOS = TimeUnit.MINUTES.toNanos(2);
+    private static final long FIRST_READ_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(4);
+    private static final long MAX_READ_TIMEOUT_NANOS = TimeUnit.MINUTES.toNanos(2);
+    private static final long PROBE_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(6);
 
     private final Rpc rpc;
     private final ClusterView view;
@@ -144,12 +149,21 @@ final class AuditSnapshot {
     }
 
     private CompletableFuture<Records> sendRead(int partition, Read read, byte @Nullable [] cursor) {
-        String nodeName = pinned.nodeNames().get(partition);
-        return rpc.call(
-                        view.getRouter().getAddress(nodeName),
-                        GraphAuditMethods.READ,
-                        new GraphAuditMethods.Request(pinned.id(), partition, read, cursor),
-                        READ_TIMEOUT_NANOS)
-                .exceptionallyCompose(error -> PinnedSnapshot.convertFailure(nodeName, error));
+        return sendRequest(
+                        new GraphAuditMethods.Request(pinned.id(), partition, read, cursor), FIRST_READ_TIMEOUT_NANOS)
+                .exceptionallyCompose(error ->
+                        PinnedSnapshot.convertFailure(pinned.nodeNames().get(partition), error));
+    }
+
+    /** A recovery serves no client until its audit ends, so only a node that responds to a probe gets a longer timeout. */
+    @SuppressWarnings("NullAway") // null is the only value of Void.
+    private CompletableFuture<Records> sendRequest(GraphAuditMethods.Request request, long timeoutNanos) {
+        NodeAddress address = view.getRouter().getAddress(pinned.nodeNames().get(request.partition()));
+        return rpc.call(address, GraphAuditMethods.READ, request, timeoutNanos)
+                .exceptionallyCompose(error ->
+                        ReplicaMonitor.isTimeout(Futures.unwrap(error)) && timeoutNanos < MAX_READ_TIMEOUT_NANOS
+                                ? rpc.call(address, MetadataProtocol.PROBE_NODE, null, PROBE_TIMEOUT_NANOS)
+                                        .thenCompose(_ -> sendRequest(request, 2 * timeoutNanos))
+                                : CompletableFuture.failedFuture(error));
     }
 }

@@ -66,6 +66,12 @@ public record ClusterMap(
         return !partitions.isEmpty();
     }
 
+    /** Returns the later of two confirmed maps. Versions can repeat after a loss, so the recovery epoch decides first. */
+    public static ClusterMap chooseNewer(ClusterMap first, ClusterMap second) {
+        int epochOrder = Long.compare(second.recovery.epoch(), first.recovery.epoch());
+        return epochOrder > 0 || (epochOrder == 0 && second.version > first.version) ? second : first;
+    }
+
     public int getPartitionCount() {
         return partitions.size();
     }

@@ -59,6 +59,7 @@ public final class ClusterView implements AutoCloseable {
     private volatile boolean isReady;
 
     private long lastHeartbeatNanos;
+    private boolean hasLeaderContact;
     private boolean closed;
 
     public ClusterView(NodeRuntime runtime, NodeConfig config) {
@@ -87,6 +88,8 @@ public final class ClusterView implements AutoCloseable {
         lastHeartbeatNanos = runtime.getLoop().getNanos();
         runtime.getRpc()
                 .register(MetadataProtocol.PROBE_NODE, (_, _) -> CompletableFuture.completedFuture(config.name()));
+        runtime.getRpc()
+                .registerOneWay(RecoveryMethods.ANNOUNCE_REPLICAS, (_, replicas) -> addReplicaHints(replicas.nodes()));
         collectHeartbeat(heartbeatSupplier);
     }
 
@@ -97,6 +100,11 @@ public final class ClusterView implements AutoCloseable {
                     .formatted(MAX_SILENCE_SECONDS));
         }
         return areReplicasReady ? Optional.empty() : Optional.of("not ready");
+    }
+
+    /** Returns whether the metadata leader has accepted this node's last heartbeat. */
+    public boolean hasLeaderContact() {
+        return hasLeaderContact;
     }
 
     private void collectHeartbeat(Supplier<CompletableFuture<Heartbeat>> heartbeatSupplier) {
@@ -117,6 +125,7 @@ public final class ClusterView implements AutoCloseable {
                         runtime.failNode(refusal.getDetail(), null);
                         return;
                     }
+                    hasLeaderContact = error == null;
                     if (error == null) {
                         lastHeartbeatNanos = runtime.getLoop().getNanos();
                     } else if (!isReady) {

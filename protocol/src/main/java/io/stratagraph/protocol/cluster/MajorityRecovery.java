@@ -78,6 +78,9 @@ public final class MajorityRecovery {
         /** Whether {@code map} is that of a serving metadata leader. Until then, data partitions are only reported. */
         private boolean isMapCurrent;
 
+        /** Whether a storage node has a stored map. They are asked only while the metadata partition does not serve. */
+        private boolean hasStoredMap;
+
         Round(Request request) {
             this.request = request;
         }
@@ -100,8 +103,14 @@ public final class MajorityRecovery {
                     continue;
                 }
                 PartitionSurvey survey = new PartitionSurvey(
-                        partition, map.isPlaced() ? placedNodes : listMetadataVoters(), inventories);
+                        partition, map.isPlaced() ? placedNodes : listMetadataVoters(), inventories, hasStoredMap);
                 Outage outage = survey.findOutage(request.lostNodes(), expelledNodes);
+                if (outage == null
+                        && sendsWaivers
+                        && partition == ClusterMap.METADATA_PARTITION
+                        && !(isMapCurrent && map.isPlaced())) {
+                    outage = new Outage(List.of(partition), Outage.Cause.MAP_MISSING, List.of(), List.of());
+                }
                 if (outage != null) {
                     outage = includeUnlistedNodes(outage, expelledNodes);
                     partitionsByOutage
@@ -158,7 +167,7 @@ public final class MajorityRecovery {
                     request.acceptedPartitions().containsAll(outage.partitions())
                             ? survey.createDataLossWaiver(chooseEpoch())
                             : Map.of();
-                case MAJORITY_UNREACHABLE, LAST_REPLICA_UNREACHABLE, UNRECOVERABLE -> Map.of();
+                case MAP_MISSING, MAJORITY_UNREACHABLE, LAST_REPLICA_UNREACHABLE, UNRECOVERABLE -> Map.of();
             };
             waivers.forEach((name, waiver) -> rpc.send(getAddress(name), WaiverProtocol.WAIVE_VOTERS, waiver));
         }
@@ -199,7 +208,20 @@ public final class MajorityRecovery {
                         map = status.map();
                         isMapCurrent = true;
                     }))
-                    .orElse(CompletableFuture.completedFuture(null));
+                    .orElseGet(this::fetchStoredMaps);
+        }
+
+        /** A front server that has restarted has no map, and knows only the configured voters. */
+        private CompletableFuture<Void> fetchStoredMaps() {
+            return Futures.collectAll(inventories.keySet().stream()
+                            .map(name -> callNode(name, RecoveryMethods.GET_STORED_MAP, stored -> {
+                                if (stored.isPlaced()) {
+                                    hasStoredMap = true;
+                                    map = map.isPlaced() ? ClusterMap.chooseNewer(map, stored) : stored;
+                                }
+                            }))
+                            .toList())
+                    .thenRun(() -> {});
         }
 
         /** A node that fails to answer is unreachable, which is a finding and no error. */

@@ -14,6 +14,8 @@ public record Outage(List<Integer> partitions, Cause cause, List<String> unreach
     public enum Cause {
         /** An election or a catch-up is in progress. */
         RESUMING,
+        /** The metadata leader has no placement: the cluster is new, or empty disks have just created the group again. */
+        MAP_MISSING,
         /** A majority is intact, but has restarted and waits for the unreachable nodes. */
         MINORITY_UNREACHABLE,
         /** Without the unreachable nodes, the majority would be lost. */
@@ -40,8 +42,11 @@ public record Outage(List<Integer> partitions, Cause cause, List<String> unreach
         if (!emptyNodes.isEmpty()) {
             facts.add("empty or incomplete replicas on nodes=" + emptyNodes);
         }
-        String problem =
-                cause == Cause.MAJORITY_LOST ? "A majority of the replicas is lost in" : "There is no leader in";
+        String problem = switch (cause) {
+            case MAJORITY_LOST -> "A majority of the replicas is lost in";
+            case MAP_MISSING -> "There is no cluster map in";
+            default -> "There is no leader in";
+        };
         return "%s %s%s."
                 .formatted(problem, describePartitions(), facts.isEmpty() ? "" : ": " + String.join(", ", facts));
     }
@@ -51,6 +56,7 @@ public record Outage(List<Integer> partitions, Cause cause, List<String> unreach
         String names = String.join(" ", unreachableNodes);
         String advice = switch (cause) {
             case RESUMING -> "An election is in progress; no action is needed.";
+            case MAP_MISSING -> "Start all storage and index nodes.";
             case MINORITY_UNREACHABLE ->
                 "Start the unreachable nodes, or run `node decommission %s` if they are gone for good."
                         .formatted(names);

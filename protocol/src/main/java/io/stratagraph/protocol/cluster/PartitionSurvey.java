@@ -19,6 +19,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class PartitionSurvey {
     private final int partition;
+    private final boolean hasMap;
     private final Map<String, Inventory> inventories;
 
     /** The open replicas by node name. */
@@ -35,8 +36,9 @@ final class PartitionSurvey {
     /** The replica with the longest log among those that can lead. Of equal logs, Raft prefers the first voter's. */
     private final @Nullable Replica candidate;
 
-    /** {@code inventories} are those of the reachable nodes, by name. */
-    PartitionSurvey(int partition, List<String> placedNodes, Map<String, Inventory> inventories) {
+    /** {@code inventories} are those of the reachable nodes, by name. {@code hasMap} says whether one of them has stored a map. */
+    PartitionSurvey(int partition, List<String> placedNodes, Map<String, Inventory> inventories, boolean hasMap) {
+        this.hasMap = hasMap;
         this.partition = partition;
         this.inventories = inventories;
         inventories.forEach((name, inventory) -> inventory.replicas().stream()
@@ -155,7 +157,7 @@ final class PartitionSurvey {
 
     /** A data partition may resume empty, but without a cluster map no node could be told what it holds. */
     private boolean canResumeWithLoss() {
-        return candidate != null && (partition != ClusterMap.METADATA_PARTITION || candidate.lastIndex() > 0);
+        return candidate != null && (partition != ClusterMap.METADATA_PARTITION || hasMap || candidate.lastIndex() > 0);
     }
 
     private boolean hasCompleteReplica() {

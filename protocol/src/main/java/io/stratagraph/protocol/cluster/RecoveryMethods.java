@@ -13,9 +13,9 @@ public final class RecoveryMethods {
     public static final RpcMethod<Integer, Void> REQUEST_RECOVERY =
             RpcMethod.of(36, "recovery.request", Integer.class, Void.class).withWorkClass(WorkClass.COMMIT);
 
-    /** Returns the last confirmed map that a storage node has stored, or {@link ClusterMap#EMPTY}. */
-    public static final RpcMethod<StoredMapRequest, ClusterMap> GET_STORED_MAP = RpcMethod.of(
-                    37, "recovery.getStoredMap", StoredMapRequest.class, ClusterMap.class)
+    /** Returns the last confirmed map that a storage node has stored or was offered, or {@link ClusterMap#EMPTY}. */
+    public static final RpcMethod<Void, ClusterMap> GET_STORED_MAP = RpcMethod.of(
+                    37, "recovery.getStoredMap", Void.class, ClusterMap.class)
             .withWorkClass(WorkClass.COMMIT);
 
     /** Proposes a step unless it would have no effect, and reports the applied state without waiting for it. */
@@ -24,10 +24,20 @@ public final class RecoveryMethods {
             .withWorkClass(WorkClass.COMMIT)
             .withPartition(StepRequest::partition);
 
+    /** Gives a node's stored map to a metadata replica, which needs one if all replicas are empty. One-way. */
+    public static final RpcMethod<ClusterMap, Void> OFFER_STORED_MAP = RpcMethod.of(
+                    38, "recovery.offerStoredMap", ClusterMap.class, Void.class)
+            .withWorkClass(WorkClass.COMMIT);
+
+    /** Names the metadata replicas to a node that sends no heartbeats, because it may know only former ones. One-way. */
+    public static final RpcMethod<MetadataReplicas, Void> ANNOUNCE_REPLICAS = RpcMethod.of(
+                    39, "recovery.announceReplicas", MetadataReplicas.class, Void.class)
+            .withWorkClass(WorkClass.COMMIT);
+
     private RecoveryMethods() {}
 
-    /** Also names the metadata replicas, because the receiver may know only lost ones. */
-    public record StoredMapRequest(List<NodeInfo> metadataReplicas) {}
+    /** The nodes that hold the metadata partition, according to its leader. */
+    public record MetadataReplicas(List<NodeInfo> nodes) {}
 
     /** What a data partition does. The order of the constants is stored. */
     public enum Status {

@@ -10,6 +10,7 @@ class OutageTest {
     @ParameterizedTest
     @CsvSource(textBlock = """
             RESUMING,                 false, false, no action
+            MAP_MISSING,              false, false, Start all
             MINORITY_UNREACHABLE,     false, false, node decommission storage1 storage2
             MAJORITY_UNREACHABLE,     false, true,  node decommission storage1 storage2
             MAJORITY_LOST,            true,  true,  cluster recover

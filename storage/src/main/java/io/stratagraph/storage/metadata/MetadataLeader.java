@@ -16,7 +16,9 @@ import io.stratagraph.protocol.cluster.MetadataProtocol.TimestampRequest;
 import io.stratagraph.protocol.cluster.MetadataProtocol.Voter;
 import io.stratagraph.protocol.cluster.NodeConfig;
 import io.stratagraph.protocol.cluster.NodeInfo;
+import io.stratagraph.protocol.cluster.NodeRole;
 import io.stratagraph.protocol.cluster.Recovery;
+import io.stratagraph.protocol.cluster.RecoveryMethods;
 import io.stratagraph.raft.ListedIncarnation;
 import io.stratagraph.raft.RaftGroup;
 import io.stratagraph.runtime.Cancellable;
@@ -24,6 +26,7 @@ import io.stratagraph.runtime.ClusterMembership;
 import io.stratagraph.runtime.EventLoop;
 import io.stratagraph.runtime.Futures;
 import io.stratagraph.runtime.NodeRuntime;
+import io.stratagraph.runtime.Rpc;
 import io.stratagraph.storage.placement.Decommissions;
 import io.stratagraph.storage.placement.InitialPlacement;
 import io.stratagraph.storage.placement.PlacementController;
@@ -43,10 +46,13 @@ import org.slf4j.LoggerFactory;
 final class MetadataLeader {
     private static final Logger LOG = LoggerFactory.getLogger(MetadataLeader.class);
     private static final long GATE_POLL_NANOS = TimeUnit.MILLISECONDS.toNanos(2);
+    private static final long ANNOUNCEMENT_PERIOD_NANOS = TimeUnit.SECONDS.toNanos(1);
 
     private record MapUpdate(UnaryOperator<ClusterMap> function, CompletableFuture<ClusterMap> result) {}
 
     private final EventLoop loop;
+    private final Rpc rpc;
+    private final StoredMap storedMap;
     private final ClusterMembership membership;
     private final NodeConfig config;
     private final RaftGroup group;
@@ -55,6 +61,7 @@ final class MetadataLeader {
     private final PlacementController placement;
     private final RecoveryCoordinator recovery;
     private final Cancellable placementTimer;
+    private final Cancellable announcementTimer;
     private final NameConflicts nameConflicts = new NameConflicts();
 
     /** Updates that wait for the one log entry in flight; they all go into the next entry. */
@@ -72,7 +79,10 @@ final class MetadataLeader {
             ClusterView view,
             RaftGroup group,
             Supplier<MetadataState> stateSupplier,
+            StoredMap storedMap,
             Duration rebuildDelay) {
+        this.rpc = runtime.getRpc();
+        this.storedMap = storedMap;
         this.loop = runtime.getLoop();
         this.membership = runtime.getRpc().getMembership();
         this.config = view.getConfig();
@@ -83,11 +93,13 @@ final class MetadataLeader {
         this.recovery =
                 new RecoveryCoordinator(runtime, view, () -> stateSupplier.get().map(), this::updateMap);
         this.placementTimer = loop.scheduleRepeating(PlacementController.TICK.toNanos(), this::updatePlacement);
+        this.announcementTimer = loop.scheduleRepeating(ANNOUNCEMENT_PERIOD_NANOS, this::announceReplicas);
     }
 
     void close() {
         closed = true;
         placementTimer.cancel();
+        announcementTimer.cancel();
         recovery.close();
         livenessChecks.values().forEach(check -> check.completeExceptionally(createNotLeaderError(config)));
     }
@@ -281,9 +293,31 @@ final class MetadataLeader {
         return state == Decommission.State.LOST || state == Decommission.State.REMOVED;
     }
 
+    private void announceReplicas() {
+        RecoveryMethods.MetadataReplicas replicas = new RecoveryMethods.MetadataReplicas(
+                MetadataService.Directory.of(stateSupplier.get().map()).replicas());
+        listMemberReports().stream()
+                .filter(report -> !report.isUp() && report.node().role() != NodeRole.FRONT)
+                .forEach(report -> rpc.send(report.node().address(), RecoveryMethods.ANNOUNCE_REPLICAS, replicas));
+    }
+
+    /** Only a Raft epoch shows that the operator has given up the original replicas. */
+    private void restoreMapOrDeleteGroup() {
+        ClusterMap stored = storedMap.getMap();
+        if (group.getCondition().epoch() == 0) {
+            replicateCommand(new MetadataCommand.DeleteGroup());
+        } else if (stored.isPlaced() && !updateInFlight) {
+            LOG.warn(
+                    "The metadata partition has lost its map, and continues from the stored map with version={}",
+                    stored.version());
+            List<String> voters = group.getConfiguration().voters();
+            updateMap(map -> RecoveryRules.restoreMap(map, stored, voters));
+        }
+    }
+
     private void updatePlacement() {
         if (isRecreated()) {
-            replicateCommand(new MetadataCommand.DeleteGroup());
+            restoreMapOrDeleteGroup();
             return;
         }
         recovery.resumeRecovery();

@@ -23,6 +23,7 @@ final class MetadataReplica implements StateMachine {
     private final Duration rebuildDelay;
     private final ClusterView view;
     private final KeyValueStore store;
+    private final StoredMap storedMap;
     private final byte[] stateKey;
     private final KeyValueSnapshots snapshots;
     private final RaftGroup group;
@@ -43,12 +44,14 @@ final class MetadataReplica implements StateMachine {
             RaftHost host,
             KeyValueStore store,
             byte[] keyPrefix,
+            StoredMap storedMap,
             List<String> initialVoters,
             Duration rebuildDelay) {
         this.runtime = runtime;
         this.rebuildDelay = rebuildDelay;
         this.view = view;
         this.store = store;
+        this.storedMap = storedMap;
         this.stateKey = Arrays.copyOf(keyPrefix, keyPrefix.length + 1);
         this.snapshots = KeyValueSnapshots.open(runtime.getLoop(), store, keyPrefix);
         loadState();
@@ -133,7 +136,7 @@ final class MetadataReplica implements StateMachine {
 
     @Override
     public void onLeaderReady(long term) {
-        leader = new MetadataLeader(runtime, view, group, () -> state, rebuildDelay);
+        leader = new MetadataLeader(runtime, view, group, () -> state, storedMap, rebuildDelay);
     }
 
     @Override

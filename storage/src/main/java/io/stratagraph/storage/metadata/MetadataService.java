@@ -12,6 +12,7 @@ import io.stratagraph.protocol.cluster.NodeInfo;
 import io.stratagraph.protocol.cluster.RecoveryMethods;
 import io.stratagraph.raft.RaftGroup;
 import io.stratagraph.raft.RaftHost;
+import io.stratagraph.runtime.Cancellable;
 import io.stratagraph.runtime.KeyValueStore;
 import io.stratagraph.runtime.NodeRuntime;
 import io.stratagraph.runtime.Rpc;
@@ -29,13 +30,15 @@ import org.jspecify.annotations.Nullable;
  * <p>The metadata partition moves like any other, but nodes are configured only with its initial voters. So every
  * storage node stores where the partition was last seen, and tells callers whose map is older.
  */
-public final class MetadataService {
+public final class MetadataService implements AutoCloseable {
     private static final byte REPLICA_KEY_SUFFIX = 0;
     private static final byte DIRECTORY_KEY_SUFFIX = 1;
     private static final byte STORED_MAP_KEY_SUFFIX = 2;
 
     /** The leader keeps its replica this long after it has applied a deletion, so that its followers apply it too. */
     private static final long DELETION_DELAY_NANOS = TimeUnit.SECONDS.toNanos(1);
+
+    private static final long OFFER_PERIOD_NANOS = TimeUnit.SECONDS.toNanos(1);
 
     private static final Codec<Directory> DIRECTORY_CODEC = Codecs.forType(Directory.class);
 
@@ -59,6 +62,7 @@ public final class MetadataService {
     private final byte[] replicaPrefix;
     private final byte[] directoryKey;
     private final StoredMap storedMap;
+    private final Cancellable offerTimer;
     private Directory directory;
     private @Nullable MetadataReplica replica;
 
@@ -93,6 +97,7 @@ public final class MetadataService {
         }
         view.addListener(this::applyMap);
         registerHandlers(runtime.getRpc());
+        this.offerTimer = runtime.getLoop().scheduleRepeating(OFFER_PERIOD_NANOS, this::offerStoredMap);
     }
 
     /** Returns the last confirmed map that the service has stored under {@code keyPrefix}, or the empty one. */
@@ -105,11 +110,24 @@ public final class MetadataService {
         return replica == null || replica.getGroup().hasRejoined();
     }
 
+    @Override
+    public void close() {
+        offerTimer.cancel();
+    }
+
+    /** Empty metadata replicas know no other node, so they cannot ask for the map. */
+    private void offerStoredMap() {
+        if (storedMap.getMap().isPlaced() && !view.hasLeaderContact()) {
+            directory.replicas().stream()
+                    .map(node -> view.getRouter().getAddress(node.name()))
+                    .forEach(address ->
+                            runtime.getRpc().send(address, RecoveryMethods.OFFER_STORED_MAP, storedMap.getMap()));
+        }
+    }
+
     private void registerHandlers(Rpc rpc) {
-        rpc.register(RecoveryMethods.GET_STORED_MAP, (peer, request) -> {
-            view.addReplicaHints(request.metadataReplicas());
-            return CompletableFuture.completedFuture(storedMap.getMap());
-        });
+        rpc.register(RecoveryMethods.GET_STORED_MAP, (_, _) -> CompletableFuture.completedFuture(storedMap.getMap()));
+        rpc.registerOneWay(RecoveryMethods.OFFER_STORED_MAP, (_, map) -> storedMap.acceptOffer(map));
         rpc.registerOneWay(
                 RecoveryMethods.REQUEST_RECOVERY,
                 (peer, partition) -> requireLeader().requestRecovery(partition));
@@ -184,7 +202,7 @@ public final class MetadataService {
 
     private void openReplica(List<String> initialVoters) {
         MetadataReplica opened =
-                new MetadataReplica(runtime, view, host, store, replicaPrefix, initialVoters, rebuildDelay);
+                new MetadataReplica(runtime, view, host, store, replicaPrefix, storedMap, initialVoters, rebuildDelay);
         replica = opened;
         opened.getDeletionRequest()
                 .thenRun(() -> runtime.getLoop().schedule(DELETION_DELAY_NANOS, () -> {

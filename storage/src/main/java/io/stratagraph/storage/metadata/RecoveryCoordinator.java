@@ -188,16 +188,15 @@ final class RecoveryCoordinator {
     }
 
     /** A node that does not answer is left out, which {@link RecoveryRules#placeVoters} makes safe. */
+    @SuppressWarnings("NullAway") // null is the only value of Void.
     private CompletableFuture<Void> adoptStoredMaps() {
         ClusterMap current = mapSupplier.get();
         if (current.recovery().isMapConfirmed()) {
             return CompletableFuture.completedFuture(null);
         }
-        RecoveryMethods.StoredMapRequest request = new RecoveryMethods.StoredMapRequest(
-                MetadataService.Directory.of(current).replicas());
         return Futures.collectAll(current.getNodes(NodeRole.STORAGE).stream()
                         .map(node -> runtime.getRpc()
-                                .call(node.address(), RecoveryMethods.GET_STORED_MAP, request, STORED_MAP_TIMEOUT_NANOS)
+                                .call(node.address(), RecoveryMethods.GET_STORED_MAP, null, STORED_MAP_TIMEOUT_NANOS)
                                 .exceptionally(_ -> ClusterMap.EMPTY))
                         .toList())
                 .thenCompose(storedMaps ->

@@ -58,6 +58,22 @@ final class RecoveryRules {
         return adopted;
     }
 
+    /** Returns {@code stored} as the unconfirmed map of a metadata partition that has resumed with {@code voters} and no placement. */
+    static ClusterMap restoreMap(ClusterMap unplaced, ClusterMap stored, List<String> voters) {
+        long storedEpoch = stored.recovery().epoch();
+        PartitionPlacement metadata = addRetiringReplicas(
+                stored.metadata(),
+                voters.stream().filter(name -> stored.findNode(name) != null).toList());
+        return clearInitialVoters(stored.withVersion(unplaced.version())
+                .withRecovery(new Recovery(
+                        Recovery.createNextEpoch(
+                                storedEpoch, unplaced.recovery().epoch()),
+                        Recovery.Phase.LOCATING,
+                        storedEpoch,
+                        stored.version()))
+                .withPlacements(metadata, stored.partitions(), stored.shards()));
+    }
+
     /**
      * Returns {@code map} with every voter among its partition's replicas, as retiring if the map omits it. A group that
      * has lost a move can have its only copy on such a node. Every group exists, so from now on no empty disks may create one.

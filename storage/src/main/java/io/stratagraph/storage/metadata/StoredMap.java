@@ -13,6 +13,9 @@ final class StoredMap {
     private final String nodeName;
     private ClusterMap map;
 
+    /** The newest map that another node has offered. It is not stored, because the offer is repeated. */
+    private ClusterMap offeredMap = ClusterMap.EMPTY;
+
     StoredMap(KeyValueStore store, byte[] key, String nodeName) {
         this.store = store;
         this.key = key;
@@ -24,7 +27,11 @@ final class StoredMap {
     }
 
     ClusterMap getMap() {
-        return map;
+        return map.isPlaced() ? map : offeredMap;
+    }
+
+    void acceptOffer(ClusterMap offer) {
+        offeredMap = ClusterMap.chooseNewer(offeredMap, offer);
     }
 
     /** A map that gives this node other replicas is flushed at once, and any other with the next checkpoint. */

@@ -62,9 +62,8 @@ class DataLossConsentTest {
         SimulatedNode machine = cluster.machines.get("storage2");
         SimulatedNode.DiskImage disk = machine.captureDisk();
         restartEmpty("storage1", "storage2", "storage3");
-        assertThat(cluster.pollRecovery(List.of(), List.of(-1)).outages().getFirst())
-                .returns(List.of(-1), Outage::partitions)
-                .returns(Cause.UNRECOVERABLE, Outage::cause);
+        assertThat(cluster.pollRecovery(List.of(), List.of()).listLostPartitions())
+                .contains(-1);
         assertThatThrownBy(() -> cluster.simulation.await(cluster.view.getTimestamp()))
                 .hasMessageStartingWith("RETRYABLE");
 
@@ -75,6 +74,37 @@ class DataLossConsentTest {
         cluster.acceptDataLoss();
         cluster.waitUntilSettled();
         cluster.waitUntilReady("storage1");
+    }
+
+    @Test
+    void metadataPartitionWithOnlyEmptyReplicasResumesFromAStoredMap() {
+        startCluster(6);
+        ClusterMap original = cluster.getMap();
+        restartEmpty("storage1", "storage2", "storage3");
+
+        cluster.acceptDataLoss();
+
+        cluster.waitUntilSettled();
+        cluster.waitUntilReady("storage1");
+        assertThat(cluster.getMap())
+                .returns(original.clusterId(), ClusterMap::clusterId)
+                .returns(original.nodes(), ClusterMap::nodes)
+                .returns(original.slots(), ClusterMap::slots);
+        assertThat(cluster.getMap().recovery().epoch())
+                .isGreaterThan(original.recovery().epoch());
+    }
+
+    @Test
+    void clusterWithOnlyEmptyStorageNodesIsUnrecoverable() {
+        startCluster(3);
+        restartEmpty("storage1", "storage2", "storage3");
+
+        assertThat(cluster.pollRecovery(List.of(), List.of(-1))
+                        .outages()
+                        .getFirst()
+                        .cause())
+                .isEqualTo(Cause.UNRECOVERABLE);
+        assertThat(listGroups()).noneMatch(RaftGroup::isLeader);
     }
 
     @Test

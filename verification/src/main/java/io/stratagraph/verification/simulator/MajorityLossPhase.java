@@ -76,7 +76,8 @@ final class MajorityLossPhase {
                 .mapToLong(front -> front.view().getMap().recovery().epoch())
                 .max()
                 .orElseThrow();
-        CompletableFuture<?> recovery = operator.acceptDataLoss(loss.endLostInterval());
+        loss.endLostInterval();
+        CompletableFuture<?> recovery = operator.acceptDataLoss(loss::getLostNodes, loss::followAdvice);
         CompletableFuture<Baseline> baseline = operator.callWithRetries(front -> readBaseline(front, lostEpoch));
         clients.holdAttemptsAfter(lostEpoch, baseline.thenAccept(graph -> commits.ignoreEpochsBefore(graph.epoch())));
         FaultInjector faults = new FaultInjector(cluster, false, log);
@@ -86,6 +87,7 @@ final class MajorityLossPhase {
 
         waitUntilDone("the operator's recovery", recovery);
         waitUntilDone("the first read after the loss", baseline);
+        cluster.waitUntilEmpty("these requests have not ended", RECOVERY_TIMEOUT, clients::getRunningRequests);
         cluster.waitUntilEmpty("these nodes are not removed", RECOVERY_TIMEOUT, faults::getLeavingNodes);
         cluster.waitUntilReady(RECOVERY_TIMEOUT);
         GraphChecker.requireNoDifference(cluster);

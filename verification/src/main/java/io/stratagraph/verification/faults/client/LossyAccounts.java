@@ -1,7 +1,5 @@
 package io.stratagraph.verification.faults.client;
 
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.Set;
 import io.stratagraph.verification.faults.history.Promise;
 import io.stratagraph.verification.faults.history.Violation;
 import java.util.ArrayList;
@@ -9,7 +7,9 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.Set;
 import java.util.concurrent.Callable;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -34,7 +34,7 @@ import org.apache.tinkerpop.gremlin.structure.util.empty.EmptyGraph;
 public final class LossyAccounts {
     private static final int ACCOUNT_COUNT = 200;
     private static final int SHARED_EMAIL_COUNT = 150;
-private static final int EXCLUSIVE_EMAILS_PER_ACCOUNT = 3;
+    private static final int EXCLUSIVE_EMAILS_PER_ACCOUNT = 3;
     private static final int WRITER_COUNT = 8;
     private static final String LABEL = "fault_owner";
     private static final String LINK = "fault_link";
@@ -45,8 +45,8 @@ private static final int EXCLUSIVE_EMAILS_PER_ACCOUNT = 3;
     private final List<String> ids;
     private final List<String> emails;
 
-/** The id and the email of each write that may have been applied. */
-private final Set<List<String>> assignments = ConcurrentHashMap.newKeySet();
+    /** The id and the email of each write that may have been applied. */
+    private final Set<List<String>> assignments = ConcurrentHashMap.newKeySet();
 
     /** All ids and emails start with {@code prefix}. */
     public LossyAccounts(FrontConnections connections, String prefix) {
@@ -65,9 +65,14 @@ private final Set<List<String>> assignments = ConcurrentHashMap.newKeySet();
         List<Callable<List<Object>>> requests = new ArrayList<>();
         for (int request = 0; request < requestCount; request++) {
             int accountIndex = random.nextInt(ACCOUNT_COUNT);
-String id = ids.get(accountIndex);
-String email = emails.get(hasExclusiveEmails(accountIndex) ? SHARED_EMAIL_COUNT + accountIndex / 2 * EXCLUSIVE_EMAILS_PER_ACCOUNT + random.nextInt(EXCLUSIVE_EMAILS_PER_ACCOUNT) : random.nextInt(SHARED_EMAIL_COUNT));
-int kind = random.nextInt(12);
+            String id = ids.get(accountIndex);
+            String email = emails.get(
+                    hasExclusiveEmails(accountIndex)
+                            ? SHARED_EMAIL_COUNT
+                                    + accountIndex / 2 * EXCLUSIVE_EMAILS_PER_ACCOUNT
+                                    + random.nextInt(EXCLUSIVE_EMAILS_PER_ACCOUNT)
+                            : random.nextInt(SHARED_EMAIL_COUNT));
+            int kind = random.nextInt(12);
             GraphTraversal<?, ?> write = switch (kind) {
                 case 0, 1, 2 -> G.addV(LABEL).property(T.id, id).property("email", email);
                 case 3, 4 -> G.V(id).property("email", email);
@@ -82,7 +87,7 @@ int kind = random.nextInt(12);
             };
             int frontIndex = request % connections.getFrontCount();
             Callable<List<Object>> call = () -> connections.submit(frontIndex, write.id());
-requests.add(kind <= 4 ? () -> recordAssignment(id, email, call) : call);
+            requests.add(kind <= 4 ? () -> recordAssignment(id, email, call) : call);
         }
         try (ExecutorService writers = Executors.newFixedThreadPool(WRITER_COUNT)) {
             return writers.invokeAll(requests).stream()
@@ -94,22 +99,29 @@ requests.add(kind <= 4 ? () -> recordAssignment(id, email, call) : call);
     private List<Object> recordAssignment(String id, String email, Callable<List<Object>> write) throws Exception {
         try {
             List<Object> results = write.call();
-            if (!results.isEmpty()) { assignments.add(List.of(id, email)); }
+            if (!results.isEmpty()) {
+                assignments.add(List.of(id, email));
+            }
             return results;
         } catch (ExecutionException | TimeoutException e) {
-            if (!isConstraintViolation(e)) { assignments.add(List.of(id, email)); }
+            if (!isConstraintViolation(e)) {
+                assignments.add(List.of(id, email));
+            }
             throw e;
         }
     }
 
     /** Returns the accounts that lack an email although no other account holds one of theirs. Precedes any write after the recovery. */
-    public List<Violation> findRemovedEmails(Set<List<String>> earlierAssignments) throws InterruptedException, ExecutionException, TimeoutException {
+    public List<Violation> findRemovedEmails(Set<List<String>> earlierAssignments)
+            throws InterruptedException, ExecutionException, TimeoutException {
         List<List<String>> accounts = readAccounts(G.V(ids.toArray()));
         return accounts.stream()
                 .filter(account -> account.size() == 1)
                 .map(List::getFirst)
-                .filter(id -> accounts.stream().noneMatch(other -> earlierAssignments.contains(List.of(id, other.getLast()))))
-                .map(id -> new Violation(Promise.DURABILITY, "account=%s has lost an email that no other account holds".formatted(id)))
+                .filter(id ->
+                        accounts.stream().noneMatch(other -> earlierAssignments.contains(List.of(id, other.getLast()))))
+                .map(id -> new Violation(
+                        Promise.DURABILITY, "account=%s has lost an email that no other account holds".formatted(id)))
                 .toList();
     }
 
@@ -219,7 +231,11 @@ requests.add(kind <= 4 ? () -> recordAssignment(id, email, call) : call);
         return remaining;
     }
 
-private static boolean isConstraintViolation(Exception error) { return error.toString().contains("CONSTRAINT_VIOLATION:"); }
+    private static boolean isConstraintViolation(Exception error) {
+        return error.toString().contains("CONSTRAINT_VIOLATION:");
+    }
 
-private static boolean hasExclusiveEmails(int accountIndex) { return accountIndex % 2 == 0; }
+    private static boolean hasExclusiveEmails(int accountIndex) {
+        return accountIndex % 2 == 0;
+    }
 }

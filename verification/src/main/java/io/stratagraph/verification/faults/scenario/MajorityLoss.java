@@ -1,6 +1,5 @@
 package io.stratagraph.verification.faults.scenario;
 
-import java.util.Set;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.stratagraph.protocol.cluster.NodeRole;
 import io.stratagraph.verification.faults.client.Clients;
@@ -17,6 +16,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Random;
+import java.util.Set;
 import java.util.stream.Stream;
 
 /**
@@ -42,7 +42,7 @@ final class MajorityLoss implements Scenario {
     private final Random random;
     private final Mode mode;
     private final String keyPrefix;
-private Set<List<String>> emailAssignments = Set.of();
+    private Set<List<String>> emailAssignments = Set.of();
 
     private MajorityLoss(ClusterUnderTest cluster, EventLog log, Random random, Mode mode) {
         this.cluster = cluster;
@@ -86,7 +86,7 @@ private Set<List<String>> emailAssignments = Set.of();
             cluster.killNodes(minority);
             log.addCount(
                     "acknowledged writes that the minority lacks", accounts.writeRandomly(random, WRITES_PER_PHASE));
-emailAssignments = accounts.getAssignments();
+            emailAssignments = accounts.getAssignments();
         }
         cluster.killNodes(majority);
         cluster.launchNodes(minority);
@@ -162,7 +162,7 @@ emailAssignments = accounts.getAssignments();
         try (FrontConnections connections = new FrontConnections(cluster)) {
             LossyAccounts accounts = new LossyAccounts(connections, keyPrefix);
             accounts.findRemovedEmails(emailAssignments).forEach(log::reportViolation);
-accounts.findViolations().forEach(log::reportViolation);
+            accounts.findViolations().forEach(log::reportViolation);
             accounts.writeRandomly(random, WRITES_PER_PHASE);
             accounts.findViolations().forEach(log::reportViolation);
             expectedRows = accounts.readState();

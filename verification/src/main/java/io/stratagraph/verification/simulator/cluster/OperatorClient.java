@@ -4,11 +4,13 @@ import io.stratagraph.model.StratagraphException;
 import io.stratagraph.protocol.cluster.ClusterMap;
 import io.stratagraph.protocol.cluster.Decommission;
 import io.stratagraph.protocol.cluster.MajorityRecovery;
+import io.stratagraph.protocol.cluster.Outage;
 import io.stratagraph.runtime.Futures;
 import io.stratagraph.simulation.Simulation;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
@@ -40,22 +42,22 @@ public final class OperatorClient {
     }
 
     /** Runs {@code node decommission} for {@code lostNodes} and {@code cluster recover}, both with {@code --accept-data-loss}. */
-    public CompletableFuture<?> acceptDataLoss(List<String> lostNodes) {
+    public CompletableFuture<?> acceptDataLoss(Supplier<List<String>> lostNodes, Consumer<Outage> outageListener) {
         List<Integer> partitions = IntStream.range(
                         ClusterMap.METADATA_PARTITION,
                         cluster.getLayout().shape().partitionCount())
                 .boxed()
                 .toList();
-        return callWithRetries(front -> pollRecovery(front, lostNodes, partitions)
-                        .thenCompose(_ -> pollRecovery(front, List.of(), partitions)))
-                .thenCompose(_ -> Futures.collectAll(lostNodes.stream()
-                        .map(nodeName -> decommissionNode(nodeName, () -> lostNodes))
+        return callWithRetries(front -> pollRecovery(front, lostNodes.get(), partitions, outageListener)
+                        .thenCompose(_ -> pollRecovery(front, List.of(), partitions, outageListener)))
+                .thenCompose(_ -> Futures.collectAll(lostNodes.get().stream()
+                        .map(nodeName -> decommissionNode(nodeName, lostNodes))
                         .toList()));
     }
 
     /** Runs {@code node decommission} until the node is removed. No election waits for the {@code leavingNodes}. */
     public CompletableFuture<Void> decommissionNode(String nodeName, Supplier<List<String>> leavingNodes) {
-        return callWithRetries(front -> pollRecovery(front, leavingNodes.get(), List.of())
+        return callWithRetries(front -> pollRecovery(front, leavingNodes.get(), List.of(), _ -> {})
                 .thenCompose(_ -> front.view().decommissionNode(nodeName))
                 .thenAccept(progress -> {
                     if (progress.state() != Decommission.State.REMOVED) {
@@ -66,13 +68,17 @@ public final class OperatorClient {
 
     /** Fails as retryable while an outage remains. */
     private CompletableFuture<Void> pollRecovery(
-            FrontProcess front, List<String> lostNodes, List<Integer> acceptedPartitions) {
+            FrontProcess front,
+            List<String> lostNodes,
+            List<Integer> acceptedPartitions,
+            Consumer<Outage> outageListener) {
         return front.view()
                 .createMajorityRecovery()
                 .poll(new MajorityRecovery.Request(
                         lostNodes, acceptedPartitions, TimeUnit.NANOSECONDS.toSeconds(simulation.getNanos())))
                 .thenAccept(progress -> {
                     if (!progress.outages().isEmpty()) {
+                        progress.outages().forEach(outageListener);
                         throw StratagraphException.retryable("Not resumed yet: " + progress);
                     }
                 });

@@ -87,6 +87,15 @@ public final class SimulatedCluster {
         nodes.remove(node);
     }
 
+    /** Starts a removed node again, with an empty disk. */
+    public void reinstallNode(ClusterNode node) {
+        node.getMachine().wipeDisk();
+        ClusterNode reinstalled = node.copyTo(node.getMachine());
+        nodesEverAdded.put(node.toString(), reinstalled);
+        nodes.add(reinstalled);
+        reinstalled.start();
+    }
+
     public boolean isConfiguredVoter(ClusterNode node) {
         return metadataVoters.containsKey(node.toString());
     }

@@ -2,6 +2,7 @@ package io.stratagraph.verification.simulator.fault;
 
 import io.stratagraph.protocol.cluster.ClusterMap;
 import io.stratagraph.protocol.cluster.NodeRole;
+import io.stratagraph.protocol.cluster.Outage;
 import io.stratagraph.protocol.cluster.PartitionPlacement;
 import io.stratagraph.simulation.SimulatedNode;
 import io.stratagraph.verification.simulator.cluster.ClusterNode;
@@ -29,6 +30,8 @@ public final class MajorityLoss {
     private final RandomGenerator random;
     private final Consumer<String> log;
     private final Map<ClusterNode, SimulatedNode.DiskImage> victims = new LinkedHashMap<>();
+    private final List<String> lostNodes = new ArrayList<>();
+    private int destroyedDiskCount;
 
     public MajorityLoss(SimulatedCluster cluster, Consumer<String> log) {
         this.cluster = cluster;
@@ -54,20 +57,21 @@ public final class MajorityLoss {
         log.accept("only %s run of %s".formatted(victims.keySet(), partition));
     }
 
-    /** Damages the majority and starts the nodes that remain. Returns the names of the others. */
-    public List<String> endLostInterval() {
+    /** Damages the majority and starts the nodes that remain. */
+    public void endLostInterval() {
         boolean isMixed = random.nextInt(4) == 0;
         Damage commonDamage = drawDamage();
-        List<ClusterNode> lostNodes = new ArrayList<>();
+
         victims.forEach((node, image) -> {
             Damage damage = isMixed ? drawDamage() : commonDamage;
             log.accept(damage + " at " + node);
             node.getMachine().crash();
+            destroyedDiskCount += damage == Damage.OLD_DISK ? 0 : 1;
             switch (damage) {
                 case EMPTY_DISK -> node.getMachine().wipeDisk();
                 case OLD_DISK -> node.getMachine().restoreDisk(image);
                 case DECOMMISSION -> {
-                    lostNodes.add(node);
+                    lostNodes.add(node.toString());
                     cluster.removeNode(node);
                     cluster.addNode(NodeRole.STORAGE);
                 }
@@ -78,7 +82,25 @@ public final class MajorityLoss {
             cluster.getNodes().forEach(node -> node.getMachine().crash());
         }
         cluster.getNodes().forEach(ClusterNode::start);
-        return lostNodes.stream().map(ClusterNode::toString).toList();
+    }
+
+    /** Returns the nodes that are gone for good. */
+    public List<String> getLostNodes() {
+        return List.copyOf(lostNodes);
+    }
+
+    /**
+     * A decommission refuses the last replica of a partition, and advises to start its node with an empty directory. The
+     * operator does so only if as many disks are destroyed as a partition has replicas, so a needless refusal fails the seed.
+     */
+    public void followAdvice(Outage outage) {
+        if (outage.cause() == Outage.Cause.LAST_REPLICA_UNREACHABLE
+                && destroyedDiskCount >= cluster.getLayout().shape().replicaCount()
+                && lostNodes.containsAll(outage.unreachableNodes())) {
+            log.accept("the operator starts %s with empty disks".formatted(outage.unreachableNodes()));
+            lostNodes.removeAll(outage.unreachableNodes());
+            outage.unreachableNodes().stream().map(cluster::getNode).forEach(cluster::reinstallNode);
+        }
     }
 
     private Damage drawDamage() {

@@ -35,7 +35,7 @@ final class SecondProcess {
         this.original = original;
         original.getMachine().pause();
         this.replacement = cluster.startReplacement(original);
-        this.interception = simulation.getNetwork().addInterceptor(this::crossesPartition);
+        this.interception = simulation.getNetwork().addInterceptor(this::dropIfCrossing);
         this.pollTimer = simulation.schedule(POLL_NANOS, this::resumeOriginalWhenReplaced);
     }
 
@@ -79,9 +79,13 @@ final class SecondProcess {
         original.getMachine().resume();
     }
 
-    private boolean crossesPartition(SimulatedMessage message) {
+    private boolean dropIfCrossing(SimulatedMessage message) {
         List<SimulatedNode> ends = List.of(message.getSource(), message.getTarget());
-        return !Collections.disjoint(ends, originalSide) && !Collections.disjoint(ends, replacementSide);
+        boolean isCrossing = !Collections.disjoint(ends, originalSide) && !Collections.disjoint(ends, replacementSide);
+        if (isCrossing) {
+            message.reportLoss();
+        }
+        return isCrossing;
     }
 
     /** The node keeps its first machine, with either of the two disks. */
