@@ -30,6 +30,7 @@ import picocli.CommandLine.Command;
             SchemaCommand.class,
             IndexCommand.class,
             GraphCommand.class,
+            VertexCommand.class,
             BackupCommand.class,
         })
 public final class Main {

@@ -3,6 +3,7 @@ package io.stratagraph.front;
 import io.stratagraph.front.admin.BackupOperations;
 import io.stratagraph.front.admin.ClusterOperations;
 import io.stratagraph.front.admin.GraphOperations;
+import io.stratagraph.front.admin.VertexOperations;
 import io.stratagraph.front.admin.index.IndexOperations;
 import io.stratagraph.front.admin.schema.IndexNotices;
 import io.stratagraph.front.admin.schema.SchemaOperations;
@@ -32,6 +33,7 @@ final class AdminOperations {
         operations.addAll(SchemaOperations.create(runtime, view, transactions));
         operations.addAll(IndexOperations.create(runtime, view));
         operations.addAll(GraphOperations.create(runtime, view));
+        operations.add(VertexOperations.create(transactions));
         operations.add(LoadOperation.create(transactions));
         operations.addAll(BackupOperations.create(runtime, view));
         operations.addAll(RestoreOperations.create(transactions));

@@ -2,6 +2,8 @@ package io.stratagraph.front;
 
 import io.micrometer.core.instrument.Gauge;
 import io.stratagraph.front.admin.schema.IndexUpgrader;
+import io.stratagraph.front.expiry.ExpiryOptions;
+import io.stratagraph.front.expiry.ExpirySweeper;
 import io.stratagraph.front.server.AdminOperation;
 import io.stratagraph.front.server.GremlinServer;
 import io.stratagraph.front.server.RequestDispatcher;
@@ -39,7 +41,12 @@ public final class FrontServer implements AutoCloseable {
     /** Lets commits end, and the errors of cancelled requests reach their clients. */
     private static final long CANCELLATION_MILLIS = 500;
 
-    private record Lane(NettyRuntime runtime, ClusterView view, ServerLane serverLane, IndexUpgrader upgrader) {}
+    private record Lane(
+            NettyRuntime runtime,
+            ClusterView view,
+            ServerLane serverLane,
+            IndexUpgrader upgrader,
+            ExpirySweeper sweeper) {}
 
     private final List<Lane> lanes;
     private final GremlinServer server;
@@ -92,7 +99,8 @@ public final class FrontServer implements AutoCloseable {
                         operations,
                         () -> AdminOperations.getClusterId(view),
                         this::fetchHealthProblem),
-                new IndexUpgrader(runtime, view, transactions));
+                new IndexUpgrader(runtime, view, transactions),
+                new ExpirySweeper(runtime, view, transactions, ExpiryOptions.DEFAULT));
     }
 
     /** Joins the cluster, warms up and opens the Gremlin port. */
@@ -102,6 +110,7 @@ public final class FrontServer implements AutoCloseable {
         reportingLane.runtime().getLoop().execute(() -> reportingLane.view().addListener(_ -> joined.complete(true)));
         reportingLane.runtime().getLoop().execute(() -> reportingLane.view().start(() -> NodeStatus.of(isReady())));
         reportingLane.runtime().getLoop().execute(reportingLane.upgrader()::start);
+        reportingLane.runtime().getLoop().execute(reportingLane.sweeper()::start);
         NettyLoop loop = reportingLane.runtime().getLoop();
         loop.execute(() -> loop.scheduleRepeating(StorageMonitor.CHECK_INTERVAL_NANOS, this::checkHealth));
         lanes.stream().skip(1).forEach(lane -> lane.runtime().getLoop().execute(lane.view()::start));
@@ -166,6 +175,7 @@ public final class FrontServer implements AutoCloseable {
         isStopping = true;
         listening = false;
         lanes.getFirst().runtime().getLoop().execute(lanes.getFirst().upgrader()::close);
+        lanes.getFirst().runtime().getLoop().execute(lanes.getFirst().sweeper()::close);
         CompletableFuture<Void> drained = server.drainConnections();
         drained.copy().completeOnTimeout(null, DRAIN_SECONDS, TimeUnit.SECONDS).join();
         lanes.forEach(lane -> lane.runtime().getLoop().execute(lane.serverLane().dispatcher()::cancelRequests));

@@ -27,6 +27,9 @@ public interface NodeRuntime {
 
     Rpc getRpc();
 
+    /** Returns the machine's wall clock, which may be wrong by any amount and may jump in either direction. */
+    long getEpochMillis();
+
     /** Returns the node's files. Throws {@link IllegalStateException} if the runtime has no data directory. */
     Disk getDisk();
 

@@ -37,6 +37,7 @@ public final class SimulatedNode {
     private boolean isSyncFailing;
     private long minSyncNanos = 100_000;
     private long maxSyncNanos = 2_000_000;
+    private Duration wallClockError = Duration.ZERO;
 
     SimulatedNode(Simulation simulation, NodeAddress address, SplittableRandom random) {
         this.simulation = simulation;
@@ -134,6 +135,15 @@ public final class SimulatedNode {
         if (process != null) {
             process.forEachLoop(loop -> loop.adjustClock(jump.toNanos(), rate));
         }
+    }
+
+    /** Makes the wall clock differ from {@link Simulation#getEpochMillis} by {@code error}, also in later processes. */
+    public void setWallClockError(Duration error) {
+        wallClockError = error;
+    }
+
+    long getEpochMillis() {
+        return simulation.getEpochMillis() + wallClockError.toMillis();
     }
 
     /** Closes every connection of the process, as a middlebox would. */

@@ -55,6 +55,11 @@ final class SimulatedRuntime implements NodeRuntime {
     }
 
     @Override
+    public long getEpochMillis() {
+        return process.node.getEpochMillis();
+    }
+
+    @Override
     public MeterRegistry getMeterRegistry() {
         return process.meterRegistry;
     }

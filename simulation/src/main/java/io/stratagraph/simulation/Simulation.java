@@ -7,6 +7,7 @@ import io.stratagraph.runtime.NodeRuntime;
 import java.time.Duration;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
@@ -156,5 +157,10 @@ public final class Simulation {
 
     private SimulationFailure createFailure(String message, @Nullable Throwable cause) {
         return new SimulationFailure(seed, getNanos(), message, cause);
+    }
+
+    /** Returns the true wall time, which starts in 2033. */
+    public long getEpochMillis() {
+        return 2_000_000_000_000L + TimeUnit.NANOSECONDS.toMillis(getNanos());
     }
 }

@@ -3,6 +3,7 @@ package io.stratagraph.client.schema;
 import io.stratagraph.client.AdminClient;
 import io.stratagraph.client.Retries;
 import io.stratagraph.model.CommandException;
+import io.stratagraph.model.schema.IndexDefinition;
 import io.stratagraph.model.schema.SchemaSpec;
 import io.stratagraph.protocol.admin.AdminMethod;
 import io.stratagraph.protocol.admin.AdminProtocol;
@@ -71,8 +72,8 @@ public final class SchemaClient {
                     index.label(), index.property(), index.type().getName(), index.unique(), SchemaReport.Index.READY);
             if (!schema.indexes().contains(expected)) {
                 throw new CommandException(
-                        "index=%s.%s was dropped while it was being built; apply the schema again to see why"
-                                .formatted(index.label(), index.property()));
+                        "index=%s was dropped while it was being built; apply the schema again to see why"
+                                .formatted(IndexDefinition.formatName(index.label(), index.property())));
             }
         }
     }

@@ -10,6 +10,8 @@ import com.fasterxml.jackson.dataformat.yaml.YAMLMapper;
 import io.stratagraph.model.CommandException;
 import io.stratagraph.model.StratagraphException;
 import io.stratagraph.model.schema.EdgeOrder;
+import io.stratagraph.model.schema.ExpiryRule;
+import io.stratagraph.model.schema.IndexDefinition;
 import io.stratagraph.model.schema.IndexType;
 import io.stratagraph.model.schema.SchemaSpec;
 import io.stratagraph.protocol.admin.SchemaReport;
@@ -28,6 +30,9 @@ import java.util.regex.Pattern;
 public final class SchemaFile {
     private static final String INDEXES = "indexes";
     private static final String EDGE_ORDER = "edge_order";
+    private static final String EXPIRY = "expiry";
+    private static final String ELEMENT = "element";
+    private static final String AFTER = "after";
     private static final String LABEL = "label";
     private static final String PROPERTY = "property";
     private static final String TYPE = "type";
@@ -65,10 +70,11 @@ public final class SchemaFile {
                 throw StratagraphException.invalidRequest(
                         "the file is empty; to drop all indexes, write 'indexes: []'");
             }
-            checkKeys(root, "the top level", List.of(INDEXES, EDGE_ORDER));
+            checkKeys(root, "the top level", List.of(INDEXES, EDGE_ORDER, EXPIRY));
             return new SchemaSpec(
                     parseList(root, INDEXES, SchemaFile::parseIndex),
-                    parseList(root, EDGE_ORDER, SchemaFile::parseEdgeOrder));
+                    parseList(root, EDGE_ORDER, SchemaFile::parseEdgeOrder),
+                    parseList(root, EXPIRY, SchemaFile::parseExpiryRule));
         } catch (JsonProcessingException e) {
             String line = e.getLocation() == null ? "" : ":" + e.getLocation().getLineNr();
             throw new CommandException("%s%s: invalid YAML: %s".formatted(sourceName, line, e.getOriginalMessage()), e);
@@ -81,9 +87,9 @@ public final class SchemaFile {
     public static String format(SchemaReport schema) {
         StringBuilder text = new StringBuilder(INDEXES + (schema.indexes().isEmpty() ? ": []\n" : ":\n"));
         for (SchemaReport.Index index : schema.indexes()) {
-            text.append("  - {label: %s, property: %s, type: %s%s}%s\n"
+            text.append("  - {%sproperty: %s, type: %s%s}%s\n"
                     .formatted(
-                            quoteName(index.label()),
+                            index.label().isEmpty() ? "" : "label: " + quoteName(index.label()) + ", ",
                             quoteName(index.property()),
                             index.type(),
                             index.unique() ? ", unique: true" : "",
@@ -93,6 +99,11 @@ public final class SchemaFile {
         for (EdgeOrder order : schema.edgeOrder()) {
             text.append(
                     "  - {label: %s, property: %s}\n".formatted(quoteName(order.label()), quoteName(order.property())));
+        }
+        text.append(schema.expiry().isEmpty() ? "" : EXPIRY + ":\n");
+        for (SchemaReport.Expiry rule : schema.expiry()) {
+            text.append("  - {element: %s, label: %s, property: %s, after: %s}\n"
+                    .formatted(rule.element(), quoteName(rule.label()), quoteName(rule.property()), rule.after()));
         }
         for (String notice : schema.notices()) {
             text.append("# ")
@@ -129,7 +140,7 @@ public final class SchemaFile {
                     "%s has unique=%s; expected true or false".formatted(location, unique));
         }
         return new SchemaSpec.Index(
-                getName(entry, LABEL, location),
+                entry.has(LABEL) ? getName(entry, LABEL, location) : IndexDefinition.ANY_LABEL,
                 getName(entry, PROPERTY, location),
                 parseType(getName(entry, TYPE, location), location),
                 unique.asBoolean());
@@ -138,6 +149,23 @@ public final class SchemaFile {
     private static EdgeOrder parseEdgeOrder(JsonNode entry, String location) {
         checkKeys(entry, location, List.of(LABEL, PROPERTY));
         return new EdgeOrder(getName(entry, LABEL, location), getName(entry, PROPERTY, location));
+    }
+
+    private static ExpiryRule parseExpiryRule(JsonNode entry, String location) {
+        checkKeys(entry, location, List.of(ELEMENT, LABEL, PROPERTY, AFTER));
+        String elementName = getName(entry, ELEMENT, location);
+        ExpiryRule.Element element = Arrays.stream(ExpiryRule.Element.values())
+                .filter(candidate -> candidate.getName().equals(elementName))
+                .findFirst()
+                .orElseThrow(() -> StratagraphException.invalidRequest(
+                        "%s has element='%s'; expected vertex or edge".formatted(location, elementName)));
+        String after = entry.path(AFTER).asText();
+        long afterSeconds = ExpiryRule.parseSeconds(after)
+                .orElseThrow(() -> StratagraphException.invalidRequest(
+                        "%s has after='%s'; expected a whole number and the unit s, m, h or d, such as 90d"
+                                .formatted(location, after)));
+        return new ExpiryRule(
+                element, getName(entry, LABEL, location), getName(entry, PROPERTY, location), afterSeconds);
     }
 
     private static IndexType parseType(String name, String location) {

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.stratagraph.model.CommandException;
 import io.stratagraph.model.schema.EdgeOrder;
+import io.stratagraph.model.schema.ExpiryRule;
 import io.stratagraph.model.schema.IndexType;
 import io.stratagraph.model.schema.SchemaSpec;
 import io.stratagraph.protocol.admin.SchemaReport;
@@ -35,13 +36,24 @@ class SchemaFileTest {
     void readsWhatShowPrints(String name) {
         SchemaReport report = new SchemaReport(
                 1,
-                List.of(new SchemaReport.Index(name, name, "ip", false, "building")),
+                List.of(
+                        new SchemaReport.Index(name, name, "ip", false, "building"),
+                        new SchemaReport.Index("", name, "long", true, "ready")),
                 List.of(new EdgeOrder(name, name)),
+                List.of(
+                        new SchemaReport.Expiry("edge", name, name, "90d"),
+                        new SchemaReport.Expiry("vertex", name, name, "61m")),
                 List.of(name, "a\nindexes: []\u2028b: c\u0085d: \uFFFF"));
 
         assertThat(SchemaFile.parse(SchemaFile.format(report), "schema.yaml"))
                 .isEqualTo(new SchemaSpec(
-                        List.of(new SchemaSpec.Index(name, name, IndexType.IP, false)), report.edgeOrder()));
+                        List.of(
+                                new SchemaSpec.Index(name, name, IndexType.IP, false),
+                                new SchemaSpec.Index("", name, IndexType.LONG, true)),
+                        report.edgeOrder(),
+                        List.of(
+                                new ExpiryRule(ExpiryRule.Element.EDGE, name, name, 90 * 86_400),
+                                new ExpiryRule(ExpiryRule.Element.VERTEX, name, name, 61 * 60))));
     }
 
     @ParameterizedTest
@@ -58,6 +70,14 @@ class SchemaFileTest {
             indexes: [{label: a                                     | schema.yaml:1: invalid YAML
             {indexes: [], indexes: []}                              | Duplicate
             edge_order: [{label: a, property: b}, {label: a, property: c}] | two edge orders
+            indexes: [{label: , property: b, type: ip}]             | expected a name
+            expiry: [{element: node, label: a, property: b, after: 1d}] | expected vertex or edge
+            expiry: [{element: edge, label: a, property: b, after: 90}] | after='90'; expected a whole number and the unit
+            expiry: [{element: edge, label: a, property: b, after: -1d}] | after='-1d'
+            expiry: [{element: edge, label: a, property: b, after: 3M}] | after='3M'
+            expiry: [{element: edge, label: a, property: b, after: 999999999999d}] | outside 0s..365000d
+            expiry: [{element: edge, property: b, after: 1d}]       | lacks 'label'
+            expiry: [{element: edge, label: a, property: b, after: 1d}, {element: edge, label: a, property: c, after: 2d}] | two expiry rules
             """)
     void namesMistake(String yaml, String expectedMessage) {
         assertThatThrownBy(() -> SchemaFile.parse(yaml, "schema.yaml"))

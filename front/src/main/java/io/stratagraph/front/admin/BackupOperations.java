@@ -66,7 +66,8 @@ public final class BackupOperations {
                         .filter(index -> index.isReadyAt(timestamp))
                         .map(SchemaSpec.Index::of)
                         .toList(),
-                schema.edgeOrders());
+                schema.edgeOrders(),
+                schema.expiryRules());
     }
 
     private CompletableFuture<byte[]> readPage(PageRequest request) {

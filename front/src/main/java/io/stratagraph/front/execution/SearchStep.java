@@ -56,7 +56,7 @@ final class SearchStep implements WindowOperator.Step {
     /** Names the claim, index or scan that the search uses. */
     String describeAccessPath() {
         VertexSearch ordered = planOrderedSearch();
-        return (ordered == null ? reader.planSearch(query) : ordered).getDescription();
+        return (ordered == null ? reader.planSearch(query, node.disjunctions()) : ordered).getDescription();
     }
 
     private @Nullable VertexSearch planOrderedSearch() {
@@ -66,12 +66,13 @@ final class SearchStep implements WindowOperator.Step {
     private CompletableFuture<Page<Object>> findVertices(long rowCount) {
         VertexSearch ordered = planOrderedSearch();
         if (node.order() != null && ordered == null) {
-            return startSearch(reader.planSearch(query), DEFAULT_PAGE_SIZE, PlanNode.UNBOUNDED);
+            return startSearch(reader.planSearch(query, node.disjunctions()), DEFAULT_PAGE_SIZE, PlanNode.UNBOUNDED);
         }
         long pageSize = node.limit() != PlanNode.UNBOUNDED
                 ? node.limit()
                 : rowCount == PlanNode.UNBOUNDED ? DEFAULT_PAGE_SIZE : Math.max(rowCount, MIN_PAGE_SIZE);
-        return startSearch(ordered == null ? reader.planSearch(query) : ordered, pageSize, node.limit());
+        return startSearch(
+                ordered == null ? reader.planSearch(query, node.disjunctions()) : ordered, pageSize, node.limit());
     }
 
     private CompletableFuture<Page<Object>> startSearch(VertexSearch search, long pageSize, long limit) {

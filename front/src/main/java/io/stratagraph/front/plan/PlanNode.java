@@ -8,6 +8,7 @@ import io.stratagraph.front.query.TieBreaker;
 import io.stratagraph.model.ElementId;
 import io.stratagraph.model.graph.Direction;
 import io.stratagraph.model.query.AdjacencyQuery;
+import io.stratagraph.model.query.Disjunction;
 import io.stratagraph.model.query.PropertyOrder;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -59,9 +60,15 @@ public sealed interface PlanNode {
      *
      * @param order that of the sort that follows, if an index may supply it
      * @param limit how many vertices the later steps use at most, after any sort
+     * @param disjunctions what the residual and later filters require, which indexes may serve
      */
     record Search(
-            ElementFilter filter, KeyDemand keys, @Nullable PropertyOrder order, long limit) implements PlanNode {}
+            ElementFilter filter,
+            KeyDemand keys,
+            @Nullable PropertyOrder order,
+            long limit,
+            List<Disjunction> disjunctions)
+            implements PlanNode {}
 
     /** {@code E(ids)}. */
     record EdgeLookup(List<Object> ids) implements PlanNode {}

@@ -1,5 +1,6 @@
 package io.stratagraph.front.query;
 
+import io.stratagraph.model.query.Disjunction;
 import io.stratagraph.model.query.Operator;
 import io.stratagraph.model.query.PropertyFilter;
 import io.stratagraph.model.query.ValuePredicate;
@@ -9,6 +10,7 @@ import java.util.Collection;
 import java.util.Date;
 import java.util.List;
 import java.util.UUID;
+import java.util.stream.Stream;
 import org.apache.tinkerpop.gremlin.process.traversal.Compare;
 import org.apache.tinkerpop.gremlin.process.traversal.Contains;
 import org.apache.tinkerpop.gremlin.process.traversal.NotP;
@@ -39,6 +41,17 @@ public final class PropertyFilters {
     public static @Nullable List<@Nullable Object> tryEnumerate(P<?> predicate) {
         List<@Nullable Object> values = new ArrayList<>();
         return addAlternatives(predicate, values) ? values : null;
+    }
+
+    /** Returns {@code has(key, predicate)} as a disjunction if {@code predicate} is a union, and otherwise nothing. */
+    public static Stream<Disjunction> findDisjunction(String key, @Nullable P<?> predicate) {
+        if (!(predicate instanceof OrP<?> union)) {
+            return Stream.empty();
+        }
+        return Stream.of(new Disjunction(union.getPredicates().stream()
+                .map(operand -> new Disjunction.Alternative(
+                        List.of(), Stream.ofNullable(tryTranslate(key, operand)).toList(), List.of()))
+                .toList()));
     }
 
     private static boolean addAlternatives(P<?> predicate, List<@Nullable Object> values) {

@@ -83,7 +83,7 @@ public final class Scan<T> {
                         .formatted(query.labels().stream()
                                 .map(label -> "{label: %s, property: %s}".formatted(label, property))
                                 .collect(Collectors.joining(" and ")))
-                : "name the label with hasLabel(), and add the index {label: LABEL, property: %s} with `schema apply`"
+                : "name the label with hasLabel(), or add the index {property: %s} with `schema apply`"
                         .formatted(property);
     }
 

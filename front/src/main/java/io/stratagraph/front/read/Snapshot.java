@@ -62,6 +62,20 @@ public final class Snapshot {
         this.counters = counters;
     }
 
+    private Snapshot(Snapshot other) {
+        this.view = other.view;
+        this.batcher = other.batcher;
+        this.timestamp = other.timestamp;
+        this.schema = other.schema;
+        this.slots = other.slots;
+        this.context = other.context;
+        this.counters = new ReadCounters();
+    }
+
+    public Snapshot withNewCounters() {
+        return new Snapshot(this);
+    }
+
     public long getTimestamp() {
         return timestamp;
     }
@@ -119,6 +133,14 @@ public final class Snapshot {
                     .toList());
         }
         return readPages(ids, query, null, itemsOf);
+    }
+
+    /** Reads the page at {@code cursor}, which is null or comes from the same query at any snapshot. */
+    public CompletableFuture<AdjacencyPage> readAdjacencyPage(
+            ElementId id, AdjacencyQuery query, byte @Nullable [] cursor) {
+        return readPage(id, query, cursor, page -> List.of(page))
+                .thenCompose(first -> first.collectItems(1))
+                .thenApply(List::getFirst);
     }
 
     /** Reads one page of {@code scan} from {@code partition}. */

@@ -4,6 +4,7 @@ import io.stratagraph.model.graph.VertexRecord;
 import io.stratagraph.model.query.PropertyFilter;
 import io.stratagraph.model.query.PropertyOrder;
 import io.stratagraph.model.query.VertexQuery;
+import io.stratagraph.model.schema.IndexDefinition;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Predicate;
@@ -28,7 +29,8 @@ public final class SearchPlan {
             Predicate<VertexRecord> termCondition,
             List<IndexScan> scans,
             @Nullable PropertyOrder order) {
-        this.conditions = new VertexQuery(List.of(label), filters, true, null);
+        this.conditions = new VertexQuery(
+                label.equals(IndexDefinition.ANY_LABEL) ? List.of() : List.of(label), filters, true, null);
         this.termCondition = termCondition;
         this.scans = scans;
         this.order = order;
@@ -47,6 +49,11 @@ public final class SearchPlan {
     /** Returns the indexes that the search may read, as {@code label.property}. */
     public List<String> getIndexNames() {
         return scans.stream().map(scan -> scan.index().getName()).distinct().toList();
+    }
+
+    /** Returns a number from 0 that is lower for a plan that probably has fewer candidates. */
+    public int getCostRank() {
+        return scans.getFirst().shape().ordinal();
     }
 
     List<IndexScan> getScans() {

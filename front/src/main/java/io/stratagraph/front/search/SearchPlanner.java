@@ -26,9 +26,9 @@ public final class SearchPlanner {
 
     /**
      * Plans the search for the vertices with {@code label} that pass all {@code filters}. Returns null if no index that
-     * is ready at {@code timestamp} covers a filter or the order. An index covers one label, so a search without a
-     * label has no plan.
+     * is ready at {@code timestamp} covers a filter or the order.
      *
+     * @param label {@link IndexDefinition#ANY_LABEL} for all vertices; null for several labels, which have no plan
      * @param limited whether the caller needs only a prefix of the results
      */
     public static @Nullable SearchPlan plan(
@@ -44,14 +44,15 @@ public final class SearchPlanner {
         List<IndexScan> scans = new ArrayList<>();
         IndexScan orderScan = null;
         for (IndexDefinition index : schema.indexes()) {
-            if (!index.label().equals(label) || !index.isReadyAt(timestamp)) {
+            if (!isNarrowestIndex(schema, timestamp, index, label) || !index.isReadyAt(timestamp)) {
                 continue;
             }
             boolean ordersResults = order != null && order.key().equals(index.property());
             IndexScan scan = planScan(index, filters, ordersResults);
             if (ordersResults) {
                 orderScan = scan;
-            } else if (scan != null) {
+            } else if (scan != null
+                    && (scan.shape() != Shape.ALL_VALUES || index.label().equals(label))) {
                 scans.add(scan);
             }
         }
@@ -81,6 +82,15 @@ public final class SearchPlanner {
                 vertex -> true,
                 List.of(new IndexScan(index, ranges, Shape.UNIQUE_VALUES)),
                 null);
+    }
+
+    /** An index on all vertices serves {@code label} unless that has a ready index of its own on the property. */
+    private static boolean isNarrowestIndex(Schema schema, long timestamp, IndexDefinition index, String label) {
+        if (index.label().equals(label) || !index.acceptsLabel(label)) {
+            return index.acceptsLabel(label);
+        }
+        IndexDefinition own = schema.findIndex(label, index.property());
+        return own == null || !own.isReadyAt(timestamp);
     }
 
     private static @Nullable IndexScan planScan(

@@ -10,6 +10,7 @@ import io.stratagraph.model.schema.IpAddresses;
 import io.stratagraph.model.schema.Schema;
 import io.stratagraph.protocol.index.KeyRange;
 import io.stratagraph.protocol.index.KeyRanges;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Predicate;
@@ -18,8 +19,8 @@ import java.util.function.Predicate;
 public final class TermSearchPlanner {
     private static final List<String> MODES = List.of("cidr", "words", "prefix", "fuzzy");
     private static final String USAGE =
-            "search takes 'label', 'property' and exactly one of 'cidr', 'words', 'prefix' and 'fuzzy'";
-    private static final int PARAMETER_COUNT = 3;
+            "search takes an optional 'label', 'property' and exactly one of 'cidr', 'words', 'prefix' and 'fuzzy'";
+    private static final int REQUIRED_PARAMETER_COUNT = 2;
     private static final int IPV4_MAPPED_PREFIX_BITS = 96;
 
     private TermSearchPlanner() {}
@@ -27,27 +28,30 @@ public final class TermSearchPlanner {
     /** Returns the plan, or throws {@code INVALID_REQUEST} for wrong {@code parameters} or a missing index. */
     public static SearchPlan plan(Schema schema, long timestamp, Map<?, ?> parameters) {
         String mode = MODES.stream().filter(parameters::containsKey).findFirst().orElse(null);
-        if (mode == null || parameters.size() != PARAMETER_COUNT) {
+        boolean hasLabel = parameters.containsKey("label");
+        if (mode == null || parameters.size() != REQUIRED_PARAMETER_COUNT + (hasLabel ? 1 : 0)) {
             throw StratagraphException.invalidRequest(USAGE + ", but got " + parameters.keySet());
         }
-        String label = getString(parameters, "label");
+        String label = hasLabel ? getString(parameters, "label") : IndexDefinition.ANY_LABEL;
         IndexType type = mode.equals("cidr") ? IndexType.IP : IndexType.TEXT;
         IndexDefinition index = getIndex(schema, timestamp, label, getString(parameters, "property"), type);
         String operand = getString(parameters, mode);
         if (type == IndexType.IP) {
             IndexScan scan = new IndexScan(index, KeyRanges.of(parseCidr(operand)), Shape.BOUNDED_RANGE);
             return createPlan(
+                    label,
                     index,
                     List.of(scan),
                     value -> index.encodeKeys(List.of(value)).stream().anyMatch(scan.ranges()::contains));
         }
         WordSearch search = new WordSearch(mode, operand);
-        return createPlan(index, search.planScans(index), search::matches);
+        return createPlan(label, index, search.planScans(index), search::matches);
     }
 
-    private static SearchPlan createPlan(IndexDefinition index, List<IndexScan> scans, Predicate<String> condition) {
+    private static SearchPlan createPlan(
+            String label, IndexDefinition index, List<IndexScan> scans, Predicate<String> condition) {
         return new SearchPlan(
-                index.label(),
+                label,
                 List.of(),
                 vertex -> vertex.getValues(index.property()).stream()
                         .anyMatch(property -> property.value() instanceof String value && condition.test(value)),
@@ -83,11 +87,15 @@ public final class TermSearchPlanner {
 
     private static IndexDefinition getIndex(
             Schema schema, long timestamp, String label, String property, IndexType type) {
-        IndexDefinition index = schema.findIndex(label, property);
-        if (index == null || index.type() != type) {
+        IndexDefinition index = schema.findIndexes(label, property).stream()
+                .filter(candidate -> candidate.type() == type && !candidate.isDropping())
+                .max(Comparator.comparing((IndexDefinition candidate) -> candidate.isReadyAt(timestamp))
+                        .thenComparing(IndexDefinition::label))
+                .orElse(null);
+        if (index == null) {
             throw StratagraphException.invalidRequest(
-                    "This search needs the index {label: %s, property: %s, type: %s}; add it with 'schema apply'"
-                            .formatted(label, property, type.getName()));
+                    "This search needs the index {%sproperty: %s, type: %s}; add it with 'schema apply'"
+                            .formatted(label.isEmpty() ? "" : "label: " + label + ", ", property, type.getName()));
         }
         if (!index.isReadyAt(timestamp)) {
             throw StratagraphException.retryable("index=%s is still being built".formatted(index.getName()));

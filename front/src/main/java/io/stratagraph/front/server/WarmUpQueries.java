@@ -105,7 +105,9 @@ final class WarmUpQueries {
         for (IndexDefinition index : schema.indexes()) {
             P<?> predicate = SEARCH_PREDICATES.get(index.type());
             if (predicate != null && !index.isBuilding() && !index.isDropping()) {
-                Bytecode search = g.V().has(index.label(), index.property(), predicate)
+                Bytecode search = (index.label().isEmpty()
+                                ? g.V().has(index.property(), predicate)
+                                : g.V().has(index.label(), index.property(), predicate))
                         .limit(20)
                         .id()
                         .asAdmin()

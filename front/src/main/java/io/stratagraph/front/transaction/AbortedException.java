@@ -6,7 +6,7 @@ import io.stratagraph.protocol.transaction.AbortReason;
 import io.stratagraph.protocol.transaction.CommitResult;
 
 /** A commit that is aborted for good, so that a new attempt cannot apply the writes twice. */
-final class AbortedException extends StratagraphException {
+public final class AbortedException extends StratagraphException {
     private static final long serialVersionUID = 1L;
 
     final transient CommitResult.Aborted abort;
@@ -17,5 +17,9 @@ final class AbortedException extends StratagraphException {
                 ErrorCode.RETRYABLE,
                 abort.message() + (abort.reason() == AbortReason.CONFLICT ? " (ConcurrentModificationException)" : ""));
         this.abort = abort;
+    }
+
+    public boolean isConflict() {
+        return abort.reason() == AbortReason.CONFLICT;
     }
 }

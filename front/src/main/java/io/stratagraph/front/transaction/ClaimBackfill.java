@@ -61,7 +61,7 @@ public final class ClaimBackfill {
                     }
                     return state.planClaims(claims, true);
                 })
-                .thenAccept(mutations -> mutations.forEach(state.writes()::addExplicitClaim));
+                .thenAccept(mutations -> mutations.forEach(state.writes()::addExplicitMutation));
     }
 
     /** Returns the posting through which the rebuild {@code index} has its claims, or an empty array. */
@@ -76,12 +76,13 @@ public final class ClaimBackfill {
         transaction
                 .getWriteState()
                 .writes()
-                .addExplicitClaim(new Mutation.PutClaim(ClaimKey.forRebuildCursor(index.id()), posting, 0));
+                .addExplicitMutation(new Mutation.PutClaim(ClaimKey.forRebuildCursor(index.id()), posting, 0));
     }
 
     private static CompletableFuture<List<VertexRecord>> readValues(
             GraphTransaction transaction, IndexDefinition index, List<ElementId> vertexIds) {
-        VertexQuery query = new VertexQuery(List.of(index.label()), List.of(), true, List.of(index.property()));
+        VertexQuery query = new VertexQuery(
+                IndexDefinition.listAcceptedLabels(List.of(index)), List.of(), true, List.of(index.property()));
         return transaction
                 .snapshot
                 .readVertices(vertexIds, query)
@@ -109,7 +110,7 @@ public final class ClaimBackfill {
                 transaction
                         .getWriteState()
                         .writes()
-                        .addExplicitClaim(
+                        .addExplicitMutation(
                                 new Mutation.PutClaim(stored.claim(), ElementId.CODEC.toBytes(stored.vertex()), 0));
             } else if (!owner.equals(stored.vertex())) {
                 duplicates.add(new Duplicate(stored.value(), owner, stored.vertex()));

@@ -182,8 +182,7 @@ final class CommitPlanner {
             if (stored != null) {
                 for (Direction half : HALVES) {
                     mutations.add(new Mutation.RemoveEdge(half, stored));
-                    reads.addCondition(ReadSet.createEdgeCondition(change.key, half));
-                    reads.addCondition(new ReadCondition.VertexExistence(change.key.getVertex(half)));
+                    reads.addCondition(new ReadCondition.EdgeHalf(half, change.key));
                 }
                 if (change.key.supplied() && change.current == null) {
                     claims.releaseEdgeId(change.key);
@@ -271,7 +270,7 @@ final class CommitPlanner {
     private CompletableFuture<List<Mutation>> planClaims() {
         return state.planClaims(claims, keepsDuplicates).thenApply(claimMutations -> {
             mutations.addAll(claimMutations);
-            mutations.addAll(writes.getExplicitClaims());
+            mutations.addAll(writes.getExplicitMutations());
             return mutations;
         });
     }

@@ -11,6 +11,7 @@ import io.stratagraph.model.graph.EdgeRecord;
 import io.stratagraph.model.graph.VertexRecord;
 import io.stratagraph.model.query.AdjacencyPage;
 import io.stratagraph.model.query.AdjacencyQuery;
+import io.stratagraph.model.query.Disjunction;
 import io.stratagraph.model.query.NumberSummary;
 import io.stratagraph.model.query.PropertyFilter;
 import io.stratagraph.model.query.PropertyOrder;
@@ -186,7 +187,12 @@ public final class GraphReader {
 
     /** Chooses a claim, an index or a scan for {@code query}, which must return records. */
     public VertexSearch planSearch(VertexQuery query) {
-        return Objects.requireNonNull(finder.planSearch(query, null, false));
+        return planSearch(query, List.of());
+    }
+
+    /** Like the other overload, but the search may omit the vertices that fail one of {@code disjunctions}, and return more keys. */
+    public VertexSearch planSearch(VertexQuery query, List<Disjunction> disjunctions) {
+        return finder.planSearch(query, disjunctions);
     }
 
     /**

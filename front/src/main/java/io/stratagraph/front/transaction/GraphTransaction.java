@@ -5,6 +5,7 @@ import io.stratagraph.front.read.Snapshot;
 import io.stratagraph.front.search.IndexClient;
 import io.stratagraph.model.ElementId;
 import io.stratagraph.model.graph.EdgeRecord;
+import io.stratagraph.model.graph.Mutation;
 import io.stratagraph.model.graph.PropertyValue;
 import io.stratagraph.model.graph.ReadCondition;
 import io.stratagraph.model.graph.VertexRecord;
@@ -91,6 +92,12 @@ public final class GraphTransaction {
         getWriteState().writes().dropVertex(vertex);
     }
 
+    /** Adds a {@link Mutation.MarkVertex} of {@code vertex}, which exists in the snapshot. */
+    public void markVertex(ElementId vertex, boolean isRenewal) {
+        getWriteState().reads().addCondition(new ReadCondition.VertexExistence(vertex));
+        getWriteState().writes().addExplicitMutation(new Mutation.MarkVertex(vertex, isRenewal));
+    }
+
     /** Adds {@code edge}, whose key has a supplied id or comes from {@link ElementIds}. */
     public void addEdge(EdgeRecord edge) {
         getWriteState().writes().addEdge(edge);
@@ -121,6 +128,11 @@ public final class GraphTransaction {
     /** Returns about how much heap the buffered writes, the read conditions and the cached records take. */
     public long estimateRetainedBytes() {
         return state == null ? 0 : state.estimateRetainedBytes();
+    }
+
+    /** Returns the stored graph, whose reads are not validated. */
+    public Snapshot getSnapshot() {
+        return snapshot;
     }
 
     public long getTimestamp() {

@@ -44,7 +44,7 @@ final class IdempotentWrite<T> implements Function<GraphTransaction, Completable
             }
             return body.apply(transaction).thenApply(result -> {
                 long expiryTimestamp = transaction.getTimestamp() + RETENTION;
-                state.writes().addExplicitClaim(new Mutation.PutClaim(key, encodeResult(result), expiryTimestamp));
+                state.writes().addExplicitMutation(new Mutation.PutClaim(key, encodeResult(result), expiryTimestamp));
                 return result;
             });
         });

@@ -110,7 +110,7 @@ final class ReadSet {
         query.forEachReadCondition(vertex, endsAtLimit ? edges.getLast() : null, this::addQueryRead);
     }
 
-    /** Returns the narrowest condition that covers the half of {@code edge} in {@code direction}. */
+    /** Returns the condition that covers the half of {@code edge} in {@code direction}, and its parallel edges. */
     static ReadCondition.Adjacency createEdgeCondition(EdgeKey edge, Direction direction) {
         return new ReadCondition.Adjacency(
                 edge.getVertex(direction), direction, edge.label(), edge.getVertex(direction.getOpposite()));

@@ -22,6 +22,6 @@ public record RestoreMarker(GraphTransaction transaction) {
 
     /** The empty string ends the restore. */
     public void writeDigest(String digest) {
-        transaction.getWriteState().writes().addExplicitClaim(new Mutation.PutClaim(KEY, CODEC.toBytes(digest), 0));
+        transaction.getWriteState().writes().addExplicitMutation(new Mutation.PutClaim(KEY, CODEC.toBytes(digest), 0));
     }
 }

@@ -72,7 +72,7 @@ public final class SessionClaim {
             if (updated != stored) {
                 long expiryTimestamp = transaction.getTimestamp() + RETENTION;
                 state.writes()
-                        .addExplicitClaim(
+                        .addExplicitMutation(
                                 updated == NONE
                                         ? new Mutation.RemoveClaim(key)
                                         : new Mutation.PutClaim(key, TOKEN_CODEC.toBytes(updated), expiryTimestamp));

@@ -105,7 +105,11 @@ public final class TransactionManager {
 
     /** Returns a context for work that no client can cancel. */
     public RequestContext createContext(long deadlineNanos) {
-        return new RequestContext(memoryPool, WorkClass.SHORT_READ, deadlineNanos);
+        return createContext(WorkClass.SHORT_READ, deadlineNanos);
+    }
+
+    public RequestContext createContext(WorkClass workClass, long deadlineNanos) {
+        return new RequestContext(memoryPool, workClass, deadlineNanos);
     }
 
     /** Runs {@code body} on a new read-only snapshot. */
@@ -166,6 +170,11 @@ public final class TransactionManager {
         return begin(mode, createContext(deadlineNanos));
     }
 
+    /** Starts an independent write transaction with the snapshot, schema and context of {@code other}. */
+    public GraphTransaction beginAtSnapshot(GraphTransaction other) {
+        return new GraphTransaction(indexClient, other.snapshot.withNewCounters(), Mode.WRITE);
+    }
+
     private <T> CompletableFuture<T> runInNewContext(
             long deadlineNanos, Function<RequestContext, CompletableFuture<T>> operation) {
         RequestContext context = createContext(deadlineNanos);
@@ -222,7 +231,7 @@ public final class TransactionManager {
     }
 
     private static StratagraphException convertAbort(GraphTransaction transaction, CommitResult.Aborted abort) {
-        if (abort.reason() == AbortReason.TOO_LARGE) {
+        if (abort.reason() == AbortReason.TOO_LARGE || abort.reason() == AbortReason.VERTEX_NOT_MARKED) {
             return StratagraphException.invalidRequest(abort.message());
         }
         if (abort.reason() != AbortReason.ID_TAKEN) {
@@ -331,7 +340,9 @@ public final class TransactionManager {
                     error instanceof StratagraphException failure && failure.getCode() == ErrorCode.UNKNOWN_OUTCOME;
             hadUnknownOutcome |= isUnknown;
             boolean canRetry = switch (error) {
-                case AbortedException aborted -> aborted.abort.reason() != AbortReason.OVERLOADED;
+                case AbortedException aborted ->
+                    aborted.abort.reason() != AbortReason.OVERLOADED
+                            && aborted.abort.reason() != AbortReason.VERTEX_MARKED;
                 case StorageRefusedException _ -> refusedReadCount++ < MAX_REFUSED_READ_RETRY_COUNT;
                 case SnapshotExpiredException _ -> expiredSearchCount++ < MAX_EXPIRED_SEARCH_RETRY_COUNT;
                 default -> isUnknown && isIdempotent;

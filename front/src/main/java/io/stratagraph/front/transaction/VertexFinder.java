@@ -13,6 +13,7 @@ import io.stratagraph.model.StratagraphException;
 import io.stratagraph.model.graph.ClaimKey;
 import io.stratagraph.model.graph.ClaimOwners;
 import io.stratagraph.model.graph.VertexRecord;
+import io.stratagraph.model.query.Disjunction;
 import io.stratagraph.model.query.Operator;
 import io.stratagraph.model.query.PropertyFilter;
 import io.stratagraph.model.query.PropertyOrder;
@@ -29,6 +30,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -66,15 +68,23 @@ final class VertexFinder {
                 return new VertexSearch(query, parts);
             }
         }
-        String label = query.labels().size() == 1 ? query.labels().getFirst() : null;
+        String label = switch (query.labels().size()) {
+            case 0 -> IndexDefinition.ANY_LABEL;
+            case 1 ->
+                query.labels().contains(IndexDefinition.ANY_LABEL)
+                        ? null
+                        : query.labels().getFirst();
+            default -> null;
+        };
         if (label != null) {
             for (PropertyFilter filter : query.filters()) {
-                IndexDefinition index = snapshot.getSchema().findIndex(label, filter.key());
-                List<ClaimKey> claims = index == null || !index.isReadyAt(snapshot.getTimestamp())
-                        ? null
-                        : UniqueLookups.findClaimKeys(index, filter);
-                if (claims != null) {
-                    return order == null ? new VertexSearch(query, null, claims, null) : null;
+                for (IndexDefinition index : snapshot.getSchema().findIndexes(label, filter.key())) {
+                    List<ClaimKey> claims = index.isReadyAt(snapshot.getTimestamp())
+                            ? UniqueLookups.findClaimKeys(index, filter)
+                            : null;
+                    if (claims != null) {
+                        return order == null ? new VertexSearch(query, null, claims, null) : null;
+                    }
                 }
             }
         }
@@ -83,18 +93,39 @@ final class VertexFinder {
         return order == null || (plan != null && plan.isOrdered()) ? new VertexSearch(query, order, null, plan) : null;
     }
 
+    /** Plans a search for at least the matches of {@code query} that meet all {@code disjunctions}. */
+    VertexSearch planSearch(VertexQuery query, List<Disjunction> disjunctions) {
+        VertexSearch best = Objects.requireNonNull(planSearch(query, null, false));
+        for (Disjunction disjunction : disjunctions) {
+            VertexQuery widened = disjunction.addTestedKeys(query);
+            List<VertexSearch> parts = new ArrayList<>();
+            for (Disjunction.Alternative alternative : disjunction.alternatives()) {
+                VertexQuery narrowed = alternative.narrowQuery(widened);
+                if (narrowed != null) {
+                    VertexSearch part = planSearch(narrowed, alternative.disjunctions());
+                    parts.addAll(part.parts.isEmpty() ? List.of(part) : part.parts);
+                }
+            }
+            VertexSearch union = new VertexSearch(query, parts);
+            best = union.getCostRank() < best.getCostRank() ? union : best;
+        }
+        return best;
+    }
+
     VertexSearch planTermSearch(Map<?, ?> parameters) {
         SearchPlan plan = TermSearchPlanner.plan(snapshot.getSchema(), snapshot.getTimestamp(), parameters);
         PropertyFilter hasProperty =
                 PropertyFilter.of(String.valueOf(parameters.get("property")), Operator.EXISTS, true);
-        List<String> labels = List.of(String.valueOf(parameters.get("label")));
+        List<String> labels =
+                parameters.get("label") instanceof String label && !label.isEmpty() ? List.of(label) : List.of();
         return new VertexSearch(new VertexQuery(labels, List.of(hasProperty), true, null), null, null, plan);
     }
 
     CompletableFuture<Page<VertexRecord>> findVertices(VertexSearch search, int expectedCount) {
         if (!search.parts.isEmpty()) {
-            return Futures.collectAll(search.parts.stream()
-                            .map(part -> findVertices(part, expectedCount))
+            return Futures.collectAll(IntStream.range(0, search.parts.size())
+                            .mapToObj(index -> findVertices(search.parts.get(index), expectedCount)
+                                    .thenApply(page -> page.mapPages(hits -> search.removeEarlierHits(index, hits))))
                             .toList())
                     .thenApply(Page::concatenate);
         }
@@ -123,7 +154,8 @@ final class VertexFinder {
 
     /** Returns the vertices of the snapshot that have one of {@code values} in any spelling, from the postings. */
     CompletableFuture<List<VertexRecord>> findStoredOwners(IndexDefinition index, List<Object> values) {
-        VertexQuery query = new VertexQuery(List.of(index.label()), List.of(), true, List.of(index.property()));
+        VertexQuery query = new VertexQuery(
+                IndexDefinition.listAcceptedLabels(List.of(index)), List.of(), true, List.of(index.property()));
         VertexSearch search = new VertexSearch(query, null, null, SearchPlanner.planOwnerSearch(index, values));
         return findStored(snapshot, search, query, MAX_PAGE_SIZE)
                 .thenCompose(page -> page.collectItems(Integer.MAX_VALUE));

@@ -22,7 +22,7 @@ public final class VertexSearch {
     /** Null for a search by claims and for a scan. */
     final @Nullable SearchPlan indexPlan;
 
-    /** One search per label, if the query has several and needs no scan; otherwise empty. */
+    /** One search per label or alternative, if there are several and none needs a scan; otherwise empty. */
     final List<VertexSearch> parts;
 
     VertexSearch(
@@ -80,5 +80,22 @@ public final class VertexSearch {
     boolean accepts(VertexRecord vertex) {
         return (indexPlan == null || indexPlan.matches(vertex))
                 && (order == null || !vertex.getValues(order.key()).isEmpty());
+    }
+
+    /** Returns a number that is lower for a search that probably has fewer candidates. */
+    int getCostRank() {
+        if (indexPlan != null) {
+            return indexPlan.getCostRank();
+        }
+        return claims != null
+                ? 0
+                : parts.stream().mapToInt(VertexSearch::getCostRank).max().orElse(Integer.MAX_VALUE);
+    }
+
+    /** Returns those {@code hits} of the part at {@code partIndex} that no earlier part finds. */
+    List<VertexRecord> removeEarlierHits(int partIndex, List<VertexRecord> hits) {
+        return hits.stream()
+                .filter(hit -> parts.subList(0, partIndex).stream().noneMatch(part -> part.query.matches(hit)))
+                .toList();
     }
 }

@@ -32,7 +32,7 @@ final class WriteSet {
     private final Map<ElementId, VertexChange> vertices = new LinkedHashMap<>();
     private final WrittenValueIndex writtenValues = new WrittenValueIndex(vertices.values());
     private final List<EdgeChange> edges = new ArrayList<>();
-    private final List<Mutation> explicitClaims = new ArrayList<>();
+    private final List<Mutation> explicitMutations = new ArrayList<>();
 
     /** The supplied ids of vertices that the transaction created and dropped again; they must still have been free. */
     private final List<ElementId> cancelledVertexIds = new ArrayList<>(0);
@@ -177,17 +177,17 @@ final class WriteSet {
         change.stored = edge;
     }
 
-    /** Adds a claim that no write implies: of an idempotency key, or of a value that predates its unique index. */
-    void addExplicitClaim(Mutation claim) {
-        explicitClaims.add(claim);
+    /** Adds a mark, or a claim that no write implies: of an idempotency key, or of a value that predates its unique index. */
+    void addExplicitMutation(Mutation mutation) {
+        explicitMutations.add(mutation);
     }
 
-    List<Mutation> getExplicitClaims() {
-        return explicitClaims;
+    List<Mutation> getExplicitMutations() {
+        return explicitMutations;
     }
 
     boolean isEmpty() {
-        return vertices.isEmpty() && edges.isEmpty() && cancelledVertexIds.isEmpty() && explicitClaims.isEmpty();
+        return vertices.isEmpty() && edges.isEmpty() && cancelledVertexIds.isEmpty() && explicitMutations.isEmpty();
     }
 
     List<ElementId> getCancelledVertexIds() {

@@ -17,7 +17,8 @@ public sealed interface Mutation
                 Mutation.AddEdge,
                 Mutation.RemoveEdge,
                 Mutation.PutClaim,
-                Mutation.RemoveClaim {
+                Mutation.RemoveClaim,
+                Mutation.MarkVertex {
     int getSlot();
 
     /** Returns the vertex whose stored label and properties applying this reads and replaces, or null. */
@@ -89,6 +90,19 @@ public sealed interface Mutation
         @Override
         public int getSlot() {
             return key.getSlot();
+        }
+    }
+
+    /**
+     * Begins a drop that takes several transactions. Until the {@link DropVertex}, validation rejects new edges and property writes
+     * at the vertex. No read sees the mark.
+     *
+     * @param isRenewal validation rejects it unless the vertex is marked already; it only shows that the drop is not abandoned
+     */
+    record MarkVertex(ElementId vertex, boolean isRenewal) implements Mutation {
+        @Override
+        public int getSlot() {
+            return vertex.getSlot();
         }
     }
 }

@@ -14,7 +14,8 @@ public sealed interface ReadCondition
                 ReadCondition.AllProperties,
                 ReadCondition.Adjacency,
                 ReadCondition.Claim,
-                ReadCondition.AdjacencyRange {
+                ReadCondition.AdjacencyRange,
+                ReadCondition.EdgeHalf {
     int getSlot();
 
     /** Whether the vertex exists, and its label. Only creating and dropping it write this. */
@@ -77,6 +78,14 @@ public sealed interface ReadCondition
         @Override
         public int getSlot() {
             return key.getSlot();
+        }
+    }
+
+    /** One half of one edge, with its properties. A parallel edge does not change it. */
+    record EdgeHalf(Direction half, EdgeKey edge) implements ReadCondition {
+        @Override
+        public int getSlot() {
+            return edge.getVertex(half).getSlot();
         }
     }
 }

@@ -25,6 +25,9 @@ public final class EdgeRanges {
 
     /** Returns whether a write of the given half of {@code edge} can change what was read under {@code condition}. */
     public static boolean coversEdge(ReadCondition condition, Direction half, EdgeRecord edge) {
+        if (condition instanceof ReadCondition.EdgeHalf read) {
+            return read.half() == half && read.edge().equals(edge.key());
+        }
         if (!(condition instanceof AdjacencyRange range)) {
             return condition instanceof ReadCondition.Adjacency list && list.covers(half, edge.key());
         }

@@ -19,7 +19,7 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * An index on one property of the vertices with one label. Writes maintain it and its claims also while it is building
+ * An index on one property of the vertices with one label, or of all vertices. Writes maintain it and its claims also while it is building
  * or dropping.
  *
  * @param id is never reused, also after the index is dropped
@@ -34,6 +34,9 @@ public record IndexDefinition(
         boolean unique,
         KeyFormat keyFormat,
         long readyTimestamp) {
+    /** The label of an index on all vertices. No vertex has it. */
+    public static final String ANY_LABEL = "";
+
     public static final long BUILDING = Long.MAX_VALUE;
     public static final long DROPPING = Long.MAX_VALUE - 1;
 
@@ -50,6 +53,17 @@ public record IndexDefinition(
 
     public boolean covers(String otherLabel, String otherProperty) {
         return property.equals(otherProperty) && label.equals(otherLabel);
+    }
+
+    public boolean acceptsLabel(String vertexLabel) {
+        return label.isEmpty() || label.equals(vertexLabel);
+    }
+
+    /** Returns the labels of a query for the vertices that any of {@code indexes} accepts; an empty list accepts all. */
+    public static List<String> listAcceptedLabels(List<IndexDefinition> indexes) {
+        List<String> labels =
+                indexes.stream().map(IndexDefinition::label).distinct().toList();
+        return labels.contains(ANY_LABEL) ? List.of() : labels;
     }
 
     public boolean isBuilding() {
@@ -83,9 +97,13 @@ public record IndexDefinition(
                 };
     }
 
-    /** Returns {@code label.property}. */
     public String getName() {
-        return label + "." + property;
+        return formatName(label, property);
+    }
+
+    /** Returns {@code label.property}, with an asterisk for {@link #ANY_LABEL}. */
+    public static String formatName(String label, String property) {
+        return (label.isEmpty() ? "*" : label) + "." + property;
     }
 
     /** Throws {@code INVALID_REQUEST} unless {@code value} fits the type. */

@@ -1,30 +1,64 @@
 package io.stratagraph.model.schema;
 
+import io.stratagraph.model.codec.ByteReader;
+import io.stratagraph.model.codec.ByteWriter;
+import io.stratagraph.model.codec.Codec;
+import io.stratagraph.model.codec.typed.Codecs;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The indexes and edge orders of a cluster.
+ * The indexes, edge orders and expiry rules of a cluster.
  *
  * @param version grows by one with each change
  * @param nextIndexId above the id of every index that ever existed
  */
-public record Schema(long version, int nextIndexId, List<IndexDefinition> indexes, List<EdgeOrder> edgeOrders) {
+public record Schema(
+        long version,
+        int nextIndexId,
+        List<IndexDefinition> indexes,
+        List<EdgeOrder> edgeOrders,
+        List<ExpiryRule> expiryRules) {
     public static final Schema EMPTY = new Schema(0, 0, List.of(), List.of());
 
-    /** Returns the index on {@code property} of {@code label} that reads use, once it is ready. */
+    /** Release 0.1.0 stored a schema within other records, so a flag in its own layout says that expiry rules follow. */
+    public static final Codec<Schema> CODEC = Codec.of(Schema::writeSchema, Schema::readSchema);
+
+    private static final int HAS_EXPIRY_RULES = 1 << 30;
+    private static final Codec<Format1> FORMAT_1_CODEC = Codecs.forType(Format1.class);
+    private static final Codec<List<ExpiryRule>> RULES_CODEC = Codecs.forList(Codecs.forType(ExpiryRule.class));
+
+    /** The layout of release 0.1.0, which must not change. */
+    private record Format1(
+            long version, int nextIndexIdAndFlag, List<IndexDefinition> indexes, List<EdgeOrder> edgeOrders) {}
+
+    /** Creates a schema without expiry rules. */
+    public Schema(long version, int nextIndexId, List<IndexDefinition> indexes, List<EdgeOrder> edgeOrders) {
+        this(version, nextIndexId, indexes, edgeOrders, List.of());
+    }
+
+    public List<ExpiryRule> findExpiryRules(ExpiryRule.Element element) {
+        return expiryRules.stream().filter(rule -> rule.element() == element).toList();
+    }
+
+    /** Returns the index with exactly {@code label} and {@code property} that reads use, once it is ready. */
     public @Nullable IndexDefinition findIndex(String label, String property) {
-        List<IndexDefinition> found = findIndexes(label, property);
+        List<IndexDefinition> found = findIndexVersions(label, property);
         return found.isEmpty() ? null : found.getFirst();
     }
 
-    /** Returns the indexes that a write must maintain: a ready one, its building replacement, and dropping ones. */
+    /** Returns the indexes with exactly {@code label} and {@code property}: a ready one, its building replacement, and dropping ones. */
+    public List<IndexDefinition> findIndexVersions(String label, String property) {
+        return indexes.stream().filter(index -> index.covers(label, property)).toList();
+    }
+
+    /** Returns the indexes that a write to a vertex with {@code label} must maintain, in any state, with those on any label. */
     public List<IndexDefinition> findIndexes(String label, String property) {
         List<IndexDefinition> found = List.of();
         for (IndexDefinition index : indexes) {
-            if (index.covers(label, property)) {
+            if (index.property().equals(property) && index.acceptsLabel(label)) {
                 found = found.isEmpty()
                         ? List.of(index)
                         : Stream.concat(found.stream(), Stream.of(index)).toList();
@@ -39,7 +73,8 @@ public record Schema(long version, int nextIndexId, List<IndexDefinition> indexe
                 version,
                 nextIndexId,
                 indexes.stream().filter(index -> !index.isDropping()).toList(),
-                edgeOrders);
+                edgeOrders,
+                expiryRules);
     }
 
     /**
@@ -53,7 +88,7 @@ public record Schema(long version, int nextIndexId, List<IndexDefinition> indexe
                 allIndexes.add(index.withReadyTimestamp(IndexDefinition.DROPPING));
             }
         }
-        return new Schema(version, nextIndexId, allIndexes, edgeOrders);
+        return new Schema(version, nextIndexId, allIndexes, edgeOrders, expiryRules);
     }
 
     /**
@@ -71,14 +106,14 @@ public record Schema(long version, int nextIndexId, List<IndexDefinition> indexe
                 upgraded.add(SchemaSpec.Index.of(index).createBuildingIndex(newId++));
             } else if (index.needsRebuild()) {
                 upgraded.add(index);
-                if (findIndexes(index.label(), index.property()).stream().noneMatch(this::isRebuild)) {
+                if (findIndexVersions(index.label(), index.property()).stream().noneMatch(this::isRebuild)) {
                     upgraded.add(SchemaSpec.Index.of(index).createBuildingIndex(newId++));
                 }
             } else {
                 upgraded.add(index.withCurrentKeyFormat());
             }
         }
-        return upgraded.equals(indexes) ? this : new Schema(version + 1, newId, upgraded, edgeOrders);
+        return upgraded.equals(indexes) ? this : new Schema(version + 1, newId, upgraded, edgeOrders, expiryRules);
     }
 
     /** Returns whether {@code index} is being built to replace a ready index that differs only in its key format. */
@@ -98,7 +133,8 @@ public record Schema(long version, int nextIndexId, List<IndexDefinition> indexe
                 indexes.stream()
                         .filter(index -> !isRebuild(index) && !isReplacedByRebuild(index))
                         .toList(),
-                edgeOrders);
+                edgeOrders,
+                expiryRules);
     }
 
     private boolean isReplacedByRebuild(IndexDefinition index) {
@@ -111,6 +147,25 @@ public record Schema(long version, int nextIndexId, List<IndexDefinition> indexe
 
     /** Returns the successor of this schema that has {@code newIndexes}. */
     public Schema withIndexes(List<IndexDefinition> newIndexes) {
-        return new Schema(version + 1, nextIndexId, newIndexes, edgeOrders);
+        return new Schema(version + 1, nextIndexId, newIndexes, edgeOrders, expiryRules);
+    }
+
+    private static void writeSchema(ByteWriter writer, Schema schema) {
+        int flag = schema.expiryRules.isEmpty() ? 0 : HAS_EXPIRY_RULES;
+        FORMAT_1_CODEC.encode(
+                writer, new Format1(schema.version, schema.nextIndexId | flag, schema.indexes, schema.edgeOrders));
+        if (flag != 0) {
+            RULES_CODEC.encode(writer, schema.expiryRules);
+        }
+    }
+
+    private static Schema readSchema(ByteReader reader) {
+        Format1 stored = FORMAT_1_CODEC.decode(reader);
+        return new Schema(
+                stored.version,
+                stored.nextIndexIdAndFlag & ~HAS_EXPIRY_RULES,
+                stored.indexes,
+                stored.edgeOrders,
+                (stored.nextIndexIdAndFlag & HAS_EXPIRY_RULES) == 0 ? List.of() : RULES_CODEC.decode(reader));
     }
 }

@@ -4,11 +4,13 @@ import io.stratagraph.model.StratagraphException;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 
 /** The schema that an operator asks for: the content of a schema file. */
-public record SchemaSpec(List<Index> indexes, List<EdgeOrder> edgeOrders) {
+public record SchemaSpec(List<Index> indexes, List<EdgeOrder> edgeOrders, List<ExpiryRule> expiryRules) {
     public static final int MAX_INDEX_COUNT = 256;
+    public static final int MAX_EXPIRY_RULE_COUNT = 256;
 
     /** An index without the id and state that the cluster gives it. */
     public record Index(String label, String property, IndexType type, boolean unique) {
@@ -21,7 +23,15 @@ public record SchemaSpec(List<Index> indexes, List<EdgeOrder> edgeOrders) {
         }
     }
 
+    /** Creates a specification without expiry rules. */
+    public SchemaSpec(List<Index> indexes, List<EdgeOrder> edgeOrders) {
+        this(indexes, edgeOrders, List.of());
+    }
+
     public SchemaSpec {
+        // The manifest of a backup by release 0.1.0 lacks this field.
+        expiryRules = Objects.requireNonNullElse(expiryRules, List.of());
+        checkExpiryRules(expiryRules);
         if (indexes.size() > MAX_INDEX_COUNT) {
             throw StratagraphException.invalidRequest(
                     "indexCount=%d exceeds maxIndexCount=%d".formatted(indexes.size(), MAX_INDEX_COUNT));
@@ -57,7 +67,11 @@ public record SchemaSpec(List<Index> indexes, List<EdgeOrder> edgeOrders) {
                 allOrders.add(existing);
             }
         }
-        return new SchemaSpec(allIndexes, allOrders);
+        List<ExpiryRule> allRules = new ArrayList<>(expiryRules);
+        schema.expiryRules().stream()
+                .filter(existing -> expiryRules.stream().noneMatch(existing::hasSameScope))
+                .forEach(allRules::add);
+        return new SchemaSpec(allIndexes, allOrders, allRules);
     }
 
     /**
@@ -74,12 +88,26 @@ public record SchemaSpec(List<Index> indexes, List<EdgeOrder> edgeOrders) {
             }
         }
         boolean unchanged = definitions.equals(schema.indexes())
-                && new HashSet<>(edgeOrders).equals(new HashSet<>(schema.edgeOrders()));
-        return unchanged ? schema : new Schema(schema.version() + 1, nextIndexId, definitions, edgeOrders);
+                && new HashSet<>(edgeOrders).equals(new HashSet<>(schema.edgeOrders()))
+                && new HashSet<>(expiryRules).equals(new HashSet<>(schema.expiryRules()));
+        return unchanged ? schema : new Schema(schema.version() + 1, nextIndexId, definitions, edgeOrders, expiryRules);
     }
 
     private boolean isBeingReplaced(IndexDefinition existing) {
         return !existing.isBuilding()
                 && indexes.stream().anyMatch(index -> existing.covers(index.label(), index.property()));
+    }
+
+    private static void checkExpiryRules(List<ExpiryRule> rules) {
+        if (rules.size() > MAX_EXPIRY_RULE_COUNT) {
+            throw StratagraphException.invalidRequest(
+                    "expiryRuleCount=%d exceeds maxExpiryRuleCount=%d".formatted(rules.size(), MAX_EXPIRY_RULE_COUNT));
+        }
+        for (ExpiryRule rule : rules) {
+            if (rules.stream().filter(rule::hasSameScope).count() > 1) {
+                throw StratagraphException.invalidRequest("element=%s, label=%s has two expiry rules; it can have one"
+                        .formatted(rule.element().getName(), rule.label()));
+            }
+        }
     }
 }

@@ -59,6 +59,23 @@ public final class AdminProtocol {
     public static final AdminMethod<Void, AuditReport> REPAIR_GRAPH =
             new AdminMethod<>("graph/repair", Void.class, AuditReport.class);
 
+    /** Sent until it is done. */
+    public static final AdminMethod<DropRequest, DropProgress> DROP_VERTEX =
+            new AdminMethod<>("vertex/drop", DropRequest.class, DropProgress.class);
+
+    /** Which vertices the text of an id may stand for. */
+    public enum IdType {
+        ANY,
+        STRING,
+        INTEGER
+    }
+
+    /** {@code continuation} is empty at first, and then from the previous {@link DropProgress}. */
+    public record DropRequest(String id, IdType idType, byte[] continuation) {}
+
+    /** {@code removedEdgeCount} is that of one request. {@code continuation} is empty once the vertex is gone. */
+    public record DropProgress(int removedEdgeCount, byte[] continuation) {}
+
     /** The feature version that is active after a finalization. */
     public record UpgradeResult(int featureVersion) {}
 

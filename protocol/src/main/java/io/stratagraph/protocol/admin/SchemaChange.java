@@ -1,6 +1,7 @@
 package io.stratagraph.protocol.admin;
 
 import io.stratagraph.model.schema.EdgeOrder;
+import io.stratagraph.model.schema.ExpiryRule;
 import io.stratagraph.model.schema.IndexDefinition;
 import io.stratagraph.model.schema.Schema;
 import java.util.List;
@@ -12,10 +13,10 @@ public record SchemaChange(List<String> added, List<String> dropped, boolean nee
     public static SchemaChange between(Schema before, Schema after, boolean needsAllowDrop) {
         List<IndexDefinition> remaining = after.indexes().stream()
                 .filter(index -> index.equals(
-                        after.findIndexes(index.label(), index.property()).getLast()))
+                        after.findIndexVersions(index.label(), index.property()).getLast()))
                 .toList();
-        List<String> oldEntries = describeEntries(before.indexes(), before.edgeOrders());
-        List<String> newEntries = describeEntries(remaining, after.edgeOrders());
+        List<String> oldEntries = describeEntries(before.indexes(), before);
+        List<String> newEntries = describeEntries(remaining, after);
         return new SchemaChange(
                 listDifference(newEntries, oldEntries), listDifference(oldEntries, newEntries), needsAllowDrop);
     }
@@ -29,14 +30,21 @@ public record SchemaChange(List<String> added, List<String> dropped, boolean nee
         return "edge order %s.%s".formatted(order.label(), order.property());
     }
 
+    public static String describeExpiryRule(ExpiryRule rule) {
+        return "%s expiry %s.%s after %s"
+                .formatted(rule.element().getName(), rule.label(), rule.property(), rule.formatAfter());
+    }
+
     private static List<String> listDifference(List<String> entries, List<String> excluded) {
         return entries.stream().filter(entry -> !excluded.contains(entry)).toList();
     }
 
-    private static List<String> describeEntries(List<IndexDefinition> indexes, List<EdgeOrder> orders) {
-        return Stream.concat(
+    private static List<String> describeEntries(List<IndexDefinition> indexes, Schema schema) {
+        return Stream.of(
                         indexes.stream().map(SchemaChange::describeIndex),
-                        orders.stream().map(SchemaChange::describeEdgeOrder))
+                        schema.edgeOrders().stream().map(SchemaChange::describeEdgeOrder),
+                        schema.expiryRules().stream().map(SchemaChange::describeExpiryRule))
+                .flatMap(entries -> entries)
                 .toList();
     }
 }

@@ -1,14 +1,22 @@
 package io.stratagraph.protocol.admin;
 
 import io.stratagraph.model.schema.EdgeOrder;
+import io.stratagraph.model.schema.ExpiryRule;
 import io.stratagraph.model.schema.IndexDefinition;
 import io.stratagraph.model.schema.Schema;
 import java.util.List;
 
 /** The schema as an operator sees it, with the names of a schema file, and notices about its indexes. */
-public record SchemaReport(long version, List<Index> indexes, List<EdgeOrder> edgeOrder, List<String> notices) {
+public record SchemaReport(
+        long version, List<Index> indexes, List<EdgeOrder> edgeOrder, List<Expiry> expiry, List<String> notices) {
+    /** An expiry rule. */
+    public record Expiry(String element, String label, String property, String after) {
+        static Expiry of(ExpiryRule rule) {
+            return new Expiry(rule.element().getName(), rule.label(), rule.property(), rule.formatAfter());
+        }
+    }
 
-    /** An index; {@code state} is {@code ready}, {@code building} or {@code dropping}. */
+    /** An index. {@code label} is empty if it covers all vertices; {@code state} is {@code ready}, {@code building} or {@code dropping}. */
     public record Index(String label, String property, String type, boolean unique, String state) {
         public static final String READY = "ready";
 
@@ -27,6 +35,7 @@ public record SchemaReport(long version, List<Index> indexes, List<EdgeOrder> ed
                 schema.version(),
                 schema.withoutRebuilds().indexes().stream().map(Index::of).toList(),
                 schema.edgeOrders(),
+                schema.expiryRules().stream().map(Expiry::of).toList(),
                 notices);
     }
 }

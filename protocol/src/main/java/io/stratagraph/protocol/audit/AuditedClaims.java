@@ -45,7 +45,7 @@ record AuditedClaims(List<IndexDefinition> uniqueIndexes) {
         holders.edges().forEach(edge -> ownerships.add(new Ownership.OfEdge(edge.key())));
         for (VertexRecord vertex : holders.vertices()) {
             for (IndexDefinition index : uniqueIndexes) {
-                if (index.label().equals(vertex.label())) {
+                if (index.acceptsLabel(vertex.label())) {
                     index.deriveClaimKeys(vertex.getValues(index.property()))
                             .forEach(key -> ownerships.add(new Ownership.OfVertex(key, vertex.id())));
                 }

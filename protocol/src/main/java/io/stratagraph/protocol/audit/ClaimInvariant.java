@@ -26,11 +26,8 @@ final class ClaimInvariant implements Invariant<Ownership> {
         List<Read> scans =
                 new ArrayList<>(List.of(new GraphAuditMethods.ScanClaims(), new GraphAuditMethods.ScanSuppliedIds()));
         AuditedClaims audited = getAuditedClaims(snapshot);
-        List<String> labels = audited.uniqueIndexes().stream()
-                .map(IndexDefinition::label)
-                .distinct()
-                .toList();
-        if (!labels.isEmpty()) {
+        List<String> labels = IndexDefinition.listAcceptedLabels(audited.uniqueIndexes());
+        if (!audited.uniqueIndexes().isEmpty()) {
             scans.add(new GraphAuditMethods.ScanVertices(
                     new VertexQuery(labels, List.of(), true, audited.listPropertyKeys())));
         }

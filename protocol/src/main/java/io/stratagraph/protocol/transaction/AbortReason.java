@@ -1,6 +1,6 @@
 package io.stratagraph.protocol.transaction;
 
-/** Why a transaction was aborted. After every reason but {@link #ID_TAKEN} and {@link #TOO_LARGE}, a new attempt may succeed. */
+/** Why a transaction was aborted. After every reason but {@link #ID_TAKEN}, {@link #TOO_LARGE} and {@link #VERTEX_NOT_MARKED}, a new attempt may succeed. */
 public enum AbortReason {
     /** Something that it read has a newer or pending write, or something that it writes is read-locked. */
     CONFLICT,
@@ -17,5 +17,9 @@ public enum AbortReason {
     /** It makes a vertex too large, or a participant lacks the memory to apply it even when idle. */
     TOO_LARGE,
     /** A participant does not own the slot of one of its keys. */
-    WRONG_PARTITION
+    WRONG_PARTITION,
+    /** It writes to a vertex that is being dropped in several transactions. */
+    VERTEX_MARKED,
+    /** It continues such a drop at a vertex that is not marked. */
+    VERTEX_NOT_MARKED
 }

@@ -104,6 +104,11 @@ public final class NettyRuntime implements NodeRuntime, DiskContext {
     }
 
     @Override
+    public long getEpochMillis() {
+        return System.currentTimeMillis();
+    }
+
+    @Override
     public MeterRegistry getMeterRegistry() {
         return process.getMeterRegistry();
     }

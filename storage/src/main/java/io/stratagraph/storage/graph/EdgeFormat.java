@@ -103,6 +103,17 @@ final class EdgeFormat {
         return null;
     }
 
+    /** Returns the property {@code name} of an edge, whether or not it is the order property, or null. */
+    @Nullable
+    Object findProperty(byte[] key, byte[] value, String name) {
+        int labelEnd = getLabelEnd(key);
+        ByteReader reader = new ByteReader(key, labelEnd, key.length - labelEnd);
+        OrderType orderType = OrderType.fromOrdinal(reader.readByte());
+        return orderType != OrderType.NONE && names.read(reader).equals(name)
+                ? orderType.decode(reader)
+                : findProperty(value, name);
+    }
+
     Direction getHalf(byte[] key) {
         return layout.getSpaceOrdinal(key) == KeySpace.OUT_EDGE.ordinal() ? Direction.OUT : Direction.IN;
     }

@@ -2,6 +2,7 @@ package io.stratagraph.storage.graph;
 
 import io.stratagraph.model.ElementId;
 import io.stratagraph.model.graph.Direction;
+import io.stratagraph.model.graph.EdgeKey;
 import io.stratagraph.model.graph.EdgeRecord;
 import io.stratagraph.model.graph.Mutation;
 import io.stratagraph.model.graph.ReadCondition;
@@ -13,6 +14,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -105,8 +107,22 @@ final class EdgeTable {
         }
         byte[] keyPrefix = labels.length == 0 ? groupKey : KeyLayout.concatenate(groupKey, labels[0]);
         Set<ElementId> neighbors = changedNeighbors.computeIfAbsent(
-                ByteBuffer.wrap(keyPrefix), _ -> findChangedNeighbors(groupKey, labels, timestamp));
+                ByteBuffer.wrap(keyPrefix), _ -> collectChanges(groupKey, labels, timestamp, format::getNeighbor));
         return neighbors == null || neighbors.contains(neighbor);
+    }
+
+    /** Like the other overload, for one edge half. The conditions of one list share its entry in {@code changedEdges}. */
+    boolean hasChangedSince(
+            ReadCondition.EdgeHalf condition, long timestamp, Map<ReadCondition.Adjacency, Set<EdgeKey>> changedEdges) {
+        EdgeKey edge = condition.edge();
+        Set<EdgeKey> changed = changedEdges.computeIfAbsent(
+                new ReadCondition.Adjacency(edge.getVertex(condition.half()), condition.half(), edge.label(), null),
+                list -> collectChanges(
+                        getGroupKey(list),
+                        encodeLabel(list),
+                        timestamp,
+                        key -> format.decode(key, Slice.EMPTY.array()).key()));
+        return changed == null || changed.contains(edge);
     }
 
     /** See {@link GraphStore#hasEdgeChangedSince}. */
@@ -128,13 +144,14 @@ final class EdgeTable {
     }
 
     /** Returns null if the history after {@code timestamp} was collected. */
-    private @Nullable Set<ElementId> findChangedNeighbors(byte[] groupKey, byte[][] labels, long timestamp) {
-        Set<ElementId> neighbors = new HashSet<>();
+    private <T> @Nullable Set<T> collectChanges(
+            byte[] groupKey, byte[][] labels, long timestamp, Function<byte[], T> keyDecoder) {
+        Set<T> changes = new HashSet<>();
         boolean isCollected = store.hasChangeAfter(groupKey, labels, timestamp, change -> {
-            neighbors.add(format.getNeighbor(change.copyKey()));
+            changes.add(keyDecoder.apply(change.copyKey()));
             return false;
         });
-        return isCollected ? null : neighbors;
+        return isCollected ? null : changes;
     }
 
     private StoredEntry encodeInCurrentLayout(Direction half, EdgeRecord edge) {

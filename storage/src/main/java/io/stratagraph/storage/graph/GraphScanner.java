@@ -73,8 +73,7 @@ final class GraphScanner {
 
     byte @Nullable [] scanPostings(
             List<IndexDefinition> indexes, byte @Nullable [] cursor, int maxExamined, Consumer<IntentRecord> postings) {
-        byte[][] labels = names.encodeAll(
-                indexes.stream().map(IndexDefinition::label).distinct().toList());
+        byte[][] labels = names.encodeAll(IndexDefinition.listAcceptedLabels(indexes));
         List<String> keys = indexes.stream().map(IndexDefinition::property).toList();
         // Every word of a text repeats the vertex id, so postings can be far larger than their rows.
         long[] postingBytes = {0};
@@ -88,7 +87,7 @@ final class GraphScanner {
                 .cursor;
     }
 
-    private VertexRecord decodeVertex(byte[] key, byte[] row, @Nullable List<String> keys) {
+    VertexRecord decodeVertex(byte[] key, byte[] row, @Nullable List<String> keys) {
         return VertexRow.decode(ElementId.readFrom(layout.readOwner(key)), Slice.of(row), names, keys);
     }
 

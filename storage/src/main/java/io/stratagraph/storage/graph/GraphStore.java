@@ -7,6 +7,7 @@ import io.stratagraph.model.codec.ByteReader;
 import io.stratagraph.model.codec.ByteWriter;
 import io.stratagraph.model.codec.MalformedDataException;
 import io.stratagraph.model.graph.Direction;
+import io.stratagraph.model.graph.EdgeKey;
 import io.stratagraph.model.graph.EdgeRecord;
 import io.stratagraph.model.graph.IntentRecord;
 import io.stratagraph.model.graph.Mutation;
@@ -14,6 +15,7 @@ import io.stratagraph.model.graph.ReadCondition;
 import io.stratagraph.model.query.AdjacencyQuery;
 import io.stratagraph.model.query.EdgeRanges;
 import io.stratagraph.model.schema.Schema;
+import io.stratagraph.protocol.expiry.ExpiryMethods;
 import io.stratagraph.protocol.storage.LabelCounts;
 import io.stratagraph.protocol.storage.ReadOperation;
 import io.stratagraph.protocol.storage.ReadResult;
@@ -61,6 +63,7 @@ public final class GraphStore implements AutoCloseable {
     private final VertexTable vertices;
     private final EdgeTable edges;
     private final ClaimTable claims;
+    private final MarkedVertices marks;
     private final AdjacencyReader adjacency;
     private final EdgeOrderMigration migration;
     private final DroppedClaimSweep claimSweep;
@@ -93,6 +96,7 @@ public final class GraphStore implements AutoCloseable {
         edges = new EdgeTable(store, layout, names, edgeLayouts);
         claimExpiry = new ClaimExpiryQueue(store, layout);
         claims = new ClaimTable(store, layout, claimExpiry);
+        marks = new MarkedVertices(loop, store, metadata, disk);
         adjacency = new AdjacencyReader(store, layout, names, edgeLayouts);
         batchReader = new BatchReader(loop, store, cache, layout, names, this::compileTemplate);
         writeCosts = new WriteCosts(vertices, names);
@@ -138,7 +142,11 @@ public final class GraphStore implements AutoCloseable {
                 case Mutation.CreateVertex create -> vertices.create(create.vertex(), timestamp, intents);
                 case Mutation.PutClaim claim -> claims.put(claim, timestamp);
                 case Mutation.RemoveEdge _ -> nextIndex = edges.removeAll(mutations, index, timestamp);
-                case Mutation.DropVertex drop -> vertices.drop(drop.vertex(), timestamp, intents);
+                case Mutation.DropVertex drop -> {
+                    vertices.drop(drop.vertex(), timestamp, intents);
+                    marks.removeMark(drop.vertex());
+                }
+                case Mutation.MarkVertex mark -> marks.applyMark(mark);
                 case Mutation.RemoveClaim claim -> claims.remove(claim.key(), timestamp);
             }
             index = nextIndex;
@@ -156,8 +164,9 @@ public final class GraphStore implements AutoCloseable {
      */
     public @Nullable ReadCondition findChangedCondition(List<ReadCondition> conditions, long timestamp) {
         Map<ByteBuffer, Set<ElementId>> changedNeighbors = new HashMap<>();
+        Map<ReadCondition.Adjacency, Set<EdgeKey>> changedEdges = new HashMap<>();
         for (ReadCondition condition : conditions) {
-            if (hasChangedSince(condition, timestamp, changedNeighbors)) {
+            if (hasChangedSince(condition, timestamp, changedNeighbors, changedEdges)) {
                 return condition;
             }
         }
@@ -165,7 +174,10 @@ public final class GraphStore implements AutoCloseable {
     }
 
     private boolean hasChangedSince(
-            ReadCondition condition, long timestamp, Map<ByteBuffer, Set<ElementId>> changedNeighbors) {
+            ReadCondition condition,
+            long timestamp,
+            Map<ByteBuffer, Set<ElementId>> changedNeighbors,
+            Map<ReadCondition.Adjacency, Set<EdgeKey>> changedEdges) {
         return switch (condition) {
             case ReadCondition.VertexExistence read -> vertices.hasExistenceChangedSince(read.vertex(), timestamp);
             case ReadCondition.Property read -> vertices.hasChangedSince(read.vertex(), timestamp, read.key()::equals);
@@ -178,6 +190,7 @@ public final class GraphStore implements AutoCloseable {
                         read.list(),
                         timestamp,
                         edge -> EdgeRanges.coversEdge(read, read.list().direction(), edge));
+            case ReadCondition.EdgeHalf read -> edges.hasChangedSince(read, timestamp, changedEdges);
             case ReadCondition.Claim read -> claims.hasChangedSince(read.key(), timestamp);
         };
     }
@@ -261,6 +274,19 @@ public final class GraphStore implements AutoCloseable {
             result.completeExceptionally(e);
         }
         return result;
+    }
+
+    /** Reads one page at {@code timestamp}, off the loop. Throws or fails as {@link #readAsync} does. */
+    public CompletableFuture<ReadResult> scanExpired(ExpiryMethods.ExpiryScan scan, long timestamp) {
+        store.checkReadable(timestamp);
+        store.checkDiskCapacity(WorkClass.BACKGROUND);
+        ExpiryScanner scanner = new ExpiryScanner(layout, names.getReadOnlyCopy(), scan);
+        return store.scanAsync(
+                layout.getRange(scanner.getSpace()), timestamp, WorkClass.BACKGROUND, null, scanner::readPage);
+    }
+
+    public MarkedVertices getMarkedVertices() {
+        return marks;
     }
 
     public BatchReader getBatchReader() {

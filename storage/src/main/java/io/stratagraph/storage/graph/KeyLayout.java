@@ -75,6 +75,11 @@ final class KeyLayout {
         key[prefix.length] = (byte) space.ordinal();
     }
 
+    /** Returns what precedes the hash in each key of {@code space}. */
+    byte[] getSpacePrefix(KeySpace space) {
+        return Arrays.copyOf(getFirstKey(space), prefix.length + 1);
+    }
+
     byte[] getFirstKey(KeySpace space) {
         ByteWriter writer = new ByteWriter();
         startKey(writer, space);

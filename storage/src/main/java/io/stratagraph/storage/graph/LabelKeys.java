@@ -99,7 +99,7 @@ final class LabelKeys {
     private final class RowCursor implements EntryCursor {
         private record LabelScan(KeyValueIterator labelKeys, int prefixLength) {}
 
-        private final byte[] spacePrefix = Arrays.copyOf(layout.getFirstKey(KeySpace.VERTEX), getHashOffset());
+        private final byte[] spacePrefix = layout.getSpacePrefix(KeySpace.VERTEX);
         private final List<LabelScan> scans = new ArrayList<>();
         private final NavigableMap<byte[], LabelScan> scansByNextKey = new TreeMap<>(Arrays::compareUnsigned);
         private byte @Nullable [] vertexKey;

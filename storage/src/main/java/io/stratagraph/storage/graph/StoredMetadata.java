@@ -1,5 +1,6 @@
 package io.stratagraph.storage.graph;
 
+import io.stratagraph.model.ElementId;
 import io.stratagraph.model.codec.ByteReader;
 import io.stratagraph.model.codec.ByteWriter;
 import io.stratagraph.model.codec.Codec;
@@ -10,8 +11,9 @@ import io.stratagraph.runtime.KeyValueReader;
 import io.stratagraph.runtime.WriteBatch;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Function;
 
-/** The keys of {@link KeySpace#METADATA}: a header, the state of the sweeps, dictionary tokens and label counts. */
+/** The keys of {@link KeySpace#METADATA}: a header, the state of the sweeps, dictionary tokens, label counts and marks. */
 final class StoredMetadata {
     static final int FORMAT_VERSION = 1;
 
@@ -25,6 +27,7 @@ final class StoredMetadata {
     private static final int SWEPT_INDEX_COUNT = 3;
     private static final int LABEL_COUNT = 4;
     private static final int FIRST_UNCOUNTED_KEY = 5;
+    private static final int MARKED_VERTEX = 6;
 
     private final KeyLayout layout;
 
@@ -79,14 +82,21 @@ final class StoredMetadata {
 
     /** Returns the dictionary's names in token order. */
     List<String> readNames(KeyValueReader disk) {
-        byte[] keyPrefix = startKey(NAME).toByteArray();
-        List<String> names = new ArrayList<>();
-        try (KeyValueIterator iterator = disk.scan(keyPrefix, KeyPrefixes.getPrefixEnd(keyPrefix))) {
-            while (iterator.next()) {
-                names.add(Codecs.STRING.fromBytes(iterator.getValue()));
-            }
-        }
-        return names;
+        return readEntries(disk, NAME, entry -> Codecs.STRING.fromBytes(entry.getValue()));
+    }
+
+    List<ElementId> readMarkedVertices(KeyValueReader disk) {
+        return readEntries(disk, MARKED_VERTEX, entry -> {
+            ByteReader reader = layout.readOwner(entry.getKey());
+            reader.skip(1);
+            return ElementId.readFrom(reader);
+        });
+    }
+
+    byte[] getMarkKey(ElementId vertex) {
+        ByteWriter key = startKey(MARKED_VERTEX);
+        vertex.writeTo(key);
+        return key.toByteArray();
     }
 
     void writeName(VersionedStore store, String name, int token) {
@@ -123,5 +133,16 @@ final class StoredMetadata {
         layout.startKey(writer, KeySpace.METADATA);
         writer.writeByte(kind);
         return writer;
+    }
+
+    private <T> List<T> readEntries(KeyValueReader disk, int kind, Function<KeyValueIterator, T> decoder) {
+        byte[] keyPrefix = startKey(kind).toByteArray();
+        List<T> entries = new ArrayList<>();
+        try (KeyValueIterator iterator = disk.scan(keyPrefix, KeyPrefixes.getPrefixEnd(keyPrefix))) {
+            while (iterator.next()) {
+                entries.add(decoder.apply(iterator));
+            }
+        }
+        return entries;
     }
 }

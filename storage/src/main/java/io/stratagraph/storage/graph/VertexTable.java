@@ -150,7 +150,7 @@ final class VertexTable {
             long timestamp,
             Consumer<IntentRecord> intents) {
         for (IndexDefinition index : indexes) {
-            if (index.label().equals(vertex.label())) {
+            if (index.acceptsLabel(vertex.label())) {
                 List<Object> values = unwrapValues(vertex.getValues(index.property()));
                 index.deriveIntents(
                         vertex.id(), live ? List.of() : values, live ? values : List.of(), timestamp, intents);

@@ -105,6 +105,7 @@ public final class PartitionHost implements AutoCloseable {
         new PartitionServer(this, scans).registerHandlers(runtime);
         new ReadServer(this, runtime.getLoop()).registerHandlers(runtime.getRpc());
         Forwarding.registerHandler(runtime, view);
+        new ExpiryServer(runtime, this).registerHandlers(view.getConfig().name());
         new BackupServer(view.getConfig().name(), this, scans).registerHandlers(runtime.getRpc());
         runtime.getRpc().addInboundCloseListener(_ -> forEachLeader(PartitionLeader::recoverAbandonedTransactions));
         view.addListener(this::applyMap);

@@ -263,6 +263,7 @@ class GraphStorePropertyTest {
                 case Mutation.RemoveEdge remove -> keys.add(remove.edge().key());
                 case Mutation.PutClaim claim -> keys.add(claim.key());
                 case Mutation.RemoveClaim claim -> keys.add(claim.key());
+                case Mutation.MarkVertex _ -> {}
             }
         }
         return keys;
@@ -279,6 +280,7 @@ class GraphStorePropertyTest {
             case Mutation.RemoveEdge remove ->
                 readsEdge(condition, remove.half(), remove.edge().key());
             case Mutation.PutClaim claim -> condition.equals(new ReadCondition.Claim(claim.key()));
+            case Mutation.MarkVertex _ -> false;
             case Mutation.RemoveClaim claim -> condition.equals(new ReadCondition.Claim(claim.key()));
         };
     }

@@ -35,6 +35,7 @@ final class ReferenceGraph {
             case Mutation.RemoveEdge remove ->
                 halves.remove(new Half(remove.half(), remove.edge().key()));
             case Mutation.PutClaim claim -> claims.put(claim.key(), claim.value());
+            case Mutation.MarkVertex _ -> {}
             case Mutation.RemoveClaim claim -> claims.remove(claim.key());
         }
     }

@@ -1,13 +1,26 @@
 package io.stratagraph.verification.simulator;
 
+import io.stratagraph.front.read.Page;
+import io.stratagraph.model.graph.VertexRecord;
+import io.stratagraph.model.query.VertexQuery;
 import io.stratagraph.protocol.audit.AuditReport;
 import io.stratagraph.protocol.audit.GraphAudit;
+import io.stratagraph.protocol.storage.LabelCounts;
+import io.stratagraph.verification.simulator.cluster.FrontProcess;
 import io.stratagraph.verification.simulator.cluster.OperatorClient;
 import io.stratagraph.verification.simulator.cluster.SimulatedCluster;
 import io.stratagraph.verification.simulator.history.Violation;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.stream.Collectors;
 
-/** Checks with {@code graph verify} that all claims and edge halves agree (P5). */
+/** Checks with {@code graph verify} that all claims and edge halves agree (P5), and that the maintained counts are exact. */
 final class GraphChecker {
+    private static final Duration COUNT_TIMEOUT = Duration.ofSeconds(5);
+
     private GraphChecker() {}
 
     static void requireNoDifference(SimulatedCluster cluster) {
@@ -17,5 +30,34 @@ final class GraphChecker {
         if (report.countDifferences() > 0) {
             throw new Violation("P5: graph verify reports " + report.examples());
         }
+        cluster.waitUntilEmpty(
+                "the maintained and the scanned counts differ",
+                COUNT_TIMEOUT,
+                () -> cluster.getSimulation()
+                        .await(new OperatorClient(cluster).callWithRetries(GraphChecker::compareCounts)));
+    }
+
+    private static CompletableFuture<List<LabelCounts>> compareCounts(FrontProcess front) {
+        long deadlineNanos = front.getDeadlineNanos(COUNT_TIMEOUT);
+        return front.transactions()
+                .runRead(
+                        deadlineNanos,
+                        transaction -> countLabels(
+                                        transaction.getReader().findVertices(VertexQuery.LABEL, 1), VertexRecord::label)
+                                .thenCombine(
+                                        countLabels(
+                                                transaction.getReader().scanEdges(List.of(), List.of()),
+                                                edge -> edge.key().label()),
+                                        LabelCounts::new))
+                .thenCombine(
+                        LabelCounts.fetchTotals(front.view(), deadlineNanos),
+                        (scanned, maintained) -> maintained.equals(scanned) ? List.of() : List.of(maintained, scanned));
+    }
+
+    private static <T> CompletableFuture<Map<String, Long>> countLabels(
+            CompletableFuture<Page<T>> firstPage, Function<T, String> labelOf) {
+        return firstPage
+                .thenCompose(page -> page.collectItems(Integer.MAX_VALUE))
+                .thenApply(items -> items.stream().collect(Collectors.groupingBy(labelOf, Collectors.counting())));
     }
 }

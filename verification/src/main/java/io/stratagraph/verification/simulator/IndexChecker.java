@@ -76,6 +76,8 @@ final class IndexChecker {
                 List<String> expected = vertices.stream()
                         .filter(vertex -> shard.partitions()
                                 .contains(map.getPartitionOfSlot(vertex.id().getSlot())))
+                        .filter(vertex ->
+                                index.label().isEmpty() || index.label().equals(vertex.label()))
                         .flatMap(vertex -> derivePostings(index, vertex))
                         .sorted()
                         .toList();

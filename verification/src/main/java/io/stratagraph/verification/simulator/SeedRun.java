@@ -79,7 +79,19 @@ public final class SeedRun {
         this.losesMajority = losesMajority;
         simulation = new Simulation(seed);
         random = simulation.getRandom();
-        log = trace == null
+        log = startTrace(simulation, trace);
+        simulation.getNetwork().addInterceptor(commits);
+        cluster = new SimulatedCluster(simulation, SimulatedLayout.draw(random));
+        history = new History(simulation::getNanos);
+        clients = new Clients(cluster, history);
+        workload = new WorkloadMix(new Accounts(random, random.nextInt(3, 16)));
+        schemaOperator = new SchemaOperator(cluster);
+        indexChecker = new IndexChecker(cluster);
+    }
+
+    /** Sends each message to {@code trace}, and returns the consumer of further lines. */
+    static Consumer<String> startTrace(Simulation simulation, @Nullable Consumer<String> trace) {
+        Consumer<String> log = trace == null
                 ? line -> {}
                 : line -> trace.accept("%10.3f %s".formatted(simulation.getNanos() / 1e6, line));
         if (trace != null) {
@@ -88,13 +100,7 @@ public final class SeedRun {
                 return false;
             });
         }
-        simulation.getNetwork().addInterceptor(commits);
-        cluster = new SimulatedCluster(simulation, SimulatedLayout.draw(random));
-        history = new History(simulation::getNanos);
-        clients = new Clients(cluster, history);
-        workload = new WorkloadMix(new Accounts(random, random.nextInt(3, 16)));
-        schemaOperator = new SchemaOperator(cluster);
-        indexChecker = new IndexChecker(cluster);
+        return log;
     }
 
     /** Throws an {@link AssertionError} if a promise is broken. */

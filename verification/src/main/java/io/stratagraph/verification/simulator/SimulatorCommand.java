@@ -5,6 +5,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
@@ -31,6 +32,11 @@ public final class SimulatorCommand implements Callable<Integer> {
             names = "--lose-majority",
             description = "Begin each seed with the loss and recovery of a majority of replicas.")
     private boolean losesMajority;
+
+    @Option(
+            names = "--expiry",
+            description = "Run expiry and `vertex drop` under wrong wall clocks, in place of the usual workload.")
+    private boolean runsExpiry;
 
     @Option(names = "--trace", description = "Print every fault, message and log line, and the stack of a failure.")
     private boolean isTraced;
@@ -75,10 +81,13 @@ public final class SimulatorCommand implements Callable<Integer> {
                 failureCount.get() < maxFailureCount && (index = startedCount.getAndIncrement()) < seedCount; ) {
             long seed = firstSeed + index;
             try {
-                addResult(new SeedRun(seed, losesMajority, isTraced ? System.out::println : null).run());
+                Consumer<String> trace = isTraced ? System.out::println : null;
+                addResult(
+                        runsExpiry ? new ExpiryRun(seed, trace).run() : new SeedRun(seed, losesMajority, trace).run());
             } catch (AssertionError | RuntimeException | StackOverflowError e) {
                 failureCount.incrementAndGet();
-                System.out.println("FAILED --seed " + seed + (losesMajority ? " --lose-majority" : "") + ": " + e);
+                System.out.println("FAILED --seed " + seed + (losesMajority ? " --lose-majority" : "")
+                        + (runsExpiry ? " --expiry" : "") + ": " + e);
                 if (isTraced) {
                     e.printStackTrace(System.out);
                 }

@@ -1,6 +1,7 @@
 package io.stratagraph.verification.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Tag;
@@ -9,6 +10,7 @@ import org.junit.jupiter.api.Test;
 /** A failed seed replays with {@code bin/simulate --seed N --trace}. */
 @Tag("slow")
 class SimulatorTest {
+    private static final int EXPIRY_SEED_COUNT = 40;
     private static final int SEED_COUNT = 300;
 
     @Test
@@ -20,6 +22,16 @@ class SimulatorTest {
                 throw new AssertionError("seed=" + seed + " failed", e);
             }
         });
+    }
+
+    @Test
+    void expiryRemovesEverythingExpiredAndNothingEarly() {
+        LongStream.rangeClosed(1, EXPIRY_SEED_COUNT)
+                .parallel()
+                .forEach(seed -> assertThatCode(() -> new ExpiryRun(seed, null).run())
+                        .as("--expiry --seed %d", seed)
+                        .doesNotThrowAnyException());
+        assertThat(new ExpiryRun(1, line -> {}).run()).isEqualTo(new ExpiryRun(1, null).run());
     }
 
     @Test

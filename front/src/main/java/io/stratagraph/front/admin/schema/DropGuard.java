@@ -17,14 +17,19 @@ final class DropGuard {
      * an index whose type changes counts too.
      */
     static List<String> listLostEntries(Schema schema, SchemaSpec target, boolean keepExisting) {
-        return Stream.concat(
+        return Stream.of(
                         schema.indexes().stream()
                                 .filter(existing -> target.indexes().stream()
                                         .noneMatch(index -> preservesIndex(index, existing, keepExisting)))
                                 .map(SchemaChange::describeIndex),
                         schema.edgeOrders().stream()
                                 .filter(existing -> !target.edgeOrders().contains(existing))
-                                .map(SchemaChange::describeEdgeOrder))
+                                .map(SchemaChange::describeEdgeOrder),
+                        schema.expiryRules().stream()
+                                .filter(existing ->
+                                        target.expiryRules().stream().noneMatch(existing::hasSameScope))
+                                .map(SchemaChange::describeExpiryRule))
+                .flatMap(entries -> entries)
                 .toList();
     }
 

@@ -26,7 +26,8 @@ final class SchemaApplier {
                 .runRead(transactions.getLoop().getNanos() + CHECK_TIMEOUT_NANOS, transaction -> {
                     List<IndexDefinition> newIndexes = spec.applyTo(transaction.getSchema()).indexes().stream()
                             .filter(index ->
-                                    index.id() >= transaction.getSchema().nextIndexId())
+                                    index.id() >= transaction.getSchema().nextIndexId()
+                                            && !index.label().equals(IndexDefinition.ANY_LABEL))
                             .toList();
                     return IndexLabelCheck.checkLabels(transaction.getReader(), newIndexes);
                 })

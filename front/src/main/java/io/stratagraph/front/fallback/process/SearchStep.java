@@ -3,6 +3,7 @@ package io.stratagraph.front.fallback.process;
 import io.stratagraph.front.fallback.structure.ElementSearch;
 import io.stratagraph.front.fallback.structure.TransactionGraph;
 import io.stratagraph.front.plan.PlanPrinter;
+import io.stratagraph.model.query.Disjunction;
 import io.stratagraph.model.query.PropertyOrder;
 import io.stratagraph.model.query.VertexQuery;
 import java.util.Arrays;
@@ -30,6 +31,7 @@ final class SearchStep<S, E extends Element> extends GraphStep<S, E> {
     private final TransactionGraph graph;
     private final List<HasContainer> containers;
     private final Conditions conditions;
+    private final List<Disjunction> disjunctions;
     private final @Nullable PropertyOrder order;
     private final int limit;
 
@@ -43,6 +45,7 @@ final class SearchStep<S, E extends Element> extends GraphStep<S, E> {
         }
         this.containers = selection.containers;
         this.conditions = Conditions.translate(containers);
+        this.disjunctions = selection.findDisjunctions();
         PropertyOrder sortOrder = returnsVertex() ? findIndexOrder(selection.getOnlySort(), conditions) : null;
         this.limit = sortOrder != null || selection.isExact()
                 ? StepPatterns.getLimit(selection.getNextStep())
@@ -78,7 +81,7 @@ final class SearchStep<S, E extends Element> extends GraphStep<S, E> {
         if (returnsEdge()) {
             return (Iterator<E>) search.scanEdges(conditions.toQuery());
         }
-        ElementSearch.Hits hits = search.findVertices(conditions.toQuery(), order, limit);
+        ElementSearch.Hits hits = search.findVertices(conditions.toQuery(), disjunctions, order, limit);
         Iterator<E> vertices = (Iterator<E>) hits.vertices();
         boolean stopsAtLimit = limit != StepPatterns.NO_LIMIT && (order == null || hits.ordered());
         // Stopping here keeps the range step from reading a page past its end.
@@ -132,7 +135,7 @@ final class SearchStep<S, E extends Element> extends GraphStep<S, E> {
     public String toString() {
         String access = hasIds()
                 ? "by id"
-                : returnsEdge() ? "scan" : graph.getSearch().describeSearch(conditions.toQuery(), order);
+                : returnsEdge() ? "scan" : graph.getSearch().describeSearch(conditions.toQuery(), disjunctions, order);
         return StringFactory.stepString(
                 this,
                 returnsVertex() ? "vertex" : "edge",
@@ -142,7 +145,10 @@ final class SearchStep<S, E extends Element> extends GraphStep<S, E> {
 
     @Override
     public boolean equals(@Nullable Object other) {
-        return other instanceof SearchStep<?, ?> step && super.equals(step) && conditions.equals(step.conditions);
+        return other instanceof SearchStep<?, ?> step
+                && super.equals(step)
+                && conditions.equals(step.conditions)
+                && disjunctions.equals(step.disjunctions);
     }
 
     @Override

@@ -1,5 +1,7 @@
 package io.stratagraph.front.fallback.process;
 
+import io.stratagraph.front.query.PropertyFilters;
+import io.stratagraph.model.query.Disjunction;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashSet;
@@ -29,6 +31,7 @@ import org.apache.tinkerpop.gremlin.process.traversal.step.map.VertexStep;
 import org.apache.tinkerpop.gremlin.process.traversal.step.util.EmptyStep;
 import org.apache.tinkerpop.gremlin.process.traversal.step.util.HasContainer;
 import org.apache.tinkerpop.gremlin.process.traversal.util.OrP;
+import org.apache.tinkerpop.gremlin.structure.Graph;
 import org.apache.tinkerpop.gremlin.structure.T;
 import org.jspecify.annotations.Nullable;
 
@@ -93,6 +96,37 @@ final class Selection {
                 containers.addAll(new Selection(start.getNextStep()).getResultConditions());
             }
         }
+    }
+
+    /** Returns disjunctions that every element meets that passes the run. */
+    List<Disjunction> findDisjunctions() {
+        List<Disjunction> disjunctions = new ArrayList<>();
+        containers.stream()
+                .filter(container -> container.getKey() != null && !Graph.Hidden.isHidden(container.getKey()))
+                .flatMap(container -> PropertyFilters.findDisjunction(container.getKey(), container.getPredicate()))
+                .forEach(disjunctions::add);
+        for (Step<?, ?> step : residualSteps) {
+            if (step instanceof OrStep<?> union) {
+                disjunctions.add(new Disjunction(union.getLocalChildren().stream()
+                        .map(Selection::toAlternative)
+                        .toList()));
+            } else if (step instanceof TraversalFilterStep || step instanceof AndStep) {
+                ((TraversalParent) step)
+                        .getLocalChildren()
+                        .forEach(child ->
+                                disjunctions.addAll(toAlternative(child).disjunctions()));
+            }
+        }
+        return disjunctions;
+    }
+
+    private static Disjunction.Alternative toAlternative(Traversal.Admin<?, ?> condition) {
+        Selection operand = new Selection(condition.getStartStep());
+        if (!(operand.nextStep instanceof EmptyStep)) {
+            return new Disjunction.Alternative(List.of(), List.of(), List.of());
+        }
+        Conditions conditions = Conditions.translate(operand.containers);
+        return new Disjunction.Alternative(conditions.labels(), conditions.filters(), operand.findDisjunctions());
     }
 
     private boolean addStep(Step<?, ?> step) {

@@ -8,6 +8,7 @@ import io.stratagraph.model.graph.Direction;
 import io.stratagraph.model.graph.EdgeRecord;
 import io.stratagraph.model.graph.PropertyValue;
 import io.stratagraph.model.graph.VertexRecord;
+import io.stratagraph.model.query.Disjunction;
 import io.stratagraph.model.query.PropertyOrder;
 import io.stratagraph.model.query.VertexQuery;
 import java.util.ArrayList;
@@ -31,7 +32,11 @@ public final class ElementSearch {
 
     private record PlannedPage(Page<VertexRecord> page, boolean ordered) {}
 
-    private record SearchKey(VertexQuery query, @Nullable PropertyOrder order, int expectedCount) {}
+    private record SearchKey(
+            VertexQuery query,
+            List<Disjunction> disjunctions,
+            @Nullable PropertyOrder order,
+            int expectedCount) {}
 
     /** The searches that ended within their first page since the last write. A mid-traversal V() repeats its search. */
     private Map<SearchKey, PlannedPage> completeResults = new HashMap<>();
@@ -92,26 +97,28 @@ public final class ElementSearch {
     }
 
     /**
-     * Returns at least the vertices that match {@code query}, in {@code order} if an index yields it.
+     * Returns at least the vertices that match {@code query} and {@code disjunctions}, in {@code order} if an index yields it.
      *
      * @param expectedCount how many the caller will probably take
      */
-    public Hits findVertices(VertexQuery query, @Nullable PropertyOrder order, int expectedCount) {
-        Hits hits = readHits(query, order, expectedCount);
-        registrar.registerVertexSearch(query, hits.vertices());
+    public Hits findVertices(
+            VertexQuery query, List<Disjunction> disjunctions, @Nullable PropertyOrder order, int expectedCount) {
+        Hits hits = readHits(query, disjunctions, order, expectedCount);
+        registrar.registerVertexSearch(query, disjunctions, hits.vertices());
         return hits;
     }
 
-    private Hits readHits(VertexQuery query, @Nullable PropertyOrder order, int expectedCount) {
+    private Hits readHits(
+            VertexQuery query, List<Disjunction> disjunctions, @Nullable PropertyOrder order, int expectedCount) {
         valueOwners.readAhead(bridge, query);
         Page<VertexRecord> candidates = valueOwners.findCandidates(query);
         if (candidates != null) {
             return new Hits(iterateVertices(candidates), false);
         }
-        SearchKey key = new SearchKey(query, order, expectedCount);
+        SearchKey key = new SearchKey(query, disjunctions, order, expectedCount);
         PlannedPage first = completeResults.get(key);
         if (first == null) {
-            first = readFirstPage(query, order, expectedCount);
+            first = readFirstPage(query, disjunctions, order, expectedCount);
             if (!first.page().hasNext()) {
                 completeResults.put(key, first);
             }
@@ -137,21 +144,23 @@ public final class ElementSearch {
         valueOwners.expectValues(values);
     }
 
-    private PlannedPage readFirstPage(VertexQuery query, @Nullable PropertyOrder order, int expectedCount) {
+    private PlannedPage readFirstPage(
+            VertexQuery query, List<Disjunction> disjunctions, @Nullable PropertyOrder order, int expectedCount) {
         return bridge.read(reader -> {
             VertexSearch ordered = order == null ? null : reader.planOrderedSearch(query, order, true);
             CompletableFuture<Page<VertexRecord>> page = ordered != null
                     ? reader.findVertices(ordered, expectedCount)
-                    : reader.findVertices(query, order == null ? expectedCount : Integer.MAX_VALUE);
+                    : reader.findVertices(
+                            reader.planSearch(query, disjunctions), order == null ? expectedCount : Integer.MAX_VALUE);
             return page.thenApply(hits -> new PlannedPage(hits, ordered != null));
         });
     }
 
     /** Names the access path that {@link #findVertices} takes. */
-    public String describeSearch(VertexQuery query, @Nullable PropertyOrder order) {
+    public String describeSearch(VertexQuery query, List<Disjunction> disjunctions, @Nullable PropertyOrder order) {
         return bridge.callOnLoop(reader -> {
             VertexSearch ordered = order == null ? null : reader.planOrderedSearch(query, order, true);
-            VertexSearch search = ordered != null ? ordered : reader.planSearch(query);
+            VertexSearch search = ordered != null ? ordered : reader.planSearch(query, disjunctions);
             return CompletableFuture.completedFuture(search.getDescription());
         });
     }

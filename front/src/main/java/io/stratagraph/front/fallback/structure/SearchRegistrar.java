@@ -2,9 +2,12 @@ package io.stratagraph.front.fallback.structure;
 
 import io.stratagraph.front.transaction.GraphReader;
 import io.stratagraph.front.transaction.VertexSearch;
+import io.stratagraph.model.query.Disjunction;
 import io.stratagraph.model.query.VertexQuery;
 import java.util.HashSet;
 import java.util.Iterator;
+import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import org.apache.tinkerpop.gremlin.structure.Edge;
 import org.apache.tinkerpop.gremlin.structure.Vertex;
@@ -19,7 +22,7 @@ import org.apache.tinkerpop.gremlin.structure.Vertex;
 final class SearchRegistrar {
     private final TransactionBridge bridge;
     private final boolean isMutating;
-    private final Set<VertexQuery> vertexQueries = new HashSet<>();
+    private final Set<Map.Entry<VertexQuery, List<Disjunction>>> vertexQueries = new HashSet<>();
     private final Set<VertexQuery> edgeQueries = new HashSet<>();
 
     SearchRegistrar(TransactionBridge bridge, boolean isMutating) {
@@ -27,11 +30,11 @@ final class SearchRegistrar {
         this.isMutating = isMutating;
     }
 
-    void registerVertexSearch(VertexQuery query, Iterator<Vertex> hits) {
-        if (mayPrecedeCreation(query, hits) && vertexQueries.add(query)) {
+    void registerVertexSearch(VertexQuery query, List<Disjunction> disjunctions, Iterator<Vertex> hits) {
+        if (mayPrecedeCreation(query, hits) && vertexQueries.add(Map.entry(query, disjunctions))) {
             bridge.enqueue(transaction -> {
                 GraphReader reader = transaction.getReader();
-                reader.registerVertexSearch(reader.planSearch(query));
+                reader.registerVertexSearch(reader.planSearch(query, disjunctions));
             });
         }
     }

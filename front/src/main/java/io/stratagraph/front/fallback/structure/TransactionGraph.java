@@ -190,7 +190,7 @@ public final class TransactionGraph implements Graph {
     public Iterator<Vertex> vertices(Object... ids) {
         return ids.length > 0
                 ? search.getVertices(Arrays.asList(ids))
-                : search.findVertices(VertexQuery.WHOLE, null, Integer.MAX_VALUE)
+                : search.findVertices(VertexQuery.WHOLE, List.of(), null, Integer.MAX_VALUE)
                         .vertices();
     }
 

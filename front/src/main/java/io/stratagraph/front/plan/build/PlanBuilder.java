@@ -183,7 +183,7 @@ final class PlanBuilder {
 
     private void addVertices(Object[] arguments) {
         if (arguments.length == 0) {
-            nodes.add(new Search(ElementFilter.ALL, KeyDemand.NONE, null, PlanNode.UNBOUNDED));
+            nodes.add(new Search(ElementFilter.ALL, KeyDemand.NONE, null, PlanNode.UNBOUNDED, List.of()));
             return;
         }
         Collection<?> ids = Arguments.unrollArguments(arguments);

@@ -48,7 +48,9 @@ final class ProjectionRules {
                 }
                 case Search search -> {
                     KeyDemand keys = new ProjectionRules(plan, index + 1, usage.resultKeys()).demand;
-                    plan.set(index, new Search(search.filter(), keys, search.order(), search.limit()));
+                    plan.set(
+                            index,
+                            new Search(search.filter(), keys, search.order(), search.limit(), search.disjunctions()));
                 }
                 case Expand expand
                 when expand.getQuery().output() == AdjacencyQuery.Output.EDGES && pathMode != PathMode.FULL -> {

@@ -27,6 +27,7 @@ import io.stratagraph.model.ElementId;
 import io.stratagraph.model.graph.Direction;
 import io.stratagraph.model.query.AdjacencyQuery;
 import io.stratagraph.model.query.AdjacencyQuery.Output;
+import io.stratagraph.model.query.Disjunction;
 import io.stratagraph.model.query.Operator;
 import io.stratagraph.model.query.PropertyFilter;
 import io.stratagraph.model.query.PropertyOrder;
@@ -117,7 +118,11 @@ public final class PushdownRules {
         PropertyOrder order =
                 findNode(next) instanceof Sort sort && mayUseIndexOrder(sort, filter) ? findOrder(sort) : null;
         long limit = usage.findLimit(plan, order == null ? next : next + 1);
-        plan.set(index, new Search(filter, search.keys(), limit == PlanNode.UNBOUNDED ? null : order, limit));
+        List<Disjunction> disjunctions = DisjunctionRules.findDisjunctions(
+                filter, plan.subList(index + 1, plan.size()).stream().takeWhile(this::isInRun));
+        plan.set(
+                index,
+                new Search(filter, search.keys(), limit == PlanNode.UNBOUNDED ? null : order, limit, disjunctions));
     }
 
     /**

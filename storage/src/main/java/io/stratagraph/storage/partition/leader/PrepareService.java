@@ -238,6 +238,9 @@ public final class PrepareService {
             }
             RowSizes sizes = Objects.requireNonNull(vote.loader).updateApplyCost(contents);
             Aborted rejection = PrepareValidator.findRejection(term.state.getGraph(), record, contents, sizes);
+            if (rejection == null) {
+                rejection = PrepareValidator.findMarkRejection(term.state, contents.mutations());
+            }
             if (rejection != null) {
                 reject(record.key(), vote, rejection);
                 return;

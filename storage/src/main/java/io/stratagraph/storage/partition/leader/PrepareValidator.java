@@ -3,12 +3,16 @@ package io.stratagraph.storage.partition.leader;
 import io.stratagraph.model.ElementId;
 import io.stratagraph.model.graph.Mutation;
 import io.stratagraph.model.graph.ReadCondition;
+import io.stratagraph.protocol.cluster.RecoveryMethods;
 import io.stratagraph.protocol.transaction.AbortReason;
 import io.stratagraph.protocol.transaction.PrepareRecord;
 import io.stratagraph.protocol.transaction.TransactionStatus.Aborted;
 import io.stratagraph.storage.graph.GraphStore;
+import io.stratagraph.storage.graph.MarkedVertices;
 import io.stratagraph.storage.partition.lock.LockTable;
+import io.stratagraph.storage.partition.state.PartitionState;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -51,5 +55,34 @@ final class PrepareValidator {
                         "The properties of the vertex with id=%s would exceed maxVertexBytes=%d"
                                 .formatted(oversized, WriteQuota.MAX_VERTEX_BYTES),
                         null);
+    }
+
+    /** Returns why one of {@code mutations} does not agree with the {@link Mutation.MarkVertex marks} of {@code state}, or null. */
+    static @Nullable Aborted findMarkRejection(PartitionState state, List<Mutation> mutations) {
+        MarkedVertices marks = state.getGraph().getMarkedVertices();
+        for (Mutation mutation : mutations) {
+            ElementId written = null;
+            if (mutation instanceof Mutation.AddEdge add) {
+                written = add.edge().key().getVertex(add.half());
+            } else if (mutation instanceof Mutation.SetProperty write) {
+                written = write.vertex();
+            } else if (mutation instanceof Mutation.MarkVertex mark
+                    && mark.isRenewal()
+                    && !marks.isMarked(mark.vertex())) {
+                return new Aborted(
+                        AbortReason.VERTEX_NOT_MARKED,
+                        "The vertex with id=%s was dropped and created again; the new vertex was not changed"
+                                .formatted(mark.vertex()),
+                        null);
+            }
+            // The repair after a lost majority must finish before any drop can continue.
+            if (written != null
+                    && marks.isMarked(written)
+                    && state.getEpochState().getStatus() == RecoveryMethods.Status.SERVING) {
+                return new Aborted(
+                        AbortReason.VERTEX_MARKED, "The vertex with id=%s is being dropped".formatted(written), null);
+            }
+        }
+        return null;
     }
 }

@@ -87,6 +87,7 @@ public final class Footprint {
             case ReadCondition.Adjacency adjacency -> adjacency.vertex();
             case ReadCondition.AdjacencyRange range -> getKey(range.list());
             case ReadCondition.Claim claim -> claim.key();
+            case ReadCondition.EdgeHalf read -> read.edge().getVertex(read.half());
         };
     }
 
@@ -99,6 +100,7 @@ public final class Footprint {
             case Mutation.RemoveEdge remove -> remove.edge().key().getVertex(remove.half());
             case Mutation.PutClaim put -> put.key();
             case Mutation.RemoveClaim remove -> remove.key();
+            case Mutation.MarkVertex mark -> mark.vertex();
         };
     }
 
@@ -108,6 +110,7 @@ public final class Footprint {
             case ReadCondition.Property _, ReadCondition.AllProperties _ -> PROPERTIES;
             case ReadCondition.Adjacency adjacency -> getEdgeKind(adjacency.direction());
             case ReadCondition.AdjacencyRange range -> getKind(range.list());
+            case ReadCondition.EdgeHalf read -> getEdgeKind(read.half());
         };
     }
 
@@ -115,7 +118,7 @@ public final class Footprint {
         return switch (mutation) {
             case Mutation.CreateVertex _, Mutation.DropVertex _, Mutation.PutClaim _, Mutation.RemoveClaim _ ->
                 EXISTENCE;
-            case Mutation.SetProperty _ -> PROPERTIES;
+            case Mutation.SetProperty _, Mutation.MarkVertex _ -> PROPERTIES;
             case Mutation.AddEdge add -> getEdgeKind(add.half());
             case Mutation.RemoveEdge remove -> getEdgeKind(remove.half());
         };
@@ -126,6 +129,7 @@ public final class Footprint {
             case ReadCondition.Property property -> property.key();
             case ReadCondition.Adjacency adjacency -> Objects.requireNonNullElse(adjacency.label(), ANY_NAME);
             case ReadCondition.AdjacencyRange range -> getName(range.list());
+            case ReadCondition.EdgeHalf read -> read.edge().label();
             default -> ANY_NAME;
         };
     }
@@ -290,7 +294,7 @@ public final class Footprint {
             case ReadCondition.AllProperties properties ->
                 mutation instanceof Mutation.SetProperty set
                         && !properties.excludedKeys().contains(set.key());
-            case ReadCondition.Adjacency _, ReadCondition.AdjacencyRange _ ->
+            case ReadCondition.Adjacency _, ReadCondition.AdjacencyRange _, ReadCondition.EdgeHalf _ ->
                 (mutation instanceof Mutation.AddEdge add && EdgeRanges.coversEdge(condition, add.half(), add.edge()))
                         || (mutation instanceof Mutation.RemoveEdge remove
                                 && EdgeRanges.coversEdge(condition, remove.half(), remove.edge()));

@@ -1,5 +1,7 @@
 package io.stratagraph.verification.simulator.cluster;
 
+import io.stratagraph.front.expiry.ExpiryOptions;
+import io.stratagraph.front.expiry.ExpirySweeper;
 import io.stratagraph.front.transaction.TransactionManager;
 import io.stratagraph.index.IndexNode;
 import io.stratagraph.model.VersionRange;
@@ -10,6 +12,7 @@ import io.stratagraph.protocol.cluster.NodeStatus;
 import io.stratagraph.runtime.NodeRuntime;
 import io.stratagraph.simulation.SimulatedNode;
 import io.stratagraph.storage.StorageNode;
+import java.time.Duration;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
@@ -18,6 +21,7 @@ import org.jspecify.annotations.Nullable;
 /** A simulated machine and the production node that runs on it. */
 public final class ClusterNode {
     private static final int MAX_STORAGE_LOOP_COUNT = 3;
+    private static final Duration EXPIRY_POLL_INTERVAL = Duration.ofMillis(100);
 
     private final SimulatedNode machine;
     private NodeConfig config;
@@ -125,6 +129,12 @@ public final class ClusterNode {
         front = new FrontProcess(
                 runtime, view, new TransactionManager(runtime, view, layout.forwardsIntents(), layout.readPolicy()));
         view.start(() -> NodeStatus.of(view.isReady()));
+        new ExpirySweeper(
+                        runtime,
+                        view,
+                        front.transactions(),
+                        new ExpiryOptions(EXPIRY_POLL_INTERVAL, random.nextInt(1, 9), random.nextInt(3)))
+                .start();
         return view::isReady;
     }
 }

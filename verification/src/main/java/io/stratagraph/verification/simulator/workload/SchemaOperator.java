@@ -48,11 +48,13 @@ public final class SchemaOperator {
         return lastChange.isDone();
     }
 
-    private void applySchema(SchemaSpec spec) {
+    /** Applies {@code spec} after the earlier changes, and completes when its indexes are ready. */
+    public CompletableFuture<?> applySchema(SchemaSpec spec) {
         lastChange = lastChange
                 .thenCompose(ignored -> client.callWithRetries(
                         front -> new SchemaStore(front.view()).apply(spec, ApplyOptions.ALLOW_DROP)))
                 .thenCompose(change -> buildIndexes(new byte[0]));
+        return lastChange;
     }
 
     private CompletableFuture<Void> buildIndexes(byte[] continuation) {

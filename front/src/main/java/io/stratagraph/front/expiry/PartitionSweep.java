@@ -1,0 +1,180 @@
+package io.stratagraph.front.expiry;
+
+import io.stratagraph.model.ElementId;
+import io.stratagraph.model.StratagraphException;
+import io.stratagraph.model.schema.ExpiryRule.Element;
+import io.stratagraph.protocol.cluster.ClusterMap;
+import io.stratagraph.protocol.cluster.NodeRole;
+import io.stratagraph.protocol.expiry.ExpiryMethods;
+import io.stratagraph.protocol.expiry.ExpiryMethods.Lease;
+import io.stratagraph.protocol.expiry.ExpiryMethods.LeaseRequest;
+import io.stratagraph.runtime.Futures;
+import java.util.LinkedHashMap;
+import java.util.Objects;
+import java.util.OptionalLong;
+import java.util.SequencedMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.random.RandomGenerator;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * One front server's sweep of one partition, as an endless series of rounds. A round acquires the partition's lease, runs one
+ * {@link ExpiryRound}, and continues the drops of marked vertices. A <b>pass</b> covers the vertices and then the edges.
+ */
+final class PartitionSweep {
+    private static final Logger LOG = LoggerFactory.getLogger(PartitionSweep.class);
+
+    /** Per second and storage node. */
+    private static final double MAX_REMOVAL_RATE = 16_000;
+
+    /** Per second and storage node, while little is expired. */
+    private static final double IDLE_SCAN_RATE = 100_000;
+
+    /** Examining this many elements costs about as much as removing one, so each removal permits that beyond the idle rate. */
+    private static final int EXAMINED_PER_REMOVAL = 64;
+
+    /** A front server without work asks this many times per lease whether it has to take over. */
+    private static final int IDLE_REQUESTS_PER_LEASE = 3;
+
+    private static final int MAX_ATTEMPTS_PER_CURSOR = 3;
+
+    private final ExpirySweeper sweeper;
+    private final int partition;
+
+    /** Random, which spreads the partitions over the front servers. */
+    private final long priority;
+
+    /** The marked vertices that this sweep is dropping. A drop that fails is forgotten until the leader reports it as abandoned. */
+    private final SequencedMap<ElementId, VertexDrop> drops = new LinkedHashMap<>();
+
+    /** The first position is random, so that frequent restarts starve no part of the partition. */
+    private Element element;
+
+    private byte[] cursor = new byte[Integer.BYTES];
+    private long passRemovedCount;
+    private int failedRoundCount;
+
+    PartitionSweep(ExpirySweeper sweeper, int partition) {
+        RandomGenerator random = sweeper.loop.getRandom();
+        this.sweeper = sweeper;
+        this.partition = partition;
+        this.priority = random.nextLong();
+        this.element = random.nextBoolean() ? Element.VERTEX : Element.EDGE;
+        random.nextBytes(cursor);
+    }
+
+    void runRound() {
+        long startNanos = sweeper.loop.getNanos();
+        long leaseNanos = sweeper.options.getLeaseNanos();
+        long idleNanos = leaseNanos / IDLE_REQUESTS_PER_LEASE;
+        sweeper.view
+                .getRouter()
+                .callLeader(
+                        partition,
+                        ExpiryMethods.ACQUIRE_LEASE,
+                        new LeaseRequest(partition, priority, leaseNanos),
+                        startNanos + idleNanos,
+                        Lease::redirect)
+                .thenCompose(lease -> {
+                    if (lease.abandonedVertex() != null) {
+                        drops.computeIfAbsent(lease.abandonedVertex(), VertexDrop::startAt);
+                    }
+                    OptionalLong nowMillis = sweeper.getConfirmedMillis();
+                    return lease.isGranted() && nowMillis.isPresent()
+                            ? removeExpired(nowMillis.getAsLong())
+                            : CompletableFuture.completedFuture(idleNanos);
+                })
+                .thenCompose(durationNanos -> continueDrops(sweeper.loop.getNanos() + idleNanos)
+                        .thenApply(_ -> drops.isEmpty() ? durationNanos : 0))
+                .whenComplete((durationNanos, error) -> {
+                    if (error == null) {
+                        failedRoundCount = 0;
+                        sweeper.scheduleTask(
+                                Math.max(0, startNanos + durationNanos - sweeper.loop.getNanos()), this::runRound);
+                    } else {
+                        recordFailure(Futures.unwrap(error));
+                        sweeper.scheduleTask(sweeper.options.pollInterval().toNanos(), this::runRound);
+                    }
+                });
+    }
+
+    /** Returns how long the round should take with its pause. */
+    private CompletableFuture<Long> removeExpired(long nowMillis) {
+        return RemovalTransactions.runOnce(sweeper.transactions, transaction -> {
+            ExpiryRound round = new ExpiryRound(
+                    sweeper,
+                    partition,
+                    transaction,
+                    nowMillis,
+                    vertex -> drops.computeIfAbsent(vertex, VertexDrop::startAt));
+            return round.removeExpired(element, cursor)
+                    .whenComplete((_, error) -> {
+                        // An element that cannot be removed must not hold back those after it.
+                        if (error == null
+                                || (failedRoundCount >= MAX_ATTEMPTS_PER_CURSOR && round.getExaminedCount() > 0)) {
+                            advanceCursor(round);
+                        }
+                    })
+                    .thenApply(_ -> computeDurationNanos(round));
+        });
+    }
+
+    private void advanceCursor(ExpiryRound round) {
+        passRemovedCount += round.getRemovedCount();
+        cursor = Objects.requireNonNullElse(round.getNextCursor(), new byte[0]);
+        if (cursor.length == 0) {
+            element = element == Element.VERTEX ? Element.EDGE : Element.VERTEX;
+        }
+        if (isAtPassStart()) {
+            sweeper.metrics.passes.increment();
+            LOG.debug("Expiry finished a pass over partition={} with removedCount={}", partition, passRemovedCount);
+            passRemovedCount = 0;
+        }
+    }
+
+    private boolean isAtPassStart() {
+        return element == Element.VERTEX && cursor.length == 0;
+    }
+
+    private long computeDurationNanos(ExpiryRound round) {
+        ClusterMap map = sweeper.view.getMap();
+        double nodeSeconds = Math.max(
+                round.getRemovedCount() / MAX_REMOVAL_RATE,
+                (round.getExaminedCount() - EXAMINED_PER_REMOVAL * round.getRemovedCount()) / IDLE_SCAN_RATE);
+        long durationNanos = (long) (1e9
+                * nodeSeconds
+                * map.getPartitionCount()
+                / map.getNodes(NodeRole.STORAGE).size());
+        return isAtPassStart()
+                ? Math.max(durationNanos, sweeper.options.pollInterval().toNanos())
+                : durationNanos;
+    }
+
+    /** Gives each drop a step in turn, until none is left or {@code endNanos} has passed. */
+    private CompletableFuture<Void> continueDrops(long endNanos) {
+        if (drops.isEmpty() || sweeper.loop.getNanos() - endNanos >= 0) {
+            return CompletableFuture.completedFuture(null);
+        }
+        return drops.pollFirstEntry().getValue().runStep(sweeper.transactions).thenCompose(progress -> {
+            VertexDrop next = progress.next();
+            if (next == null) {
+                sweeper.metrics.removedVertices.increment();
+            } else {
+                drops.put(next.vertex(), next);
+            }
+            return continueDrops(endNanos);
+        });
+    }
+
+    private void recordFailure(Throwable error) {
+        sweeper.metrics.failures.increment();
+        if (!(error instanceof StratagraphException)) {
+            LOG.error("Expiry of partition={} failed", partition, error);
+        } else if (failedRoundCount == MAX_ATTEMPTS_PER_CURSOR
+                && sweeper.getConfirmedMillis().isPresent()) {
+            LOG.warn("Expiry of partition={} is delayed: {}", partition, error.getMessage());
+        }
+        failedRoundCount++;
+    }
+}

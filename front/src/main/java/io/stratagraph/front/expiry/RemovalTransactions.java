@@ -1,0 +1,35 @@
+package io.stratagraph.front.expiry;
+
+import io.stratagraph.front.transaction.AbortedException;
+import io.stratagraph.front.transaction.GraphTransaction;
+import io.stratagraph.front.transaction.TransactionManager;
+import io.stratagraph.runtime.Futures;
+import io.stratagraph.runtime.work.RequestContext;
+import io.stratagraph.runtime.work.WorkClass;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
+
+/** Runs transactions in the background class. They are not retried, and never share a commit with a client's write. */
+final class RemovalTransactions {
+    private static final long TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(10);
+
+    private RemovalTransactions() {}
+
+    /** Runs {@code body} on a new snapshot, and commits its writes. */
+    static <T> CompletableFuture<T> runOnce(
+            TransactionManager transactions, Function<GraphTransaction, CompletableFuture<T>> body) {
+        RequestContext context = transactions.createContext(
+                WorkClass.BACKGROUND, transactions.getLoop().getNanos() + TIMEOUT_NANOS);
+
+        return transactions
+                .begin(GraphTransaction.Mode.WRITE, context)
+                .thenCompose(transaction -> body.apply(transaction)
+                        .thenCompose(result -> transactions.commit(transaction).thenApply(_ -> result)))
+                .whenComplete((_, _) -> context.close());
+    }
+
+    static boolean isConflict(Throwable error) {
+        return Futures.unwrap(error) instanceof AbortedException aborted && aborted.isConflict();
+    }
+}

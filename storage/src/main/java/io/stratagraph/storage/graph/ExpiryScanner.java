@@ -1,0 +1,67 @@
+package io.stratagraph.storage.graph;
+
+import io.stratagraph.model.graph.EdgeRecord;
+import io.stratagraph.model.graph.VertexRecord;
+import io.stratagraph.model.query.ExpiryPredicates;
+import io.stratagraph.model.schema.ExpiryRule;
+import io.stratagraph.protocol.expiry.ExpiryMethods.ExpiryScan;
+import io.stratagraph.protocol.storage.ReadResult;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Reads one page of expired vertices or edges. No key orders them by time, which would add a write to every payment; see
+ * journal/expiry.md. A cursor is a key without its prefix and space.
+ */
+record ExpiryScanner(KeyLayout layout, NameDictionary names, ExpiryScan scan) {
+    /** A few milliseconds of work. */
+    private static final int MAX_PAGE_ENTRIES = 4096;
+
+    KeySpace getSpace() {
+        return scan.rules().getFirst().element() == ExpiryRule.Element.VERTEX ? KeySpace.VERTEX : KeySpace.OUT_EDGE;
+    }
+
+    ReadResult readPage(StoreView view) {
+        byte[][] labels =
+                names.encodeAll(scan.rules().stream().map(ExpiryRule::label).toList());
+        byte[] spacePrefix = layout.getSpacePrefix(getSpace());
+        boolean readsVertices = getSpace() == KeySpace.VERTEX;
+        EdgeFormat format = new EdgeFormat(layout, names);
+        List<VertexRecord> vertices = new ArrayList<>();
+        List<EdgeRecord> edges = new ArrayList<>();
+        GraphScanner scanner = new GraphScanner(layout, names, view::scan, MAX_PAGE_ENTRIES);
+        GraphScanner.Page page = scanner.scanPage(
+                getSpace(), KeyLayout.concatenate(spacePrefix, scan.cursor()), MAX_PAGE_ENTRIES, (key, value) -> {
+                    ExpiryRule rule = readsVertices
+                            ? findRule(labels, value, 0)
+                            : findRule(labels, key, layout.getGroupLength(key));
+                    if (rule != null && readsVertices) {
+                        VertexRecord vertex = scanner.decodeVertex(key, value, List.of(rule.property()));
+                        if (ExpiryPredicates.isExpiredVertex(rule, vertex, scan.nowMillis())) {
+                            vertices.add(new VertexRecord(vertex.id(), vertex.label(), Map.of()));
+                        }
+                    } else if (rule != null
+                            && ExpiryPredicates.isExpiredValue(
+                                    rule, format.findProperty(key, value, rule.property()), scan.nowMillis())) {
+                        edges.add(format.decode(key, value));
+                    }
+                });
+        byte[] nextKey = page.cursor();
+        byte[] cursor = nextKey == null ? null : Arrays.copyOfRange(nextKey, spacePrefix.length, nextKey.length);
+        return readsVertices
+                ? new ReadResult.VertexScan(vertices, page.examinedCount(), cursor)
+                : new ReadResult.EdgeScan(edges, page.examinedCount(), cursor);
+    }
+
+    private @Nullable ExpiryRule findRule(byte[][] labels, byte[] bytes, int labelOffset) {
+        for (int index = 0; index < labels.length; index++) {
+            if (NameDictionary.isNameAt(bytes, labelOffset, labels[index])) {
+                return scan.rules().get(index);
+            }
+        }
+        return null;
+    }
+}

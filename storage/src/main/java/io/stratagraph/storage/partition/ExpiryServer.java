@@ -1,0 +1,70 @@
+package io.stratagraph.storage.partition;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import io.stratagraph.protocol.cluster.PartitionRouter.Redirect;
+import io.stratagraph.protocol.expiry.ExpiryMethods;
+import io.stratagraph.protocol.expiry.ExpiryMethods.Lease;
+import io.stratagraph.protocol.expiry.ExpiryMethods.LeaseRequest;
+import io.stratagraph.protocol.expiry.ExpiryMethods.ScanRequest;
+import io.stratagraph.protocol.expiry.ExpiryMethods.WallTime;
+import io.stratagraph.protocol.storage.ReadResult;
+import io.stratagraph.runtime.NodeRuntime;
+import io.stratagraph.runtime.Rpc;
+import io.stratagraph.storage.partition.leader.PartitionLeader;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+
+/** Serves {@link ExpiryMethods}. */
+final class ExpiryServer {
+    private record Holder(long priority, long endNanos) {}
+
+    private final NodeRuntime runtime;
+    private final PartitionHost host;
+    private final Map<Integer, Holder> holdersByPartition = new HashMap<>();
+
+    ExpiryServer(NodeRuntime runtime, PartitionHost host) {
+        this.runtime = runtime;
+        this.host = host;
+    }
+
+    void registerHandlers(String nodeName) {
+        Rpc rpc = runtime.getRpc();
+        rpc.register(
+                ExpiryMethods.GET_WALL_TIME,
+                (_, _) -> completedFuture(new WallTime(nodeName, runtime.getEpochMillis())));
+        rpc.register(ExpiryMethods.ACQUIRE_LEASE, (_, request) -> completedFuture(acquireLease(request)));
+        rpc.register(ExpiryMethods.SCAN, (_, request) -> scanExpired(request));
+    }
+
+    private Lease acquireLease(LeaseRequest request) {
+        PartitionReplica replica = host.findReplica(request.partition());
+        PartitionLeader leader = replica == null ? null : replica.getLeader();
+        if (leader == null) {
+            return new Lease(false, null, new Redirect(host.getLeaderHint(request.partition())));
+        }
+        long nowNanos = runtime.getLoop().getNanos();
+        Holder holder = holdersByPartition.get(request.partition());
+        if (holder != null && holder.priority > request.priority() && holder.endNanos - nowNanos > 0) {
+            return new Lease(false, null, null);
+        }
+        holdersByPartition.put(request.partition(), new Holder(request.priority(), nowNanos + request.durationNanos()));
+        return new Lease(
+                true,
+                leader.term.state.getGraph().getMarkedVertices().findAbandonedVertex(request.durationNanos()),
+                null);
+    }
+
+    private CompletableFuture<ReadResult> scanExpired(ScanRequest request) {
+        PartitionLeader leader = host.findServingLeader(request.partition(), request.epoch());
+        if (leader == null) {
+            return completedFuture(new ReadResult.NotLeader(host.getLeaderHint(request.partition())));
+        }
+        return leader.reads
+                .waitForAllWrites(request.timestamp())
+                .thenCompose(refusal -> refusal == null
+                        ? leader.term.state.getGraph().scanExpired(request.scan(), request.timestamp())
+                        : completedFuture(refusal));
+    }
+}

@@ -1,0 +1,152 @@
+package io.stratagraph.verification.cluster;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.stratagraph.client.AdminClient;
+import io.stratagraph.protocol.admin.AdminProtocol;
+import io.stratagraph.verification.cluster.TestCluster.CommandResult;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Expiry, {@code vertex drop} and indexes without a label, against real processes. */
+@Tag("cluster")
+class ExpiryTest {
+    private static final Duration EXPIRY_TIMEOUT = Duration.ofMinutes(1);
+    private static final String SCHEMA = """
+            indexes:
+              - {property: token, type: string, unique: true}
+              - {property: score, type: long}
+              - {property: bio, type: text}
+              - {label: card, property: bin, type: long}
+            edge_order:
+              - {label: paid, property: at}
+            expiry:
+              - {element: edge, label: paid, property: at, after: 90d}
+              - {element: vertex, label: session, property: at, after: 30m}
+            """;
+
+    private static TestCluster cluster;
+
+    @BeforeAll
+    static void startCluster(@TempDir Path directory) throws Exception {
+        cluster = TestCluster.start(directory);
+        runQuery("""
+                g.addV('card').property(id, 'c1').property('token', 'x').property('score', 1).property('bin', 4).
+                addV('card').property(id, 'c2').property('score', 9).property('bin', 5).property('bio', 'Old card').
+                addV('user').property(id, 'u1').property('score', 1).property('bin', 4).property('bio', 'Old user').
+                addV('user').property(id, 'u2').property('score', 5).property('token', 'y')""");
+        cluster.applySchema(SCHEMA);
+    }
+
+    @AfterAll
+    static void stopCluster() throws Exception {
+        try (TestCluster running = cluster) {
+            assertThat(running.runSuccessfully("schema", "show")).isEqualToNormalizingNewlines(SCHEMA);
+            running.runSuccessfully("index", "verify");
+            running.runSuccessfully("graph", "verify");
+        }
+    }
+
+    @Test
+    void removesExactlyTheExpiredElements() throws InterruptedException {
+        long recentMillis = System.currentTimeMillis() - Duration.ofMinutes(20).toMillis();
+        runQuery("""
+                g.addV('account').property(id, 'a').property('at', 0).as('a').
+                addV('session').property(id, 'old').property('at', 1000L).property('token', 't').as('old').
+                addV('session').property(id, 'oldDate').property('at', datetime('2020-01-01')).
+                addV('session').property(id, 'recent').property('at', %1$dL).as('recent').
+                addV('session').property(id, 'mixed').property(list, 'at', 0).property(list, 'at', %1$dL).
+                addV('session').property(id, 'text').property('at', '1000').
+                addV('session').property(id, 'absent').
+                addE('owns').from('a').to('old').property(id, 'ownsOld').
+                addE('owns').from('a').to('recent').property(id, 'otherLabel').property('at', 0).
+                addE('paid').from('a').to('recent').property(id, 'oldPaid').property('at', 5.5d).
+                addE('paid').from('recent').to('a').property('at', datetime('2020-01-01')).
+                addE('paid').from('a').to('a').property(id, 'notANumber').property('at', NaN).
+                addE('paid').from('a').to('recent').property(id, 'recentPaid').property('at', %1$dL)""".formatted(recentMillis));
+
+        waitForResults("g.V().hasLabel('session', 'account').id()", "a", "absent", "mixed", "recent", "text");
+        waitForResults("g.V('a').bothE().dedup().id()", "notANumber", "otherLabel", "recentPaid");
+        assertThat(runQuery(
+                        "g.V('a').property('token', 't').addE('owns').to(V('recent')).property(id, 'oldPaid').id()"))
+                .containsExactly("oldPaid");
+    }
+
+    @Test
+    void dropsHubAndResumesInterruptedDrop() throws InterruptedException {
+        runQuery("g.addV('hub').property(id, 7).addV('hub').property(id, '7').addV('leaf').property(id, 'leaf')");
+        runQuery(
+                "g.V('leaf').repeat(union(identity(), identity())).times(13).addE('e').to(V(7)).outV().addE('e').from(V('7')).count()");
+        CommandResult ambiguous = cluster.runCommand("vertex", "drop", "7");
+        assertThat(ambiguous.exitStatus()).isOne();
+        assertThat(ambiguous.errorOutput()).contains("--id-type");
+
+        new AdminClient(cluster.getEndpoint(0))
+                .call(
+                        AdminProtocol.DROP_VERTEX,
+                        new AdminProtocol.DropRequest("7", AdminProtocol.IdType.STRING, new byte[0]));
+        assertThat(cluster.runCommand("query", "g.V('leaf').addE('e').to(V('7'))")
+                        .errorOutput())
+                .contains("RETRYABLE", "is being dropped");
+        assertThat(cluster.runSuccessfully("vertex", "drop", "7", "--id-type", "integer", "--json"))
+                .contains("\"removed_edge_count\":8192");
+
+        cluster.runSuccessfully("vertex", "drop", "7");
+        assertThat(runQuery("g.V().hasLabel('hub').id()")).isEmpty();
+        assertThat(runQuery("g.V('leaf').bothE().count()")).containsExactly("0");
+        assertThat(cluster.runCommand("vertex", "drop", "7").errorOutput()).contains("No vertex has id=7");
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '"', textBlock = """
+            has('score', 1)                                                  | c1 u1    | index *.score
+            has('user', 'score', 1)                                          | u1       | index *.score
+            has('token', 'y')                                                | u2       | unique claim
+            hasLabel('card', 'device').has('token', within('x', 'y'))        | c1       | unique claim
+            has('score', lt(2).or(gt(8)))                                    | c1 c2 u1 | index *.score and index *.score
+            or(has('token', 'x'), has('score', lte(5)))                      | c1 u1 u2 | unique claim and index *.score
+            hasLabel('card').or(has('bin', 4), has('score', gt(0)))          | c1 c2    | index card.bin and index *.score
+            where(or(has('card', 'bin', 5), or(has('token', 'y'), has('score', 9)))) | c2 u2 | index card.bin and unique claim and index *.score
+            or(has('token', 'y'), has('bin', 4))                             | c1 u1 u2 | scan
+            hasLabel('card').or(has('token', 'y'), has('bin', 0).count())    | c1 c2    | scan
+            """)
+    void searchUsesIndexes(String filters, String expectedIds, String expectedAccess) {
+        // A strategy selects the fallback.
+        for (String source : List.of("g", "g.withStrategies(ReadOnlyStrategy)")) {
+            String query = source + ".V()." + filters + ".id()";
+            assertThat(runQuery(query)).as(query).containsExactly(expectedIds.split(" "));
+            assertThat(cluster.runSuccessfully("query", query + ".explain()")).contains(expectedAccess);
+        }
+    }
+
+    @Test
+    void indexWithoutLabelCoversAllLabels() {
+        assertThat(cluster.runCommand("query", "g.addV('other').property('token', 'x')")
+                        .errorOutput())
+                .contains("CONSTRAINT_VIOLATION", "*.token");
+        assertThat(runQuery("g.call('search', ['property': 'bio', 'words': 'old']).id()"))
+                .containsExactly("c2", "u1");
+        assertThat(runQuery("g.call('search', ['label': 'user', 'property': 'bio', 'words': 'old']).id()"))
+                .containsExactly("u1");
+    }
+
+    private static List<String> runQuery(String query) {
+        return cluster.runSuccessfully("query", query).lines().sorted().toList();
+    }
+
+    private static void waitForResults(String query, String... sortedResults) throws InterruptedException {
+        long deadlineNanos = System.nanoTime() + EXPIRY_TIMEOUT.toNanos();
+        while (!runQuery(query).equals(List.of(sortedResults)) && System.nanoTime() - deadlineNanos < 0) {
+            Thread.sleep(200);
+        }
+        assertThat(runQuery(query)).containsExactly(sortedResults);
+    }
+}
