@@ -9,7 +9,7 @@ import org.slf4j.LoggerFactory;
  *
  * <p>Overload is a queue delay that stays above {@link #TARGET_DELAY_NANOS} for a whole window, so a burst or one pause
  * refuses nothing. Each such window lowers the limit on requests in progress, in proportion to the excess delay, and each
- * other window raises it. Unlike a rate, that limit admits a request whenever one ends, so the bottleneck stays busy. See
+ * other window raises it. While it sheds, the mean delay of a window counts. Unlike a rate, that limit admits a request whenever one ends, so the bottleneck stays busy. See
  * journal/front-admission.md.
  */
 final class AdmissionControl {
@@ -66,6 +66,7 @@ final class AdmissionControl {
     private long windowStartNanos;
     private int sampleCount;
     private long minDelayNanos;
+    private long delaySumNanos;
 
     /** {@code requestCount} leaves out stalled and background requests, so that they keep no other request out. */
     boolean tryAdmit(long nowNanos, int requestCount, Priority priority) {
@@ -89,26 +90,30 @@ final class AdmissionControl {
         if (sampleCount++ == 0) {
             windowStartNanos = nowNanos;
             minDelayNanos = delayNanos;
+            delaySumNanos = 0;
         }
+        delaySumNanos += delayNanos;
         minDelayNanos = Math.min(minDelayNanos, delayNanos);
         if (sampleCount < MIN_WINDOW_SAMPLE_COUNT || nowNanos - windowStartNanos < WINDOW_NANOS) {
             return;
         }
+        // A backlog moves between the lane and storage in waves, so each of its queues is empty at times.
+        long windowDelayNanos = limit < MAX_LIMIT ? delaySumNanos / sampleCount : minDelayNanos;
         sampleCount = 0;
         int currentCount = limit < MAX_LIMIT ? limit : requestCount;
         long allowedDelayNanos = currentCount > BACKLOG_COUNT ? TARGET_DELAY_NANOS : SEVERE_DELAY_NANOS;
-        if (minDelayNanos <= allowedDelayNanos || currentCount < MIN_LIMIT) {
+        if (windowDelayNanos <= allowedDelayNanos || currentCount < MIN_LIMIT) {
             limit = (int) Math.min(MAX_LIMIT, limit * (1 + INCREASE_FRACTION));
             return;
         }
         if (limit == MAX_LIMIT) {
             LOG.warn(
                     "Shedding load: queueDelayMillis={} with requestCount={}",
-                    TimeUnit.NANOSECONDS.toMillis(minDelayNanos),
+                    TimeUnit.NANOSECONDS.toMillis(windowDelayNanos),
                     requestCount);
         }
-        double excessFraction = 1 - (double) allowedDelayNanos / minDelayNanos;
-        int minLimit = minDelayNanos > SEVERE_DELAY_NANOS ? MIN_LIMIT : BACKLOG_COUNT;
+        double excessFraction = 1 - (double) allowedDelayNanos / windowDelayNanos;
+        int minLimit = windowDelayNanos > SEVERE_DELAY_NANOS ? MIN_LIMIT : BACKLOG_COUNT;
         limit = Math.clamp((long) (currentCount * (1 - MAX_DECREASE_FRACTION * excessFraction)), minLimit, MAX_LIMIT);
         lastOverloadNanos = nowNanos;
     }

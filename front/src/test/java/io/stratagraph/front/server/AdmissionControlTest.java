@@ -8,6 +8,7 @@ import java.util.Arrays;
 import java.util.Comparator;
 import java.util.Queue;
 import java.util.Random;
+import java.util.function.LongPredicate;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -26,7 +27,7 @@ class AdmissionControlTest {
     private long nowNanos;
     private long completionCount;
     private long noiseNanos;
-    private boolean reportsDelay = true;
+    private LongPredicate reportsDelayAt = _ -> true;
 
     @BeforeEach
     void endColdPhase() {
@@ -58,7 +59,7 @@ class AdmissionControlTest {
             if (nowNanos % RequestTable.TICK_NANOS == 0) {
                 admission.recordDelay(
                         nowNanos,
-                        reportsDelay ? getQueueDelayNanos() + noiseNanos : 0,
+                        reportsDelayAt.test(nowNanos) ? getQueueDelayNanos() + noiseNanos : 0,
                         arrivalTimes.size() + completionTimes.size());
             }
         }
@@ -96,12 +97,20 @@ class AdmissionControlTest {
 
     @Test
     void boundsAQueueThatReportsNoDelay() {
-        reportsDelay = false;
+        reportsDelayAt = _ -> false;
 
         runLoad(10_000, 15, 10, 10);
 
         assertThat(completionCount).isGreaterThan(95_000);
         assertThat(arrivalTimes).hasSizeLessThan(AdmissionControl.HIDDEN_QUEUE_COUNT * 5 / 4);
+    }
+
+    @Test
+    void shortensAQueueWhoseDelayIsIntermittent() {
+        reportsDelayAt = nanos -> nanos / RequestTable.TICK_NANOS % 4 != 0;
+        runLoad(10_000, 15, 10, 10);
+        assertThat(completionCount).isGreaterThan(95_000);
+        assertThat(arrivalTimes).hasSizeLessThan(AdmissionControl.BACKLOG_COUNT * 5 / 4);
     }
 
     @Test

@@ -164,7 +164,9 @@ public final class RpcTransport implements AutoCloseable {
         metrics.sentBytes.add(byteCount);
         if (!(connection instanceof OutboundConnection client)) {
             pacer.recordResponseFrame(connection.getIntervalNanos(), System.nanoTime());
-        } else if (client.getKind() != ConnectionKind.BULK) {
+        } else if (client.getKind() == ConnectionKind.DATA) {
+            pacer.recordPacedRequestFrame(client.getAddress(), System.nanoTime());
+        } else if (client.getKind() == ConnectionKind.CONSENSUS) {
             pacer.recordRequestFrame(System.nanoTime());
         }
     }

@@ -1,5 +1,8 @@
 package io.stratagraph.runtime.net;
 
+import io.stratagraph.runtime.NodeAddress;
+import java.util.HashSet;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongSupplier;
 
@@ -38,6 +41,7 @@ final class SendPacer {
     private volatile long intervalNanos;
     private long windowStartNanos;
     private long windowStartCpuNanos;
+    private final Set<NodeAddress> pacedPeers = new HashSet<>();
     private int requestFrameCount;
     private int responseFrameCount;
     private long callerIntervalSumNanos;
@@ -54,6 +58,12 @@ final class SendPacer {
         return intervalNanos;
     }
 
+    synchronized void recordPacedRequestFrame(NodeAddress peer, long nowNanos) {
+        pacedPeers.add(peer);
+        recordRequestFrame(nowNanos);
+    }
+
+    /** Counts a frame toward the budget, although its sender does not follow the interval. */
     synchronized void recordRequestFrame(long nowNanos) {
         requestFrameCount++;
         endWindowIfDue(nowNanos);
@@ -71,6 +81,7 @@ final class SendPacer {
             adjustInterval(nowNanos - windowStartNanos, cpuNanos - windowStartCpuNanos);
             windowStartNanos = nowNanos;
             windowStartCpuNanos = cpuNanos;
+            pacedPeers.clear();
             requestFrameCount = 0;
             responseFrameCount = 0;
             callerIntervalSumNanos = 0;
@@ -88,6 +99,9 @@ final class SendPacer {
                 (long) (Math.max(intervalNanos, MIN_INTERVAL_NANOS) * Math.sqrt(requestFrameCount / requestBudget));
         adjustedNanos = Math.max(adjustedNanos, (long)
                 (CALLER_INTERVAL_SHARE * callerIntervalSumNanos / Math.max(1, responseFrameCount)));
+        // Saturated loops stay within the budget at any interval, which would otherwise fall to 0 when batching matters
+        // most.
+        adjustedNanos = Math.max(adjustedNanos, (long) (load * pacedPeers.size() * windowNanos / frameBudget));
         intervalNanos = adjustedNanos < MIN_INTERVAL_NANOS ? 0 : Math.min(adjustedNanos, maxIntervalNanos);
     }
 }

@@ -3,6 +3,7 @@ package io.stratagraph.runtime.net;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.withinPercentage;
 
+import io.stratagraph.runtime.NodeAddress;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -13,6 +14,7 @@ class SendPacerTest {
 
     private long nowNanos;
     private long cpuNanos;
+    private int frameCount;
     private final SendPacer pacer = new SendPacer(CORE_COUNT, MAX_INTERVAL_NANOS, () -> cpuNanos, 0);
 
     @ParameterizedTest
@@ -24,6 +26,13 @@ class SendPacerTest {
 
         sendForOneSecond(peerCount, 2_000, 0.05);
         assertThat(pacer.getIntervalNanos()).isZero();
+    }
+
+    @Test
+    void keepsTheIntervalWhileSaturatedLoopsSendFewFrames() {
+        sendForOneSecond(20, 2_000, 1);
+        assertThat((double) pacer.getIntervalNanos())
+                .isCloseTo(20 * 1e9 / (SendPacer.BUSY_FRAME_BUDGET * CORE_COUNT), withinPercentage(10));
     }
 
     @Test
@@ -49,7 +58,7 @@ class SendPacerTest {
             long gapNanos = Math.max(1_000_000_000 / messageRate, pacer.getIntervalNanos() / peerCount);
             nowNanos += gapNanos;
             cpuNanos += (long) (gapNanos * utilization);
-            pacer.recordRequestFrame(nowNanos);
+            pacer.recordPacedRequestFrame(new NodeAddress("localhost", 1 + frameCount++ % peerCount), nowNanos);
         }
     }
 }
