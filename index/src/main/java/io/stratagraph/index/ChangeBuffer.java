@@ -29,17 +29,26 @@ final class ChangeBuffer {
 
     private int size;
 
-    /** Returns a view of {@code changes}, which must only be read. */
-    static ChangeBuffer wrap(PackedChanges changes) {
+    /** Returns a read-only view of {@code parts}, which must ascend and not overlap. It has at least one leaf. */
+    static ChangeBuffer wrap(List<PackedChanges> parts) {
         ChangeBuffer buffer = new ChangeBuffer();
-        buffer.leaves.put(LOWEST_KEY, changes);
-        buffer.size = changes.size();
+        buffer.leaves.put(LOWEST_KEY, PackedChanges.EMPTY);
+        for (PackedChanges part : parts) {
+            if (part.size() > 0) {
+                buffer.leaves.put(buffer.size == 0 ? LOWEST_KEY : part.copyPosting(0), part);
+                buffer.size += part.size();
+            }
+        }
         return buffer;
+    }
+
+    List<PackedChanges> getLeaves() {
+        return List.copyOf(leaves.values());
     }
 
     /** Returns a copy of all entries. */
     PackedChanges pack() {
-        return PackedChanges.concatenate(List.copyOf(leaves.values()));
+        return PackedChanges.concatenate(getLeaves());
     }
 
     int size() {
@@ -104,8 +113,7 @@ final class ChangeBuffer {
             this.descending = descending;
             entry = leaves.floorEntry(start);
             if (entry != null) {
-                int found = entry.getValue().search(start);
-                int countBelow = found < 0 ? -found - 1 : found;
+                int countBelow = entry.getValue().countBelow(start);
                 index = descending ? countBelow : countBelow - 1;
             }
         }

@@ -1,5 +1,6 @@
 package io.stratagraph.index;
 
+import java.util.concurrent.CompletableFuture;
 import io.stratagraph.model.graph.IntentRecord;
 import io.stratagraph.protocol.index.Postings;
 import io.stratagraph.protocol.index.SearchPage;
@@ -20,6 +21,9 @@ import org.jspecify.annotations.Nullable;
  */
 final class IndexPostings {
     private static final byte[] EMPTY_VALUE = new byte[0];
+
+    /** Keeps a page full although recent changes have retired a few of its stored postings. */
+    private static final int EXTRA_STORED_POSTING_COUNT = 8;
 
     private final int id;
     private final byte[] prefix;
@@ -92,36 +96,64 @@ final class IndexPostings {
 
     /**
      * Returns the postings that are live, were retired after the request's snapshot, or are in {@code pendingWrites}.
-     * The caller has checked freshness and the collection watermark.
+     * The caller has checked freshness and the collection watermark. If the result is not complete at once, it is valid only
+     * if the index is still open then, and the watermark still allows the snapshot.
+     *
+     * <p>The store is read off the loop and without a snapshot. A posting that is live at the request's snapshot is now in
+     * {@code pendingWrites}, in one of the present layers or in the store, and leaves those only by becoming retired.
      */
-    SearchPage search(KeyValueReader store, SearchRequest request, List<List<IntentRecord>> pendingWrites) {
+    CompletableFuture<SearchPage> search(
+            StoreReadQueue storeReads, SearchRequest request, List<List<IntentRecord>> pendingWrites) {
         if (request.ranges().isEmpty()) {
-            return new SearchPage(List.of(), null);
+            return CompletableFuture.completedFuture(new SearchPage(List.of(), null));
         }
         ChangeBuffer possiblyLive = new ChangeBuffer();
-        Consumer<byte[]> collector = posting -> {
-            if (request.ranges().contains(posting)) {
-                possiblyLive.put(posting, PostingChange.LIVE);
-            }
-        };
-        retired.forEachRetiredAfter(request.readTimestamp(), collector);
         for (List<IntentRecord> records : pendingWrites) {
             for (IntentRecord record : records) {
                 if (record.indexId() == id) {
-                    collector.accept(Postings.encode(record));
+                    addIfCovered(possiblyLive, request, Postings.encode(record));
                 }
             }
         }
-        PageReader reader = new PageReader(request);
         searchCount++;
         List<ChangeBuffer> layers = new ArrayList<>(List.of(possiblyLive, recentChanges, frozenChanges));
         List<ChangeBuffer> residentLayers = resident == null ? null : resident.getLayers();
         if (residentLayers != null) {
             layers.addAll(residentLayers);
+            return CompletableFuture.completedFuture(readLayers(request, layers, null));
         }
-        try (LayeredCursor cursor = new LayeredCursor(
-                layers, residentLayers == null ? store : null, prefix, reader.getBounds(), request.descending())) {
-            return reader.read(cursor);
+        return storeReads.addRead(store -> readStore(store, request)).thenApply(stored -> {
+            PackedChanges postings = new PackedChanges(stored.postings().size(), 0);
+            for (byte[] posting : request.descending() ? stored.postings().reversed() : stored.postings()) {
+                postings.insert(postings.size(), posting, PostingChange.LIVE);
+            }
+            layers.add(ChangeBuffer.wrap(List.of(postings)));
+            return readLayers(request, layers, stored.cursor());
+        });
+    }
+
+    private static void addIfCovered(ChangeBuffer postings, SearchRequest request, byte[] posting) {
+        if (request.ranges().contains(posting)) {
+            postings.put(posting, PostingChange.LIVE);
+        }
+    }
+
+    /** Adds the postings retired after the request's snapshot to the first of {@code layers}, and reads a page. */
+    private SearchPage readLayers(SearchRequest request, List<ChangeBuffer> layers, byte @Nullable [] lastPosting) {
+        retired.forEachRetiredAfter(
+                request.readTimestamp(), posting -> addIfCovered(layers.getFirst(), request, posting));
+        PageReader reader = new PageReader(request);
+        try (LayeredCursor cursor = new LayeredCursor(layers, null, prefix, reader.getBounds(), request.descending())) {
+            return reader.read(cursor, lastPosting);
+        }
+    }
+
+    /** Runs on any thread. */
+    private SearchPage readStore(KeyValueReader store, SearchRequest request) {
+        PageReader reader = new PageReader(request, EXTRA_STORED_POSTING_COUNT);
+        try (LayeredCursor cursor =
+                new LayeredCursor(List.of(), store, prefix, reader.getBounds(), request.descending())) {
+            return reader.read(cursor, null);
         }
     }
 
@@ -171,7 +203,7 @@ final class IndexPostings {
     }
 
     /** Has no effect after {@link #stopResidency}. */
-    void setResidentBase(PackedChanges base) {
+    void setResidentBase(ChangeBuffer base) {
         if (resident != null) {
             resident = new ResidentPostings(resident.overlay(), base);
         }

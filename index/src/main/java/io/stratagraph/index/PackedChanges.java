@@ -59,6 +59,17 @@ final class PackedChanges {
                         .sum()));
     }
 
+    static long sumAllocatedBytes(List<PackedChanges> parts) {
+        return parts.stream().mapToLong(PackedChanges::getAllocatedBytes).sum();
+    }
+
+    /** Returns the entries from {@code from} to {@code to - 1}, without spare capacity. */
+    PackedChanges copyRange(int from, int to) {
+        PackedChanges copy = new PackedChanges(to - from, offsets[to] - offsets[from]);
+        copy.appendRange(this, from, to);
+        return copy;
+    }
+
     int size() {
         return count;
     }
@@ -78,6 +89,11 @@ final class PackedChanges {
     /** Has the result of {@link Arrays#binarySearch}. */
     int search(byte[] posting) {
         return searchBetween(0, count - 1, posting);
+    }
+
+    int countBelow(byte[] posting) {
+        int found = search(posting);
+        return found < 0 ? -found - 1 : found;
     }
 
     /** Like {@link #search} for a posting that belongs at or after {@code start}, and fastest if it is near. */

@@ -1,5 +1,6 @@
 package io.stratagraph.index;
 
+import io.stratagraph.protocol.index.Postings;
 import io.stratagraph.protocol.index.FuzzyMatcher;
 import io.stratagraph.protocol.index.FuzzyWord;
 import io.stratagraph.protocol.index.KeyRange;
@@ -31,10 +32,15 @@ final class PageReader {
 
     /** Prepares to read {@code request}, whose ranges must not be empty. */
     PageReader(SearchRequest request) {
+        this(request, 0);
+    }
+
+    /** Reads {@code extraPostingCount} more postings than {@code request} asks for. */
+    PageReader(SearchRequest request, int extraPostingCount) {
         List<KeyRange> ascending = request.ranges().ranges();
         FuzzyWord fuzzyWord = request.fuzzyWord();
         descending = request.descending();
-        maxPostingCount = Math.clamp(request.maxPostingCount(), 1, SearchRequest.MAX_POSTING_COUNT);
+        maxPostingCount = Math.clamp(request.maxPostingCount(), 1, SearchRequest.MAX_POSTING_COUNT) + extraPostingCount;
         ranges = descending ? ascending.reversed() : ascending;
         bounds = new KeyRange(ascending.getFirst().from(), ascending.getLast().to());
         fuzzyMatcher = fuzzyWord == null ? null : new FuzzyMatcher(fuzzyWord);
@@ -45,11 +51,15 @@ final class PageReader {
         return bounds;
     }
 
-    SearchPage read(LayeredCursor cursor) {
+    /** {@code lastPosting}, unless null, is the last that {@code cursor} is sure to have; the next page continues after it. */
+    SearchPage read(LayeredCursor cursor, byte @Nullable [] lastPosting) {
         List<byte[]> postings = new ArrayList<>();
         byte[] previous = null;
         int work = 0;
         for (byte[] posting = cursor.next(); posting != null; posting = cursor.next()) {
+            if (lastPosting != null && Postings.getOrder(descending).compare(posting, lastPosting) > 0) {
+                break;
+            }
             if (postings.size() == maxPostingCount || work >= MAX_WORK) {
                 return new SearchPage(postings, previous);
             }
@@ -67,7 +77,7 @@ final class PageReader {
                 break;
             }
         }
-        return new SearchPage(postings, null);
+        return new SearchPage(postings, lastPosting);
     }
 
     /** Returns null if the search covers {@code posting}, and otherwise where the next covered one could be. */

@@ -16,8 +16,7 @@ import org.jspecify.annotations.Nullable;
  * Decides which indexes of a node have {@link ResidentPostings}: those that are searched often, as far as they fit in a
  * memory budget. It reads one index at a time, page by page on a background thread. No answer depends on its decisions.
  *
- * <p>The budget counts each copy once. While a base is concatenated from its pages or merged with its overlay, it is on the
- * heap twice, so the budget must stay well below half of the heap.
+ * <p>The copies share the budget with the retired postings of all indexes.
  */
 final class ResidencyManager {
     static final long UPDATE_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);
@@ -28,11 +27,10 @@ final class ResidencyManager {
     /** An index is released after this long without a search, and one that did not fit is tried again after it. */
     private static final long RETENTION_NANOS = TimeUnit.MINUTES.toNanos(10);
 
-    /** The postings of an index share one array. */
-    private static final long MAX_INDEX_BYTES = 1 << 30;
+    /** The overlay of an index, about a sixteenth of it, is one array. */
+    private static final long MAX_INDEX_BYTES = 8L << 30;
 
     private static final int PAGE_POSTING_COUNT = 32_768;
-    private static final int PAGE_BYTES = 512 << 10;
 
     private static final class Usage {
         long lastSearchNanos;
@@ -50,6 +48,7 @@ final class ResidencyManager {
     private Map<IndexPostings, Usage> usages = Map.of();
     private @Nullable IndexPostings loadingIndex;
     private long residentBytes;
+    private long retiredBytes;
 
     ResidencyManager(EventLoop loop, KeyValueReader store, long budgetBytes) {
         this(loop, store, budgetBytes, MAX_INDEX_BYTES);
@@ -73,6 +72,7 @@ final class ResidencyManager {
         Map<IndexPostings, Usage> previousUsages = usages;
         usages = new HashMap<>();
         residentBytes = 0;
+        retiredBytes = indexes.stream().mapToLong(IndexPostings::getRetiredByteCount).sum();
         for (IndexPostings index : indexes) {
             Usage usage = previousUsages.getOrDefault(index, new Usage(nowNanos));
             usages.put(index, usage);
@@ -98,19 +98,16 @@ final class ResidencyManager {
     }
 
     private boolean exceedsLimits(long indexBytes) {
-        return indexBytes > maxIndexBytes || residentBytes + indexBytes > budgetBytes;
+        return indexBytes > maxIndexBytes || retiredBytes + residentBytes + indexBytes > budgetBytes;
     }
 
     private void readPages(IndexPostings index, byte[] fromKey, List<PackedChanges> pages) {
         byte[] prefix = index.getPrefix();
         loop.runInBackground(() -> readPage(prefix, fromKey)).whenComplete((page, error) -> {
-            long loadedBytes =
-                    pages.stream().mapToLong(PackedChanges::getAllocatedBytes).sum();
-            if (error != null || !usages.containsKey(index) || exceedsLimits(loadedBytes)) {
+            if (error != null || !usages.containsKey(index) || exceedsLimits(PackedChanges.sumAllocatedBytes(pages))) {
                 finishLoad(index, null);
             } else if (page.size() == 0) {
-                loop.runInBackground(() -> PackedChanges.concatenate(pages))
-                        .whenComplete((base, _) -> finishLoad(index, base));
+                finishLoad(index, ChangeBuffer.wrap(pages));
             } else {
                 pages.add(page);
                 byte[] lastKey = StoreKeys.getPostingKey(prefix, page.copyPosting(page.size() - 1));
@@ -123,15 +120,14 @@ final class ResidencyManager {
         PackedChanges page = new PackedChanges(PAGE_POSTING_COUNT, 0);
         try (KeyValueIterator iterator =
                 store.scan(fromKey, KeyRange.ofPrefix(prefix).to())) {
-            while (!page.isFull() && page.getPostingBytes() < PAGE_BYTES && iterator.next()) {
+            while (!page.isFull() && page.getPostingBytes() < ResidentPostings.SEGMENT_BYTES && iterator.next()) {
                 page.insert(page.size(), StoreKeys.getPosting(prefix, iterator.getKey()), PostingChange.LIVE);
             }
         }
-        // The copy has no spare capacity.
-        return PackedChanges.concatenate(List.of(page));
+        return page.copyRange(0, page.size());
     }
 
-    private void finishLoad(IndexPostings index, @Nullable PackedChanges base) {
+    private void finishLoad(IndexPostings index, @Nullable ChangeBuffer base) {
         loadingIndex = null;
         if (base == null) {
             rejectIndex(index);

@@ -1,5 +1,6 @@
 package io.stratagraph.index;
 
+import io.stratagraph.runtime.Futures;
 import io.stratagraph.model.StratagraphException;
 import io.stratagraph.protocol.index.SearchRequest;
 import io.stratagraph.protocol.index.SearchResponse;
@@ -31,12 +32,12 @@ final class SearchQueue {
     }
 
     /** Answers the searches whose snapshot is at most {@code freshTimestamp}, and fails those that have timed out. */
-    void serve(long freshTimestamp, long nowNanos, Function<SearchRequest, SearchResponse> searcher) {
+    void serve(long freshTimestamp, long nowNanos, Function<SearchRequest, CompletableFuture<SearchResponse>> searcher) {
         for (int remaining = waiters.size(); remaining > 0; remaining--) {
             Waiter waiter = waiters.remove();
             if (waiter.request().readTimestamp() <= freshTimestamp) {
                 try {
-                    waiter.response().complete(searcher.apply(waiter.request()));
+                    Futures.forward(searcher.apply(waiter.request()), waiter.response());
                 } catch (RuntimeException e) {
                     waiter.response().completeExceptionally(e);
                 }

@@ -1,5 +1,6 @@
 package io.stratagraph.index;
 
+import io.stratagraph.protocol.index.SearchPage;
 import io.stratagraph.model.StratagraphException;
 import io.stratagraph.model.graph.IntentRecord;
 import io.stratagraph.model.schema.IndexDefinition;
@@ -53,6 +54,7 @@ final class ShardReplica implements IntentPuller.Listener {
     private final Runnable readinessListener;
     private final Map<Integer, PartitionFollower> followers = new TreeMap<>();
     private final ShardStore store;
+    private final StoreReadQueue storeReads;
     private final IntentPuller puller;
     private final SearchQueue searches = new SearchQueue();
     private final AuditTable audits;
@@ -83,6 +85,7 @@ final class ShardReplica implements IntentPuller.Listener {
                     partitionId,
                     new PartitionFollower(partitionId, store.getStoredPosition(partitionId, epoch), this::applyRecord));
         }
+        this.storeReads = new StoreReadQueue(keyValueStore);
         this.puller = new IntentPuller(runtime, view, store, followers.values(), this, metrics);
         this.audits = new AuditTable(runtime.getLoop(), store, this::getAppliedPositions);
     }
@@ -134,7 +137,7 @@ final class ShardReplica implements IntentPuller.Listener {
                     new SearchResponse.SnapshotExpired("it is from before a majority of replicas restarted"));
         }
         if (findExpiry(request) != null || request.readTimestamp() <= getFreshTimestamp()) {
-            return CompletableFuture.completedFuture(readPage(request));
+            return readPage(request);
         }
         if (getLag() > MAX_SERVING_LAG) {
             throw createLagRefusal();
@@ -272,10 +275,10 @@ final class ShardReplica implements IntentPuller.Listener {
                         .formatted(request.readTimestamp(), watermark, indexId));
     }
 
-    private SearchResponse readPage(SearchRequest request) {
+    private CompletableFuture<SearchResponse> readPage(SearchRequest request) {
         SearchResponse expiry = findExpiry(request);
         if (expiry != null) {
-            return expiry;
+            return CompletableFuture.completedFuture(expiry);
         }
         List<List<IntentRecord>> pendingWrites = new ArrayList<>(followers.size());
         followers.values().forEach(follower -> pendingWrites.add(follower.getPendingWrites()));
@@ -283,7 +286,17 @@ final class ShardReplica implements IntentPuller.Listener {
         if (builder != null) {
             builder.recordSearch();
         }
-        return getBuiltIndex(request.indexId()).search(store.getKeyValueStore(), request, pendingWrites);
+        IndexPostings index = getBuiltIndex(request.indexId());
+        return index.search(storeReads, request, pendingWrites).thenApply(page -> validatePage(request, index, page));
+    }
+
+    /** While the store was read, the postings of {@code index} may have been deleted, or its retired ones collected. */
+    private SearchResponse validatePage(SearchRequest request, IndexPostings index, SearchPage page) {
+        if (closed || store.findIndex(index.getId()) != index) {
+            throw StratagraphException.retryable("indexId=%d was discarded during the search".formatted(index.getId()));
+        }
+        SearchResponse expiry = findExpiry(request);
+        return expiry == null ? page : expiry;
     }
 
     private IndexPostings getBuiltIndex(int indexId) {

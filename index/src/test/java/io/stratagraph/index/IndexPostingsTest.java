@@ -1,7 +1,10 @@
 package io.stratagraph.index;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.util.concurrent.CompletableFuture;
+import java.util.function.LongConsumer;
 import io.stratagraph.model.ElementId;
 import io.stratagraph.model.graph.IntentRecord;
 import io.stratagraph.model.schema.IndexKeys;
@@ -37,6 +40,8 @@ class IndexPostingsTest {
         final Simulation simulation = new Simulation(1);
         final NodeRuntime runtime = simulation.addNode("index1").start();
         final KeyValueStore store = runtime.openStore("index");
+        final ControlledStore controlledStore = new ControlledStore(store);
+        final StoreReadQueue storeReads = new StoreReadQueue(controlledStore);
         final IndexPostings index;
 
         Fixture(long maxRetiredBytes) {
@@ -93,7 +98,7 @@ class IndexPostingsTest {
             List<byte[]> postings = new ArrayList<>();
             while (!ranges.isEmpty()) {
                 SearchPage page = index.search(
-                        store, new SearchRequest(0, 0, 0, timestamp, ranges, word, descending, pageSize), List.of());
+                        storeReads, new SearchRequest(0, 0, 0, timestamp, ranges, word, descending, pageSize), List.of()).join();
                 postings.addAll(page.postings());
                 ranges = page.cursor() == null ? KeyRanges.EMPTY : ranges.getRemainder(page.cursor(), descending);
             }
@@ -123,7 +128,7 @@ class IndexPostingsTest {
                 frozen = fixture.index.freezeChanges();
             }
             if (fixture.index.isResident() && base != null && random.nextInt(10) == 0) {
-                fixture.index.setResidentBase(base);
+                fixture.index.setResidentBase(ChangeBuffer.wrap(List.of(base)));
                 base = null;
             } else if (random.nextInt(100) == 0) {
                 fixture.index.stopResidency();
@@ -161,6 +166,62 @@ class IndexPostingsTest {
                 .containsExactlyElementsOf(postings.stream()
                         .filter(new FuzzyMatcher(word)::matches)
                         .toList());
+    }
+
+    @Property(seed = "1", tries = 200)
+    void searchMissesNoPostingThatChangesWhileTheStoreIsRead(@ForAll long seed) {
+        Random random = new Random(seed);
+        Fixture fixture = new Fixture(Long.MAX_VALUE);
+        Map<Integer, byte[]> livePostings = new TreeMap<>();
+        LongConsumer changePostings = timestamp -> random.ints(30, 0, 40).forEach(vertex -> {
+            boolean isLive = !livePostings.containsKey(vertex);
+            byte[] posting = fixture.apply(IndexKeys.encodeLong(vertex), vertex, isLive, timestamp);
+            livePostings.compute(vertex, (_, _) -> isLive ? posting : null);
+            if (random.nextInt(15) == 0) {
+                fixture.finishWriteBack(fixture.index.freezeChanges());
+            }
+        });
+        changePostings.accept(1);
+        List<byte[]> expected = List.copyOf(livePostings.values());
+        fixture.controlledStore.runAroundReads(() -> changePostings.accept(2));
+
+        assertThat(fixture.readAll(1, KeyRanges.ALL_VALUES, null, random.nextBoolean(), 1 + random.nextInt(8)))
+                .containsAll(expected)
+                .doesNotHaveDuplicates();
+    }
+
+    @Test
+    void refusesSearchesBeyondTheQueueAndServesTheOthers() {
+        Fixture fixture = new Fixture(Long.MAX_VALUE);
+        fixture.storePostings(3);
+        StoreReadQueue storeReads = new StoreReadQueue(fixture.store);
+        SearchRequest request = new SearchRequest(0, 0, 0, LATEST, KeyRanges.ALL_VALUES, null, false, 10);
+
+        List<CompletableFuture<SearchPage>> pages = IntStream.range(
+                        0, StoreReadQueue.MAX_RUNNING_COUNT + StoreReadQueue.MAX_QUEUED_COUNT)
+                .mapToObj(_ -> fixture.index.search(storeReads, request, List.of()))
+                .toList();
+
+        assertThatThrownBy(() -> fixture.index.search(storeReads, request, List.of()))
+                .hasMessageContainingAll("RETRYABLE", "maxQueuedCount");
+        assertThat(pages).allSatisfy(page -> assertThat(fixture.simulation.await(page).postings()).hasSize(3));
+    }
+
+    @Test
+    void residentCopyFollowsGrowthAndDeletionOfWholeSegments() {
+        Fixture fixture = new Fixture(0);
+        fixture.searchAndUpdate(new ResidencyManager(fixture.runtime.getLoop(), fixture.store, 16 << 20));
+        fixture.storePostings(200_000);
+        long fullBytes = fixture.index.getResidentBytes();
+
+        for (long vertex = 0; vertex < 150_000; vertex++) {
+            fixture.apply(IndexKeys.encodeLong(vertex), vertex, false, 2);
+        }
+        fixture.finishWriteBack(fixture.index.freezeChanges());
+        ShardStore.deleteShard(fixture.store, 0);
+
+        assertThat(fixture.readAll(LATEST, KeyRanges.ALL_VALUES, null, true, 4096)).hasSize(50_000);
+        assertThat(fixture.index.getResidentBytes()).isLessThan(fullBytes / 3);
     }
 
     @Test

@@ -33,6 +33,7 @@ class ResidencyRaceTest {
     private final ShardStore store = new ShardStore(runtime, runtime.openStore("index"), 0, 1 << 20, Map::of);
     private final ResidencyManager manager =
             new ResidencyManager(runtime.getLoop(), store.getKeyValueStore(), BUDGET_BYTES);
+    private final StoreReadQueue storeReads = new StoreReadQueue(new ControlledStore(store.getKeyValueStore()));
     private final BitSet liveVertices = new BitSet();
     private IndexPostings index = buildIndex(VERTEX_COUNT);
 
@@ -107,10 +108,10 @@ class ResidencyRaceTest {
                 new KeyRange(IndexKeys.encodeLong(firstVertex), IndexKeys.encodeLong(firstVertex + SEARCH_WIDTH))));
         SearchRequest request = new SearchRequest(0, 0, 0, Long.MAX_VALUE, ranges, null, false, 2 * SEARCH_WIDTH);
 
-        assertThat(index.search(store.getKeyValueStore(), request, List.of())
-                        .postings()
-                        .toArray())
-                .isEqualTo(liveVertices.get(firstVertex, firstVertex + SEARCH_WIDTH).stream()
+        BitSet expected = liveVertices.get(firstVertex, firstVertex + SEARCH_WIDTH);
+
+        assertThat(index.search(storeReads, request, List.of()).join().postings().toArray())
+                .isEqualTo(expected.stream()
                         .mapToObj(offset -> Postings.encode(createRecord(firstVertex + offset, true)))
                         .toArray());
     }
