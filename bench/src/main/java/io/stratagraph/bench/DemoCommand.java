@@ -1,5 +1,6 @@
 package io.stratagraph.bench;
 
+import io.stratagraph.bench.traffic.StartKeys;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.stratagraph.bench.client.Servers;
 import io.stratagraph.bench.client.StockSender;
@@ -122,7 +123,8 @@ final class DemoCommand implements Callable<Integer> {
                 Duration.ofSeconds(10),
                 3,
                 1_000,
-                false);
+                false,
+                StartKeys.ZIPF);
         ClusterMonitor monitor = new ClusterMonitor(new AdminClient(endpoints.getFirst()));
         try (Benchmark benchmark = new Benchmark(settings, monitor, line -> printLine("   " + line))) {
             RunReport report = RunReport.create(benchmark.run(RATE), false, Category::getLatencyLimitMillis);

@@ -2,6 +2,7 @@ package io.stratagraph.bench;
 
 import static io.stratagraph.bench.OptionRanges.requireWithin;
 
+import io.stratagraph.bench.traffic.StartKeys;
 import io.stratagraph.bench.client.Servers;
 import io.stratagraph.bench.run.RunSettings;
 import io.stratagraph.bench.traffic.Category;
@@ -14,6 +15,8 @@ import picocli.CommandLine.Spec;
 /** The options of every command that sends the fraud-check traffic. */
 @SuppressWarnings("NullAway.Init")
 final class TrafficOptions {
+    static final String START_KEYS_DESCRIPTION = "zipf or uniform: how traversals and searches choose their first key.";
+
     private static final int MAX_SECONDS = 24 * 3600;
 
     @Option(
@@ -31,6 +34,9 @@ final class TrafficOptions {
 
     @Option(names = "--seed", description = "The seed of the traffic. Each run on a graph sends new requests anyway.")
     private long seed = 1;
+
+    @Option(names = "--start-keys", paramLabel = "DISTRIBUTION", description = START_KEYS_DESCRIPTION)
+    private StartKeys startKeys = StartKeys.ZIPF;
 
     @Option(
             names = "--latency-limit-ms",
@@ -96,6 +102,7 @@ final class TrafficOptions {
                 Duration.ofMillis(timeoutMillis),
                 maxRetryCount,
                 finalCheckCount,
-                recordsWindows);
+                recordsWindows,
+                startKeys);
     }
 }

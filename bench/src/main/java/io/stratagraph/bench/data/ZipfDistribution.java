@@ -55,6 +55,10 @@ public final class ZipfDistribution {
         return (int) Math.min(size - 1, fifthPower * fifthPower - 0.5);
     }
 
+    public int getSize() {
+        return size;
+    }
+
     public int getVertex(int rank) {
         return firstVertex + (int) permutation.apply(rank);
     }

@@ -33,10 +33,8 @@ public final class ClusterMonitor implements ResourceMonitor {
         Map<String, ProcessCounters> counters = new ConcurrentHashMap<>();
         List<CompletableFuture<?>> reads = new ArrayList<>();
         for (StatusReport.Node node : nodes) {
-            URI uri = URI.create("http://" + node.adminAddress() + "/metrics");
-            reads.add(http.sendAsync(
-                            HttpRequest.newBuilder(uri).timeout(TIMEOUT).build(), HttpResponse.BodyHandlers.ofString())
-                    .thenAccept(response -> counters.put(node.name(), parseCounters(node.role(), response.body())))
+            reads.add(fetchPage(node)
+                    .thenAccept(page -> counters.put(node.name(), parseCounters(node.role(), page)))
                     .exceptionally(_ -> null));
         }
         reads.forEach(CompletableFuture::join);
@@ -48,8 +46,20 @@ public final class ClusterMonitor implements ResourceMonitor {
         return nodes.stream().map(StatusReport.Node::name).toList();
     }
 
-    private static ProcessCounters parseCounters(String tier, String page) {
-        long sampleNanos = System.nanoTime();
+    /** Returns the sum of the metric {@code name} over all nodes and labels. Throws if a node does not respond. */
+    public double sumMetric(String name) {
+        return nodes.stream()
+                .mapToDouble(node -> sumByName(fetchPage(node).join()).getOrDefault(name, 0.0))
+                .sum();
+    }
+
+    private CompletableFuture<String> fetchPage(StatusReport.Node node) {
+        URI uri = URI.create("http://" + node.adminAddress() + "/metrics");
+        return http.sendAsync(HttpRequest.newBuilder(uri).timeout(TIMEOUT).build(), HttpResponse.BodyHandlers.ofString())
+                .thenApply(HttpResponse::body);
+    }
+
+    private static Map<String, Double> sumByName(String page) {
         Map<String, Double> totals = new HashMap<>();
         page.lines()
                 .filter(line -> line.startsWith("process_") || line.startsWith("stratagraph_"))
@@ -58,6 +68,12 @@ public final class ClusterMonitor implements ResourceMonitor {
                         Double.parseDouble(
                                 line.substring(line.lastIndexOf(' ') + 1).replace("Inf", "Infinity")),
                         Double::sum));
+        return totals;
+    }
+
+    private static ProcessCounters parseCounters(String tier, String page) {
+        long sampleNanos = System.nanoTime();
+        Map<String, Double> totals = sumByName(page);
         Double cpuSeconds = totals.get("process_cpu_seconds_total");
         if (cpuSeconds == null) {
             throw new IllegalStateException("The metrics page has no process_cpu_seconds_total");

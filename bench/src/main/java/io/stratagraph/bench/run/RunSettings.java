@@ -1,5 +1,6 @@
 package io.stratagraph.bench.run;
 
+import io.stratagraph.bench.traffic.StartKeys;
 import io.stratagraph.bench.client.Servers;
 import java.time.Duration;
 
@@ -22,8 +23,16 @@ public record RunSettings(
         Duration timeout,
         int maxRetryCount,
         int finalCheckCount,
-        boolean recordsWindows) {
+        boolean recordsWindows,
+        StartKeys startKeys) {
     public static final int MAX_GENERATOR_COUNT = BenchmarkRecords.MAX_GENERATOR_COUNT;
+
+    /** Returns the settings of one generator that measures peak throughput: it resends nothing and skips the final checks. */
+    public static RunSettings createWithoutRetries(
+            Servers servers, int warmUpSeconds, int durationSeconds, StartKeys startKeys) {
+        return new RunSettings(
+                servers, Driver.LEAN, 1, warmUpSeconds, durationSeconds, 0, 1, 0, 8, Duration.ofSeconds(5), 0, 0, false, startKeys);
+    }
 
     /** The client that sends the requests. */
     public enum Driver {

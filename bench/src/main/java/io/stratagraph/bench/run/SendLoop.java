@@ -82,7 +82,7 @@ final class SendLoop {
         this.outcomes = outcomes;
         this.checkers = checkers;
         this.writes = outcomes.getWrites();
-        this.sampler = new RequestSampler(writes);
+        this.sampler = new RequestSampler(writes, settings.startKeys());
         this.queries = new Queries(writes);
         this.timeoutMicros = settings.timeout().toNanos() / 1000;
         this.indexStride = (long) loopCount * settings.generatorCount();

@@ -16,11 +16,17 @@ public final class RequestSampler {
 
     private final WriteLog writes;
     private final Dataset dataset;
+    private final StartKeys startKeys;
     private final SeededHash hash;
     private final ZipfDistribution accountKeys;
     private final ZipfDistribution deviceKeys;
 
     public RequestSampler(WriteLog writes) {
+        this(writes, StartKeys.ZIPF);
+    }
+
+    public RequestSampler(WriteLog writes, StartKeys startKeys) {
+        this.startKeys = startKeys;
         Schedule schedule = writes.getLastSchedule();
         this.writes = writes;
         this.dataset = writes.getDataset();
@@ -47,17 +53,17 @@ public final class RequestSampler {
         return switch (operation) {
             case HOURLY_TOTAL ->
                 new Request(
-                        operation, accountKeys.sampleVertex(quantile), nowMillis - TOTAL_WINDOW_MILLIS, Long.MAX_VALUE);
+                        operation, startKeys.selectVertex(accountKeys, quantile), nowMillis - TOTAL_WINDOW_MILLIS, Long.MAX_VALUE);
             case NEWEST_PAYMENTS ->
-                new Request(operation, dataset.getPayments().getSellers().getRank(quantile));
+                new Request(operation, startKeys.selectRank(dataset.getPayments().getSellers(), quantile));
             case IP_RANGE -> {
-                int device = deviceKeys.sampleVertex(quantile);
+                int device = startKeys.selectVertex(deviceKeys, quantile);
                 long lowerBound = dataset.getInitialIpNumber(device);
                 long width = Dataset.IP_NUMBER_COUNT * DEVICES_PER_RANGE / dataset.getCount(VertexKind.DEVICE);
                 yield new Request(operation, device, lowerBound, lowerBound + width);
             }
             case RECENT_FLAGS -> new Request(operation, 0, nowMillis - FLAG_WINDOW_MILLIS, Long.MAX_VALUE);
-            default -> new Request(operation, accountKeys.sampleVertex(quantile));
+            default -> new Request(operation, startKeys.selectVertex(accountKeys, quantile));
         };
     }
 

@@ -1,5 +1,6 @@
 package io.stratagraph.cli.cluster;
 
+import java.util.function.Function;
 import io.stratagraph.model.CommandException;
 import io.stratagraph.protocol.cluster.NodeRole;
 import io.stratagraph.runtime.NodeAddress;
@@ -36,6 +37,7 @@ public final class LocalCluster implements AutoCloseable {
 
     private final Path directory;
     private Runnable stallCheck = () -> {};
+    private Function<LocalNode, List<String>> javaOptions = _ -> List.of();
 
     private LocalCluster(Path directory) {
         this.directory = directory;
@@ -44,6 +46,12 @@ public final class LocalCluster implements AutoCloseable {
     /** Makes every later wait for nodes run {@code check} periodically, which ends the wait by throwing. */
     LocalCluster setStallCheck(Runnable check) {
         stallCheck = check;
+        return this;
+    }
+
+    /** Gives each node that this object launches further JVM options, which override all others. */
+    public LocalCluster setJavaOptions(Function<LocalNode, List<String>> optionsByNode) {
+        javaOptions = optionsByNode;
         return this;
     }
 
@@ -220,7 +228,7 @@ public final class LocalCluster implements AutoCloseable {
                     return node;
                 }
                 try {
-                    return node.withPid(builder.startProcess(node));
+                    return node.withPid(builder.startProcess(node, javaOptions.apply(node)));
                 } catch (IOException e) {
                     // The pids of the nodes that did start must still be recorded.
                     failures.add(e);

@@ -69,12 +69,12 @@ final class NodeProcessBuilder {
     }
 
     /** Starts the process of {@code node} and returns its pid. */
-    long startProcess(LocalNode node) throws IOException {
+    long startProcess(LocalNode node, List<String> javaOptions) throws IOException {
         List<String> command = new ArrayList<>();
         command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
         command.add(node.toProcessMarker());
         command.addAll(
-                JvmOptions.create(NodeRole.valueOf(node.role().toUpperCase(Locale.ROOT)), createOverrides(node)));
+                JvmOptions.create(NodeRole.valueOf(node.role().toUpperCase(Locale.ROOT)), createOverrides(node, javaOptions)));
         command.add(NodeMain.class.getName());
         command.addAll(createNodeArguments(node));
         String classPath = System.getProperty(CLASS_PATH_PROPERTY, System.getProperty("java.class.path"));
@@ -99,8 +99,8 @@ final class NodeProcessBuilder {
         return node.hasRole(NodeRole.STORAGE) ? 3 : 1;
     }
 
-    /** Returns the JVM options that confine a node to its share of the host. */
-    private List<String> createOverrides(LocalNode node) {
+    /** Returns the JVM options that confine a node to its share of the host, followed by {@code javaOptions}. */
+    private List<String> createOverrides(LocalNode node, List<String> javaOptions) {
         int nodeCount = cluster.nodes().size();
         // Nodes are rarely all busy, so each sees about twice its share of the cores.
         int coreCount = Math.clamp(2L * hostCoreCount / nodeCount, 1, hostCoreCount);
@@ -117,6 +117,7 @@ final class NodeProcessBuilder {
             options.add("-XX:TieredStopAtLevel=1");
         }
         options.addAll(JvmOptions.readVariable(JAVA_OPTIONS_VARIABLE));
+        options.addAll(javaOptions);
         return options;
     }
 

@@ -1,0 +1,191 @@
+package io.stratagraph.bench.cache;
+
+import io.stratagraph.bench.client.Servers;
+import io.stratagraph.bench.report.ClusterMonitor;
+import io.stratagraph.bench.report.RunReport;
+import io.stratagraph.bench.run.Benchmark;
+import io.stratagraph.bench.run.RunSettings;
+import io.stratagraph.bench.traffic.Category;
+import io.stratagraph.cli.cluster.LocalCluster;
+import io.stratagraph.cli.cluster.ClusterLayout;
+import io.stratagraph.protocol.cluster.ClusterShape;
+import io.stratagraph.protocol.cluster.NodeRole;
+import io.stratagraph.client.AdminClient;
+import io.stratagraph.bench.client.StockSender;
+import io.stratagraph.bench.load.DatasetLoader;
+import io.stratagraph.bench.data.DatasetSpec;
+import io.stratagraph.bench.data.IdFormat;
+import io.stratagraph.bench.cache.CacheRatioReport.CacheCase;
+import io.stratagraph.bench.cache.CacheRatioReport.Run;
+import io.stratagraph.bench.report.Latencies;
+import io.stratagraph.bench.traffic.StartKeys;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+import org.apache.commons.io.file.PathUtils;
+
+/**
+ * Runs the workload on copies of one loaded cluster that differ only in the heap of their storage nodes. The copies are
+ * needed because each run's writes make the next run heavier.
+ */
+public final class CacheRatioBenchmark {
+    private static final int FRONT_COUNT = 2;
+    private static final int STORAGE_COUNT = 3;
+    private static final int INDEX_COUNT = 2;
+
+    /** Gives a storage node a read cache that holds all of its replicas. */
+    private static final long CLUSTER_BYTES_PER_EDGE = 680;
+
+    /** A node leads 50 / 3 bytes per edge, and the read cache is 41% of a small heap: 512 MiB for 40 million edges. */
+    private static final long EDGES_PER_SMALL_HEAP_MEBIBYTE = 78_125;
+
+    private static final int BASE_RATE = 10_000;
+    private static final int RATE_WARM_UP_SECONDS = 5;
+    private static final int MAX_COMPACTION_SECONDS = 120;
+    private static final String MISS_METRIC = "stratagraph_graph_cache_misses_total";
+
+    /** {@code warmUpSeconds} of traffic follow the load and each start of a copy. */
+    public record Settings(long edgeCount, int basePort, int warmUpSeconds, int durationSeconds, StartKeys startKeys) {}
+
+    private final Path baseDirectory;
+    private final Path copyDirectory;
+    private final Settings settings;
+    private final PrintWriter progress;
+    private final List<Run> runs = new ArrayList<>();
+
+    /** {@code directory} must be empty. */
+    public CacheRatioBenchmark(Path directory, Settings settings, PrintWriter progress) {
+        this.baseDirectory = directory.resolve("base");
+        this.copyDirectory = directory.resolve("copy");
+        this.settings = settings;
+        this.progress = progress;
+    }
+
+    /** The caller must call {@link #deleteClusters} afterwards. */
+    public CacheRatioReport measureRatios() throws IOException, InterruptedException {
+        loadGraph();
+        measureRates(startCopy(List.of()), CacheCase.ALL_CACHED, BASE_RATE, 45_000, 70_000);
+
+        long heapMebibytes = settings.edgeCount() / EDGES_PER_SMALL_HEAP_MEBIBYTE;
+        LocalCluster cluster = startCopy(List.of("-Xmx" + heapMebibytes + "m", "-Xmn" + heapMebibytes * 3 / 16 + "m"));
+        measureRates(cluster, CacheCase.THIRD_CACHED, BASE_RATE, 25_000, 70_000);
+
+        try (PageCacheEvictor _ = new PageCacheEvictor(cluster.getNodes(NodeRole.STORAGE).stream()
+                .map(node -> Path.of(node.dataDirectory(), "stores", "state"))
+                .toList())) {
+            measureRates(cluster, CacheCase.NO_PAGE_CACHE, BASE_RATE, 40_000);
+        }
+        return CacheRatioReport.create(runs);
+    }
+
+    /** Kills the nodes and deletes their data. Thread-safe. */
+    public synchronized void deleteClusters() throws IOException, InterruptedException {
+        deleteCluster(copyDirectory);
+        deleteCluster(baseDirectory);
+    }
+
+    private static void deleteCluster(Path directory) throws IOException, InterruptedException {
+        if (LocalCluster.exists(directory)) {
+            LocalCluster.open(directory).close();
+        }
+        if (Files.exists(directory)) {
+            PathUtils.deleteDirectory(directory);
+        }
+    }
+
+    private void loadGraph() throws IOException, InterruptedException {
+        ClusterLayout layout = new ClusterLayout(
+                FRONT_COUNT,
+                ClusterShape.of(STORAGE_COUNT, INDEX_COUNT, STORAGE_COUNT),
+                settings.basePort(),
+                CLUSTER_BYTES_PER_EDGE * settings.edgeCount(),
+                List.of());
+        LocalCluster cluster = LocalCluster.create(baseDirectory, layout).start();
+        AdminClient client = new AdminClient(cluster.getEndpoints().getFirst());
+        try (StockSender gremlin = new StockSender(new Servers(cluster.getEndpoints()), 1)) {
+            new DatasetLoader(gremlin, new DatasetSpec(settings.edgeCount(), 1, IdFormat.INTEGER), 0, progress)
+                    .loadInBulk(client, DatasetLoader.DEFAULT_BATCH_ROW_COUNT);
+        }
+        warmUpCluster(cluster);
+        ClusterMonitor monitor = createMonitor(cluster);
+        for (int second = 0;
+                second < MAX_COMPACTION_SECONDS && monitor.sumMetric("stratagraph_store_pending_compaction_bytes") > 0;
+                second++) {
+            Thread.sleep(Duration.ofSeconds(1));
+        }
+        cluster.stop();
+    }
+
+    /** Table files are immutable, so the copy links them. */
+    private LocalCluster startCopy(List<String> storageJavaOptions) throws IOException, InterruptedException {
+        deleteCluster(copyDirectory);
+        try (Stream<Path> sources = Files.walk(baseDirectory)) {
+            for (Path source : sources.toList()) {
+                Path target = copyDirectory.resolve(baseDirectory.relativize(source));
+                if (source.toString().endsWith(".sst")) {
+                    Files.createLink(target, source);
+                } else {
+                    Files.copy(source, target, StandardCopyOption.COPY_ATTRIBUTES);
+                }
+            }
+        }
+        LocalCluster cluster = LocalCluster.open(copyDirectory)
+                .setJavaOptions(node -> node.hasRole(NodeRole.STORAGE) ? storageJavaOptions : List.of())
+                .start();
+        warmUpCluster(cluster);
+        return cluster;
+    }
+
+    private void warmUpCluster(LocalCluster cluster) throws InterruptedException {
+        try (Benchmark benchmark = openBenchmark(cluster, createMonitor(cluster), settings.warmUpSeconds(), 1)) {
+            benchmark.run(BASE_RATE);
+        }
+    }
+
+    private void measureRates(LocalCluster cluster, CacheCase cacheCase, int... rates) throws InterruptedException {
+        ClusterMonitor monitor = createMonitor(cluster);
+        try (Benchmark benchmark = openBenchmark(cluster, monitor, RATE_WARM_UP_SECONDS, settings.durationSeconds())) {
+            for (int rate : rates) {
+                CompletableFuture<Double> startMissCount = new CompletableFuture<>();
+                RunReport report = RunReport.create(
+                        benchmark.run(rate, () -> startMissCount.completeAsync(() -> monitor.sumMetric(MISS_METRIC))),
+                        false,
+                        Category::getLatencyLimitMillis);
+                double missCount = monitor.sumMetric(MISS_METRIC) - startMissCount.join();
+                Latencies.Summary traversals =
+                        Objects.requireNonNull(report.categories().get("traversal"));
+                runs.add(new Run(
+                        cacheCase,
+                        rate,
+                        report.operationsPerSecond(),
+                        report.operationsPerSecondPerCore(),
+                        missCount / Math.max(1, report.operationsPerSecond() * report.durationSeconds()),
+                        traversals.p50Ms(),
+                        traversals.p99Ms(),
+                        report.wrongAnswerCount()));
+                progress.println(runs.getLast().formatLine());
+            }
+        }
+    }
+
+    private static ClusterMonitor createMonitor(LocalCluster cluster) {
+        return new ClusterMonitor(new AdminClient(cluster.getEndpoints().getFirst()));
+    }
+
+    private Benchmark openBenchmark(
+            LocalCluster cluster, ClusterMonitor monitor, int warmUpSeconds, int durationSeconds) {
+        return new Benchmark(
+                RunSettings.createWithoutRetries(
+                        new Servers(cluster.getEndpoints()), warmUpSeconds, durationSeconds, settings.startKeys()),
+                monitor,
+                _ -> {});
+    }
+}

@@ -1,0 +1,2 @@
+/** Measures the workload with less memory than data. */
+package io.stratagraph.bench.cache;
