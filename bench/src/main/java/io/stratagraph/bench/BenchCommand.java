@@ -7,6 +7,7 @@ import picocli.CommandLine.Command;
         description = "Load and run the fraud-check benchmark, or measure contended keys.",
         subcommands = {
             BenchLoadCommand.class,
+            CacheRatioCommand.class,
             BenchRunCommand.class,
             IsolationCommand.class,
             ShapesCommand.class,

@@ -36,7 +36,6 @@ import org.jspecify.annotations.Nullable;
  */
 public final class IndexNode implements AutoCloseable {
     private static final String STORE_NAME = "index";
-    private static final int CACHE_BYTES_PER_RESIDENT_BYTE = 3;
 
     private final NodeRuntime runtime;
     private final ClusterView view;
@@ -60,7 +59,7 @@ public final class IndexNode implements AutoCloseable {
         this.view = new ClusterView(runtime, config);
         this.store = runtime.openStore(STORE_NAME);
         this.residency =
-                new ResidencyManager(runtime.getLoop(), store, config.cacheBytes() / CACHE_BYTES_PER_RESIDENT_BYTE);
+                new ResidencyManager(runtime.getLoop(), store, config.cacheBytes());
         this.metrics = IndexMetrics.register(runtime.getMeterRegistry());
         Gauge.builder("stratagraph.index.lag.records", lagGauge, AtomicLong::get)
                 .description("Intent records known but not applied")
