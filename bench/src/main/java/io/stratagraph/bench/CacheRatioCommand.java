@@ -1,12 +1,13 @@
 package io.stratagraph.bench;
 
 import static io.stratagraph.bench.OptionRanges.requireWithin;
-import io.stratagraph.cli.options.OutputOptions;
-import io.stratagraph.bench.data.DatasetSpec;
-import io.stratagraph.model.CommandException;
+
 import io.stratagraph.bench.cache.CacheRatioBenchmark;
 import io.stratagraph.bench.cache.CacheRatioReport;
+import io.stratagraph.bench.data.DatasetSpec;
 import io.stratagraph.bench.traffic.StartKeys;
+import io.stratagraph.cli.options.OutputOptions;
+import io.stratagraph.model.CommandException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -22,7 +23,8 @@ import picocli.CommandLine.Spec;
 @Command(
         name = "cache-ratio",
         showDefaultValues = true,
-        description = "Compare a temporary cluster's throughput with all and with a third of its data cached. Needs Linux.")
+        description =
+                "Compare a temporary cluster's throughput with all and with a third of its data cached. Needs Linux.")
 @SuppressWarnings("NullAway.Init")
 final class CacheRatioCommand implements Callable<Integer> {
     /** A smaller graph would leave a storage node less than 256 MiB of heap. */

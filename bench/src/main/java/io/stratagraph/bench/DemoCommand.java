@@ -1,6 +1,5 @@
 package io.stratagraph.bench;
 
-import io.stratagraph.bench.traffic.StartKeys;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.stratagraph.bench.client.Servers;
 import io.stratagraph.bench.client.StockSender;
@@ -15,6 +14,7 @@ import io.stratagraph.bench.report.RunReport;
 import io.stratagraph.bench.run.Benchmark;
 import io.stratagraph.bench.run.RunSettings;
 import io.stratagraph.bench.traffic.Category;
+import io.stratagraph.bench.traffic.StartKeys;
 import io.stratagraph.cli.options.OutputOptions;
 import io.stratagraph.client.AdminClient;
 import io.stratagraph.client.load.BulkLoader;

@@ -2,10 +2,10 @@ package io.stratagraph.bench;
 
 import static io.stratagraph.bench.OptionRanges.requireWithin;
 
-import io.stratagraph.bench.traffic.StartKeys;
 import io.stratagraph.bench.client.Servers;
 import io.stratagraph.bench.run.RunSettings;
 import io.stratagraph.bench.traffic.Category;
+import io.stratagraph.bench.traffic.StartKeys;
 import java.time.Duration;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Model.CommandSpec;

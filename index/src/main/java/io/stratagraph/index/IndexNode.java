@@ -58,8 +58,7 @@ public final class IndexNode implements AutoCloseable {
         this.runtime = runtime;
         this.view = new ClusterView(runtime, config);
         this.store = runtime.openStore(STORE_NAME);
-        this.residency =
-                new ResidencyManager(runtime.getLoop(), store, config.cacheBytes());
+        this.residency = new ResidencyManager(runtime.getLoop(), store, config.cacheBytes());
         this.metrics = IndexMetrics.register(runtime.getMeterRegistry());
         Gauge.builder("stratagraph.index.lag.records", lagGauge, AtomicLong::get)
                 .description("Intent records known but not applied")

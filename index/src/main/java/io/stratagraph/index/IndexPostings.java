@@ -1,6 +1,5 @@
 package io.stratagraph.index;
 
-import java.util.concurrent.CompletableFuture;
 import io.stratagraph.model.graph.IntentRecord;
 import io.stratagraph.protocol.index.Postings;
 import io.stratagraph.protocol.index.SearchPage;
@@ -9,6 +8,7 @@ import io.stratagraph.runtime.KeyValueReader;
 import io.stratagraph.runtime.WriteBatch;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 

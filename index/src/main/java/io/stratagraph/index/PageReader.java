@@ -1,9 +1,9 @@
 package io.stratagraph.index;
 
-import io.stratagraph.protocol.index.Postings;
 import io.stratagraph.protocol.index.FuzzyMatcher;
 import io.stratagraph.protocol.index.FuzzyWord;
 import io.stratagraph.protocol.index.KeyRange;
+import io.stratagraph.protocol.index.Postings;
 import io.stratagraph.protocol.index.SearchPage;
 import io.stratagraph.protocol.index.SearchRequest;
 import java.util.ArrayList;

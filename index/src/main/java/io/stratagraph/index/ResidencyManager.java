@@ -72,7 +72,8 @@ final class ResidencyManager {
         Map<IndexPostings, Usage> previousUsages = usages;
         usages = new HashMap<>();
         residentBytes = 0;
-        retiredBytes = indexes.stream().mapToLong(IndexPostings::getRetiredByteCount).sum();
+        retiredBytes =
+                indexes.stream().mapToLong(IndexPostings::getRetiredByteCount).sum();
         for (IndexPostings index : indexes) {
             Usage usage = previousUsages.getOrDefault(index, new Usage(nowNanos));
             usages.put(index, usage);

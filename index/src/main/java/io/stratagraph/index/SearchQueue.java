@@ -1,9 +1,9 @@
 package io.stratagraph.index;
 
-import io.stratagraph.runtime.Futures;
 import io.stratagraph.model.StratagraphException;
 import io.stratagraph.protocol.index.SearchRequest;
 import io.stratagraph.protocol.index.SearchResponse;
+import io.stratagraph.runtime.Futures;
 import java.util.ArrayDeque;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -32,7 +32,8 @@ final class SearchQueue {
     }
 
     /** Answers the searches whose snapshot is at most {@code freshTimestamp}, and fails those that have timed out. */
-    void serve(long freshTimestamp, long nowNanos, Function<SearchRequest, CompletableFuture<SearchResponse>> searcher) {
+    void serve(
+            long freshTimestamp, long nowNanos, Function<SearchRequest, CompletableFuture<SearchResponse>> searcher) {
         for (int remaining = waiters.size(); remaining > 0; remaining--) {
             Waiter waiter = waiters.remove();
             if (waiter.request().readTimestamp() <= freshTimestamp) {

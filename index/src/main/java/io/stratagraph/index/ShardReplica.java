@@ -1,6 +1,5 @@
 package io.stratagraph.index;
 
-import io.stratagraph.protocol.index.SearchPage;
 import io.stratagraph.model.StratagraphException;
 import io.stratagraph.model.graph.IntentRecord;
 import io.stratagraph.model.schema.IndexDefinition;
@@ -9,6 +8,7 @@ import io.stratagraph.protocol.cluster.ClusterView;
 import io.stratagraph.protocol.cluster.ShardPlacement;
 import io.stratagraph.protocol.index.IntentBatch;
 import io.stratagraph.protocol.index.ReplicaStatus;
+import io.stratagraph.protocol.index.SearchPage;
 import io.stratagraph.protocol.index.SearchRequest;
 import io.stratagraph.protocol.index.SearchResponse;
 import io.stratagraph.runtime.Cancellable;

@@ -3,8 +3,6 @@ package io.stratagraph.index;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import java.util.concurrent.CompletableFuture;
-import java.util.function.LongConsumer;
 import io.stratagraph.model.ElementId;
 import io.stratagraph.model.graph.IntentRecord;
 import io.stratagraph.model.schema.IndexKeys;
@@ -26,7 +24,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.LongConsumer;
 import java.util.stream.IntStream;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
@@ -98,7 +98,10 @@ class IndexPostingsTest {
             List<byte[]> postings = new ArrayList<>();
             while (!ranges.isEmpty()) {
                 SearchPage page = index.search(
-                        storeReads, new SearchRequest(0, 0, 0, timestamp, ranges, word, descending, pageSize), List.of()).join();
+                                storeReads,
+                                new SearchRequest(0, 0, 0, timestamp, ranges, word, descending, pageSize),
+                                List.of())
+                        .join();
                 postings.addAll(page.postings());
                 ranges = page.cursor() == null ? KeyRanges.EMPTY : ranges.getRemainder(page.cursor(), descending);
             }
@@ -204,7 +207,9 @@ class IndexPostingsTest {
 
         assertThatThrownBy(() -> fixture.index.search(storeReads, request, List.of()))
                 .hasMessageContainingAll("RETRYABLE", "maxQueuedCount");
-        assertThat(pages).allSatisfy(page -> assertThat(fixture.simulation.await(page).postings()).hasSize(3));
+        assertThat(pages)
+                .allSatisfy(page ->
+                        assertThat(fixture.simulation.await(page).postings()).hasSize(3));
     }
 
     @Test
@@ -220,7 +225,8 @@ class IndexPostingsTest {
         fixture.finishWriteBack(fixture.index.freezeChanges());
         ShardStore.deleteShard(fixture.store, 0);
 
-        assertThat(fixture.readAll(LATEST, KeyRanges.ALL_VALUES, null, true, 4096)).hasSize(50_000);
+        assertThat(fixture.readAll(LATEST, KeyRanges.ALL_VALUES, null, true, 4096))
+                .hasSize(50_000);
         assertThat(fixture.index.getResidentBytes()).isLessThan(fullBytes / 3);
     }
 

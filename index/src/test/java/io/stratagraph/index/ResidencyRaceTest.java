@@ -110,7 +110,10 @@ class ResidencyRaceTest {
 
         BitSet expected = liveVertices.get(firstVertex, firstVertex + SEARCH_WIDTH);
 
-        assertThat(index.search(storeReads, request, List.of()).join().postings().toArray())
+        assertThat(index.search(storeReads, request, List.of())
+                        .join()
+                        .postings()
+                        .toArray())
                 .isEqualTo(expected.stream()
                         .mapToObj(offset -> Postings.encode(createRecord(firstVertex + offset, true)))
                         .toArray());

@@ -55,7 +55,8 @@ public final class ClusterMonitor implements ResourceMonitor {
 
     private CompletableFuture<String> fetchPage(StatusReport.Node node) {
         URI uri = URI.create("http://" + node.adminAddress() + "/metrics");
-        return http.sendAsync(HttpRequest.newBuilder(uri).timeout(TIMEOUT).build(), HttpResponse.BodyHandlers.ofString())
+        return http.sendAsync(
+                        HttpRequest.newBuilder(uri).timeout(TIMEOUT).build(), HttpResponse.BodyHandlers.ofString())
                 .thenApply(HttpResponse::body);
     }
 

@@ -1,7 +1,7 @@
 package io.stratagraph.bench.run;
 
-import io.stratagraph.bench.traffic.StartKeys;
 import io.stratagraph.bench.client.Servers;
+import io.stratagraph.bench.traffic.StartKeys;
 import java.time.Duration;
 
 /**
@@ -31,7 +31,20 @@ public record RunSettings(
     public static RunSettings createWithoutRetries(
             Servers servers, int warmUpSeconds, int durationSeconds, StartKeys startKeys) {
         return new RunSettings(
-                servers, Driver.LEAN, 1, warmUpSeconds, durationSeconds, 0, 1, 0, 8, Duration.ofSeconds(5), 0, 0, false, startKeys);
+                servers,
+                Driver.LEAN,
+                1,
+                warmUpSeconds,
+                durationSeconds,
+                0,
+                1,
+                0,
+                8,
+                Duration.ofSeconds(5),
+                0,
+                0,
+                false,
+                startKeys);
     }
 
     /** The client that sends the requests. */

@@ -53,9 +53,13 @@ public final class RequestSampler {
         return switch (operation) {
             case HOURLY_TOTAL ->
                 new Request(
-                        operation, startKeys.selectVertex(accountKeys, quantile), nowMillis - TOTAL_WINDOW_MILLIS, Long.MAX_VALUE);
+                        operation,
+                        startKeys.selectVertex(accountKeys, quantile),
+                        nowMillis - TOTAL_WINDOW_MILLIS,
+                        Long.MAX_VALUE);
             case NEWEST_PAYMENTS ->
-                new Request(operation, startKeys.selectRank(dataset.getPayments().getSellers(), quantile));
+                new Request(
+                        operation, startKeys.selectRank(dataset.getPayments().getSellers(), quantile));
             case IP_RANGE -> {
                 int device = startKeys.selectVertex(deviceKeys, quantile);
                 long lowerBound = dataset.getInitialIpNumber(device);

@@ -73,8 +73,8 @@ final class NodeProcessBuilder {
         List<String> command = new ArrayList<>();
         command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
         command.add(node.toProcessMarker());
-        command.addAll(
-                JvmOptions.create(NodeRole.valueOf(node.role().toUpperCase(Locale.ROOT)), createOverrides(node, javaOptions)));
+        command.addAll(JvmOptions.create(
+                NodeRole.valueOf(node.role().toUpperCase(Locale.ROOT)), createOverrides(node, javaOptions)));
         command.add(NodeMain.class.getName());
         command.addAll(createNodeArguments(node));
         String classPath = System.getProperty(CLASS_PATH_PROPERTY, System.getProperty("java.class.path"));

@@ -7,6 +7,7 @@ import io.stratagraph.runtime.KeyValueReader;
 import io.stratagraph.runtime.work.WorkClass;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.Set;
@@ -21,6 +22,9 @@ import org.jspecify.annotations.Nullable;
  * so warming at most doubles the cost of misses, and a bulk load, which reads no edges, does not warm them. It scans one
  * page at a time on a background thread and stops when the cache has no room left, so it never evicts anything.
  *
+ * <p>The room may not suffice for all spaces, so the one whose misses cost most comes first. Sorted and long lists are most of
+ * the bytes and few of the reads, so the first pass of a space leaves them to a further one, which comes last.
+ *
  * <p>A follower starts a pass only while no leader of its loop runs one. So that it can take over, it also warms, once, each
  * space that such a leader has warmed, but leaves more of the cache free for what is being read.
  */
@@ -33,7 +37,10 @@ final class CacheWarmer {
     private static final int MAX_FILL_PERCENT = 90;
     private static final int MAX_STANDBY_FILL_PERCENT = 60;
 
-    /** The cheapest pass comes first. */
+    /** A miss of edges is a seek, which costs about this many look-ups of a row. */
+    private static final int EDGE_MISS_COST = 3;
+
+    /** In the order in which a follower warms them. */
     private static final List<KeySpace> SPACES =
             List.of(KeySpace.VERTEX, KeySpace.CLAIM, KeySpace.IN_EDGE, KeySpace.OUT_EDGE);
 
@@ -54,7 +61,7 @@ final class CacheWarmer {
 
     private record Group(GroupKind kind, byte[] key, byte[] value) {}
 
-    private record Pass(KeySpace space, int maxFillPercent, boolean isLeaderPass) {}
+    private record Pass(KeySpace space, int maxFillPercent, boolean isLeaderPass, boolean includesLists) {}
 
     private record Page(List<Group> groups, byte @Nullable [] nextKey) {}
 
@@ -69,6 +76,9 @@ final class CacheWarmer {
 
     private boolean passRunning;
     private final Set<KeySpace> warmedSpaces = EnumSet.noneOf(KeySpace.class);
+    /** The spaces whose last pass left out the lists that are cached separately. */
+    private final Set<KeySpace> spacesWithoutLists = EnumSet.noneOf(KeySpace.class);
+
     /** Per key space, the {@link VersionedStore#getFoundMissCount} above which the next pass is due. */
     private final long[] dueMissCounts = new long[KeySpace.COUNT];
 
@@ -109,15 +119,36 @@ final class CacheWarmer {
         if (!isLeader && budget.leaderPassCount > 0) {
             return null;
         }
+        KeySpace dueSpace = findCostliestDueSpace();
+        if (dueSpace != null) {
+            return new Pass(
+                    dueSpace, MAX_FILL_PERCENT, isLeader, !hasLists(dueSpace) || warmedSpaces.contains(dueSpace));
+        }
         for (KeySpace space : SPACES) {
-            if (store.getFoundMissCount(space) >= dueMissCounts[space.ordinal()] + MIN_MISS_COUNT) {
-                return new Pass(space, MAX_FILL_PERCENT, isLeader);
+            if (spacesWithoutLists.contains(space)) {
+                return new Pass(space, MAX_FILL_PERCENT, isLeader, true);
             }
             if (!isLeader && budget.leaderWarmedSpaces.contains(space) && !warmedSpaces.contains(space)) {
-                return new Pass(space, MAX_STANDBY_FILL_PERCENT, false);
+                return new Pass(space, MAX_STANDBY_FILL_PERCENT, false, true);
             }
         }
         return null;
+    }
+
+    private @Nullable KeySpace findCostliestDueSpace() {
+        return SPACES.stream()
+                .filter(space -> getExcessMissCount(space) >= MIN_MISS_COUNT && !spacesWithoutLists.contains(space))
+                .max(Comparator.comparingLong(
+                        space -> getExcessMissCount(space) * (hasLists(space) ? EDGE_MISS_COST : 1)))
+                .orElse(null);
+    }
+
+    private long getExcessMissCount(KeySpace space) {
+        return store.getFoundMissCount(space) - dueMissCounts[space.ordinal()];
+    }
+
+    private boolean hasLists(KeySpace space) {
+        return layout.isEdgeKey(layout.getFirstKey(space));
     }
 
     private void loadPages(Pass pass, byte @Nullable [] fromKey, long scannedGroupCount) {
@@ -127,7 +158,7 @@ final class CacheWarmer {
         }
         long loadAddress = store.getWrittenAddress();
         diskReads
-                .addScan(WorkClass.BACKGROUND, null, () -> readPage(pass.space, fromKey))
+                .addScan(WorkClass.BACKGROUND, null, () -> readPage(pass, fromKey))
                 .exceptionally(failure -> new Page(List.of(), null))
                 .thenAccept(page -> {
                     long refusedCount = page.groups.stream()
@@ -144,6 +175,11 @@ final class CacheWarmer {
         dueMissCounts[pass.space.ordinal()] =
                 store.getFoundMissCount(pass.space) + scannedGroupCount / SCANNED_GROUPS_PER_MISS;
         warmedSpaces.add(pass.space);
+        if (pass.includesLists) {
+            spacesWithoutLists.remove(pass.space);
+        } else {
+            spacesWithoutLists.add(pass.space);
+        }
         passRunning = false;
         if (pass.isLeaderPass) {
             budget.leaderPassCount--;
@@ -152,10 +188,12 @@ final class CacheWarmer {
         }
     }
 
-    /** Reads whole groups from {@code fromKey}, which is a group key or the start of {@code space}. */
-    private Page readPage(KeySpace space, byte[] fromKey) {
-        try (KeyValueIterator iterator = disk.scan(fromKey, layout.getEndKey(space))) {
-            return layout.isEdgeKey(fromKey) ? readEdges(iterator, fromKey) : readValues(iterator, space);
+    /** Reads whole groups from {@code fromKey}, which is a group key or the start of the pass's space. */
+    private Page readPage(Pass pass, byte[] fromKey) {
+        try (KeyValueIterator iterator = disk.scan(fromKey, layout.getEndKey(pass.space))) {
+            return hasLists(pass.space)
+                    ? readEdges(iterator, fromKey, pass.includesLists)
+                    : readValues(iterator, pass.space);
         }
     }
 
@@ -175,7 +213,7 @@ final class CacheWarmer {
         return new Page(groups, null);
     }
 
-    private Page readEdges(KeyValueIterator iterator, byte[] fromKey) {
+    private Page readEdges(KeyValueIterator iterator, byte[] fromKey, boolean includesLists) {
         List<Group> groups = new ArrayList<>();
         AdjacencyHeadLoader loader = new AdjacencyHeadLoader(iterator);
         loader.start(fromKey, Overlay.create());
@@ -186,7 +224,7 @@ final class CacheWarmer {
                 return new Page(groups, groupKey);
             }
             List<StoredEntry> lists = new ArrayList<>();
-            groups.add(new Group(GroupKind.HEAD, groupKey, loader.loadHead(groupKey, _ -> true, lists)));
+            groups.add(new Group(GroupKind.HEAD, groupKey, loader.loadHead(groupKey, _ -> includesLists, lists)));
             byteCount += groups.getLast().value.length + BYTES_PER_GROUP;
             for (StoredEntry list : lists) {
                 groups.add(new Group(GroupKind.LIST, list.key(), list.value()));

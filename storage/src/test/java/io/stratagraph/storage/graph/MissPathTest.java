@@ -29,6 +29,8 @@ import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Reads of keys that are not cached: shared and parallel loads, their bounds, and warming. */
 class MissPathTest {
@@ -116,6 +118,31 @@ class MissPathTest {
                 .isBetween(1000L, IDS.size() / 2L);
         assertThat(fixture.disk.countAccesses(() -> fixture.simulation.await(startRead(fixture, ids))))
                 .isZero();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"1, false", "64, true"})
+    void warmsAllHeadsBeforeSortedLists(long cacheMebibytes, boolean listsFit) {
+        StoreFixture fixture = createColdStore(cacheMebibytes << 20, 4000);
+        List<ElementId> ids = IDS.subList(0, 4000);
+        fixture.setSchema(List.of(), List.of(new EdgeOrder("paid", "time")));
+        Map<String, Object> properties = Map.of("time", 1L, "note", "x".repeat(500));
+        for (ElementId id : ids) {
+            EdgeRecord payment = new EdgeRecord(new EdgeKey(id, "paid", id, id, false), properties);
+            fixture.commit(1, new Mutation.AddEdge(Direction.OUT, payment));
+        }
+        fixture.reopen();
+        fixture.graph.setLeader(true);
+        fixture.read(new ReadOperation.Adjacency(NEIGHBORS, ids.subList(0, 1100), null), 1);
+        fixture.simulation.runFor(Duration.ofSeconds(10));
+        AdjacencyQuery payments = AdjacencyQuery.of(Direction.OUT, List.of("paid"), 20, AdjacencyQuery.Output.COUNT);
+
+        // The rows of the closed replica fill a few sets of the cache's index, so about 3% of the heads miss.
+        assertThat(fixture.disk.countAccesses(() -> fixture.read(new ReadOperation.Adjacency(NEIGHBORS, ids, null), 1)))
+                .isLessThan(ids.size() / 8);
+        assertThat(fixture.disk.countAccesses(() -> fixture.read(new ReadOperation.Adjacency(payments, ids, null), 1))
+                        == 0)
+                .isEqualTo(listsFit);
     }
 
     @Test
