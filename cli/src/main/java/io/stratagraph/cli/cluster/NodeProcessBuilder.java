@@ -36,6 +36,9 @@ final class NodeProcessBuilder {
     private static final double HEAP_SHARE = 0.65;
     private static final long MIN_NODE_BYTES = 192L << 20;
 
+    /** The default of glibc. With few arenas, the threads that load cache misses contend; see journal/data-larger-than-memory.md. */
+    private static final int MALLOC_ARENAS_PER_CORE = 8;
+
     private final Path directory;
     private final ClusterFile cluster;
     private final int hostCoreCount = Runtime.getRuntime().availableProcessors();
@@ -79,7 +82,13 @@ final class NodeProcessBuilder {
         command.addAll(createNodeArguments(node));
         String classPath = System.getProperty(CLASS_PATH_PROPERTY, System.getProperty("java.class.path"));
         return MonitoredProcess.start(
-                command, Map.of("CLASSPATH", classPath, "MALLOC_ARENA_MAX", "2"), getLogFile(directory, node.name()));
+                command,
+                Map.of(
+                        "CLASSPATH",
+                        classPath,
+                        "MALLOC_ARENA_MAX",
+                        String.valueOf(MALLOC_ARENAS_PER_CORE * computeCoreCount())),
+                getLogFile(directory, node.name()));
     }
 
     private long computeMemoryBytes(LocalNode node) {
@@ -89,6 +98,11 @@ final class NodeProcessBuilder {
                 .mapToInt(NodeProcessBuilder::getMemoryWeight)
                 .sum();
         return Math.max(MIN_NODE_BYTES, totalBytes / totalWeight * getMemoryWeight(node));
+    }
+
+    /** Nodes are rarely all busy, so each sees about twice its share of the cores. */
+    private int computeCoreCount() {
+        return Math.clamp(2L * hostCoreCount / cluster.nodes().size(), 1, hostCoreCount);
     }
 
     private int countNodes(NodeRole role) {
@@ -102,12 +116,10 @@ final class NodeProcessBuilder {
     /** Returns the JVM options that confine a node to its share of the host, followed by {@code javaOptions}. */
     private List<String> createOverrides(LocalNode node, List<String> javaOptions) {
         int nodeCount = cluster.nodes().size();
-        // Nodes are rarely all busy, so each sees about twice its share of the cores.
-        int coreCount = Math.clamp(2L * hostCoreCount / nodeCount, 1, hostCoreCount);
         long heapMebibytes = (long) (computeMemoryBytes(node) * HEAP_SHARE) >> 20;
         List<String> options = new ArrayList<>(List.of(
                 "-Xmx" + heapMebibytes + "m",
-                "-XX:ActiveProcessorCount=" + coreCount,
+                "-XX:ActiveProcessorCount=" + computeCoreCount(),
                 "-XX:-UsePerfData",
                 "-XX:ErrorFile=" + getLogFile(directory, node.name() + "-crash-%p"),
                 "-Djava.library.path=" + System.getProperty("java.library.path") + File.pathSeparator
