@@ -10,6 +10,7 @@ import picocli.CommandLine.Command;
             CacheRatioCommand.class,
             BenchRunCommand.class,
             IsolationCommand.class,
+            RestartCommand.class,
             ShapesCommand.class,
             FeaturesCommand.class,
             ContentionCommand.HotKey.class,

@@ -1,5 +1,7 @@
 package io.stratagraph.bench;
 
+import org.jspecify.annotations.Nullable;
+import java.util.Objects;
 import io.stratagraph.bench.client.Servers;
 import io.stratagraph.cli.options.CredentialOptions;
 import io.stratagraph.client.AdminClient;
@@ -15,16 +17,26 @@ final class ServerOptions {
             split = ",",
             paramLabel = "HOST:PORT",
             description = "The front servers (default: 127.0.0.1:8182).")
-    private List<NodeAddress> endpoints = List.of(new NodeAddress("127.0.0.1", 8182));
+    private @Nullable List<NodeAddress> endpoints;
+
+    private List<NodeAddress> defaultEndpoints = List.of(new NodeAddress("127.0.0.1", 8182));
 
     @Mixin
     private CredentialOptions credentials = new CredentialOptions();
 
     Servers toServers() {
-        return new Servers(endpoints, credentials.getUser(), credentials.getPassword(), credentials.createSslContext());
+        return new Servers(getEndpoints(), credentials.getUser(), credentials.getPassword(), credentials.createSslContext());
     }
 
     AdminClient createAdminClient() {
-        return credentials.createClient(endpoints.getFirst());
+        return credentials.createClient(getEndpoints().getFirst());
+    }
+
+    void setDefaultEndpoints(List<NodeAddress> defaultEndpoints) {
+        this.defaultEndpoints = defaultEndpoints;
+    }
+
+    private List<NodeAddress> getEndpoints() {
+        return Objects.requireNonNullElse(endpoints, defaultEndpoints);
     }
 }

@@ -1,5 +1,9 @@
 package io.stratagraph.front;
 
+import io.stratagraph.runtime.Futures;
+import io.stratagraph.protocol.admin.Json;
+import io.stratagraph.protocol.admin.AdminMethod;
+import java.util.Objects;
 import io.micrometer.core.instrument.Gauge;
 import io.stratagraph.front.admin.schema.IndexUpgrader;
 import io.stratagraph.front.expiry.ExpiryOptions;
@@ -9,7 +13,6 @@ import io.stratagraph.front.server.GremlinServer;
 import io.stratagraph.front.server.RequestDispatcher;
 import io.stratagraph.front.server.ServerLane;
 import io.stratagraph.front.server.ServerOptions;
-import io.stratagraph.front.server.WarmUp;
 import io.stratagraph.front.transaction.TransactionManager;
 import io.stratagraph.protocol.cluster.ClusterView;
 import io.stratagraph.protocol.cluster.NodeConfig;
@@ -103,8 +106,8 @@ public final class FrontServer implements AutoCloseable {
                 new ExpirySweeper(runtime, view, transactions, ExpiryOptions.DEFAULT));
     }
 
-    /** Joins the cluster, warms up and opens the Gremlin port. */
-    public void start() throws IOException {
+    /** Joins the cluster, waits for {@code warmUp} and opens the Gremlin port. */
+    public void start(CompletableFuture<?> warmUp) throws IOException {
         Lane reportingLane = lanes.getFirst();
         CompletableFuture<Boolean> joined = new CompletableFuture<>();
         reportingLane.runtime().getLoop().execute(() -> reportingLane.view().addListener(_ -> joined.complete(true)));
@@ -114,19 +117,11 @@ public final class FrontServer implements AutoCloseable {
         NettyLoop loop = reportingLane.runtime().getLoop();
         loop.execute(() -> loop.scheduleRepeating(StorageMonitor.CHECK_INTERVAL_NANOS, this::checkHealth));
         lanes.stream().skip(1).forEach(lane -> lane.runtime().getLoop().execute(lane.view()::start));
-        CompletableFuture<Void> warmedUp = joined.thenComposeAsync(
-                        _ -> WarmUp.start(
-                                reportingLane.serverLane(),
-                                reportingLane.view().getMap().schema()),
-                        loop)
-                .thenRun(() -> isWarm = true);
+        CompletableFuture<Void> warmedUp = warmUp.thenRun(() -> isWarm = true);
         if (joined.copy()
                 .completeOnTimeout(false, JOIN_TIMEOUT_SECONDS, TimeUnit.SECONDS)
                 .join()) {
-            // The timeout covers a node that goes out of service meanwhile.
-            warmedUp.copy()
-                    .completeOnTimeout(null, WarmUp.MAX_DURATION.toMillis(), TimeUnit.MILLISECONDS)
-                    .join();
+            warmedUp.join();
         }
         server.start();
         listening = true;
@@ -167,6 +162,21 @@ public final class FrontServer implements AutoCloseable {
     /** Returns the bound Gremlin port, after {@link #start}. */
     public int getPort() {
         return server.getPort();
+    }
+
+    /** Runs an operator command, and waits for its result. Must not be called on a lane. */
+    public <Q, R> R runOperation(AdminMethod<Q, R> method, Q request) throws IOException {
+        ServerLane lane = lanes.getFirst().serverLane();
+        AdminOperation operation = Objects.requireNonNull(lane.adminOperations().get(method.name()));
+        byte[] response = Futures.callOnLoop(
+                        lane.loop(), () -> lane.dispatcher().runOperation(_ -> {}, operation, Json.toBytes(request)))
+                .join();
+        return Json.readResponse(response, method.responseType());
+    }
+
+    /** Closes the port and the connections, whatever requests they have. */
+    public void closeWithoutDraining() {
+        server.close();
     }
 
     /** Lets running requests finish, for a few seconds at most, and closes the connections. */

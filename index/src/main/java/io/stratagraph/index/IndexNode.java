@@ -51,6 +51,7 @@ public final class IndexNode implements AutoCloseable {
     private final AtomicLong residentBytesGauge = new AtomicLong();
     private @Nullable Cancellable residencyTimer;
     private volatile boolean ready;
+    private volatile boolean isWarm = true;
     private boolean closed;
 
     public IndexNode(NodeRuntime runtime, NodeConfig config) {
@@ -93,12 +94,17 @@ public final class IndexNode implements AutoCloseable {
 
     /** Returns whether every replica of this node has caught up and has all ready indexes. Thread-safe. */
     public boolean isReady() {
-        return ready;
+        return ready && isWarm;
+    }
+
+    /** A node that is not warm serves, but is not ready. Thread-safe. */
+    public void setWarm(boolean isWarm) {
+        this.isWarm = isWarm;
     }
 
     /** Returns the reason why {@code /health} must fail, if there is one. */
     public Optional<String> findHealthProblem() {
-        return view.findHealthProblem(ready);
+        return view.findHealthProblem(isReady());
     }
 
     @Override
@@ -239,6 +245,6 @@ public final class IndexNode implements AutoCloseable {
                 .mapToLong(IndexPostings::getRetiredByteCount)
                 .sum());
         residentBytesGauge.set(residency.getResidentBytes());
-        return new NodeStatus(ready, List.of(), lag, problems);
+        return new NodeStatus(isReady(), List.of(), lag, problems);
     }
 }

@@ -1,5 +1,7 @@
 package io.stratagraph.server;
 
+import io.stratagraph.server.warmup.WarmUp;
+import org.jspecify.annotations.Nullable;
 import io.stratagraph.front.FrontServer;
 import io.stratagraph.front.server.ServerOptions;
 import io.stratagraph.index.IndexNode;
@@ -29,6 +31,7 @@ final class NodeProcess {
     private final ProcessRuntime process;
     private final NodeConfig config;
     private final String listenHost;
+    private final WarmUp warmUp;
     private final int ioThreadCount;
     private final CertificateMonitor certificates;
 
@@ -37,7 +40,9 @@ final class NodeProcess {
             NodeConfig config,
             String listenHost,
             int ioThreadCount,
-            CertificateMonitor certificates) {
+            CertificateMonitor certificates,
+ WarmUp warmUp) {
+ this.warmUp = warmUp;
         this.certificates = certificates;
         this.process = new ProcessRuntime(options);
         this.config = config;
@@ -50,8 +55,9 @@ final class NodeProcess {
         List<NettyRuntime> lanes =
                 process.createRuntime("lane", null, laneCount).getLoopRuntimes();
         FrontServer server = new FrontServer(lanes, config, options);
-        server.start();
         process.startAdminServer(getAdminAddress(), server::fetchHealthProblem);
+        CompletableFuture<Void> warmedUp = startWarmUp(null);
+        server.start(CompletableFuture.anyOf(warmedUp, process.getFailure()));
         finishStart(lanes.getFirst(), server::close);
     }
 
@@ -60,7 +66,9 @@ final class NodeProcess {
         StorageNode node = runtime.callAndWait(() ->
                         StorageNode.open(runtime, config, RaftOptions.DEFAULT, PartitionOptions.DEFAULT, rebuildDelay))
                 .join();
+        node.setWarm(false);
         listen(runtime, node::start);
+        startWarmUp(dataDirectory).thenRun(() -> node.setWarm(true));
         finishStart(runtime, node::findHealthProblem, () -> {
             Futures.callOnLoop(runtime.getLoop(), node::handOffLeadership).join();
             runOnLoop(runtime, node::close);
@@ -70,7 +78,9 @@ final class NodeProcess {
     void startIndex(Path dataDirectory) {
         NettyRuntime runtime = createStatefulRuntime(dataDirectory, 1);
         IndexNode node = runtime.callAndWait(() -> new IndexNode(runtime, config));
+        node.setWarm(false);
         listen(runtime, node::start);
+        startWarmUp(dataDirectory).thenRun(() -> node.setWarm(true));
         finishStart(runtime, node::findHealthProblem, () -> runOnLoop(runtime, node::close));
     }
 
@@ -86,6 +96,12 @@ final class NodeProcess {
     private NettyRuntime createStatefulRuntime(Path dataDirectory, int loopCount) {
         ProcessMetrics.registerDataDirectory(process.getMeterRegistry(), dataDirectory);
         return process.createRuntime(config.node().role().toString(), dataDirectory, loopCount);
+    }
+
+    private CompletableFuture<Void> startWarmUp(@Nullable Path dataDirectory) {
+        CompletableFuture<Void> completion = warmUp.start(dataDirectory);
+        Runtime.getRuntime().addShutdownHook(new Thread(warmUp::cancel));
+        return completion;
     }
 
     private void listen(NettyRuntime runtime, Runnable start) {

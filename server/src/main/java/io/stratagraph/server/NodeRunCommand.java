@@ -1,5 +1,6 @@
 package io.stratagraph.server;
 
+import io.stratagraph.server.warmup.WarmUp;
 import io.stratagraph.model.CommandException;
 import io.stratagraph.protocol.cluster.Decommission;
 import io.stratagraph.protocol.cluster.NodeConfig;
@@ -35,6 +36,7 @@ public final class NodeRunCommand implements Callable<Integer> {
     private static final double CACHE_SHARE = 0.55;
 
     private static final double STORE_SHARE = 0.4;
+    private static final int MAX_WARM_UP_SECONDS = 300;
 
     @Option(names = "--role", required = true, description = "One of ${COMPLETION-CANDIDATES}.")
     private NodeRole role;
@@ -108,6 +110,13 @@ public final class NodeRunCommand implements Callable<Integer> {
     private long rebuildDelaySeconds = StorageNode.DEFAULT_REBUILD_DELAY.toSeconds();
 
     @Option(
+            names = "--warm-up",
+            paramLabel = "SECONDS",
+            description = "The longest that the node runs sample requests before it reports ready (default: 40, or 0 with one"
+                    + " processor or a heap below 512 MiB).")
+    private long warmUpSeconds = WarmUp.getDefaultMaxDuration().toSeconds();
+
+    @Option(
             names = "--cluster-directory",
             paramLabel = "D",
             description = "The local cluster whose cluster.json this node leaves when it is decommissioned.")
@@ -158,6 +167,9 @@ public final class NodeRunCommand implements Callable<Integer> {
         if (ioThreadCount < 0) {
             throw new IllegalArgumentException("--io-threads=%d must not be negative".formatted(ioThreadCount));
         }
+        if (warmUpSeconds < 0 || warmUpSeconds > MAX_WARM_UP_SECONDS) {
+            throw new IllegalArgumentException("--warm-up=%d must be from 0 to %d".formatted(warmUpSeconds, MAX_WARM_UP_SECONDS));
+        }
         String listenHost = Objects.requireNonNullElse(bindHost, host);
         List<String> hosts = Stream.concat(
                         Stream.of(listenHost), metadataVoters.values().stream().map(NodeAddress::host))
@@ -175,7 +187,7 @@ public final class NodeRunCommand implements Callable<Integer> {
             loadStoreLibrary();
         }
         NodeProcess process =
-                new NodeProcess(options, config, listenHost, ioThreadCount, security.createCertificateMonitor());
+                new NodeProcess(options, config, listenHost, ioThreadCount, security.createCertificateMonitor(), new WarmUp(role, Duration.ofSeconds(warmUpSeconds)));
         try {
             switch (role) {
                 case FRONT ->

@@ -1,5 +1,6 @@
 package io.stratagraph.storage;
 
+import io.stratagraph.model.StratagraphException;
 import io.stratagraph.protocol.backup.BackupMethods;
 import io.stratagraph.protocol.cluster.ClusterMap;
 import io.stratagraph.protocol.cluster.IdentityFile;
@@ -53,6 +54,7 @@ public final class StorageNode implements AutoCloseable {
     private boolean isFirstMap = true;
 
     private boolean isClosed;
+    private volatile boolean isWarm = true;
 
     /** As of the last heartbeat. */
     private volatile boolean isReady;
@@ -127,6 +129,11 @@ public final class StorageNode implements AutoCloseable {
         firstLoop.view.startHeartbeats(this::collectHeartbeat);
     }
 
+    /** A node that is not warm replicates and votes, but is not ready, so the placement gives it no leaders. Thread-safe. */
+    public void setWarm(boolean isWarm) {
+        this.isWarm = isWarm;
+    }
+
     /** Gives this node's leaderships to other replicas, so that a {@link #close} that follows interrupts nothing. */
     public CompletableFuture<Void> handOffLeadership() {
         return callLoops(loop -> loop.placement.handOffLeadership()).thenRun(() -> {});
@@ -174,6 +181,11 @@ public final class StorageNode implements AutoCloseable {
                 MetadataProtocol.GET_FEATURE_VERSION,
                 (_, _) -> CompletableFuture.completedFuture(
                         rpc.getMembership().getFormatGate().getAdmittedVersion()));
+        rpc.register(
+                MetadataProtocol.PROBE_NEXT_LEADER,
+                (_, _) -> isWarm
+                        ? CompletableFuture.completedFuture(config.name())
+                        : CompletableFuture.failedFuture(StratagraphException.retryable("the node is warming up")));
         for (RpcMethod<Long, Void> method : List.of(IndexMethods.CLOSE_SCAN, BackupMethods.UNPIN)) {
             rpc.registerOneWay(
                     method,
@@ -221,7 +233,7 @@ public final class StorageNode implements AutoCloseable {
     }
 
     private NodeStatus combineStatuses(List<NodeStatus> parts) {
-        isReady = !isClosed && metadata.isReady() && parts.stream().allMatch(NodeStatus::ready);
+        isReady = !isClosed && isWarm && metadata.isReady() && parts.stream().allMatch(NodeStatus::ready);
         return new NodeStatus(
                 isReady,
                 parts.stream()

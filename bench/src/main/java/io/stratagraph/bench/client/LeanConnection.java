@@ -1,5 +1,8 @@
 package io.stratagraph.bench.client;
 
+import io.netty.handler.codec.http.websocketx.CloseWebSocketFrame;
+import io.netty.handler.codec.http.websocketx.WebSocketCloseStatus;
+import io.netty.handler.codec.http.websocketx.WebSocketFrame;
 import io.netty.bootstrap.Bootstrap;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
@@ -130,6 +133,7 @@ final class LeanConnection {
                 .maxFramePayloadLength(MAX_MESSAGE_BYTES)
                 .handshakeTimeoutMillis(CONNECT_TIMEOUT_MILLIS)
                 .generateOriginHeader(false)
+.handleCloseFrames(false)
                 .build();
         ChannelFuture attempt = new Bootstrap()
                 .group(loop)
@@ -175,13 +179,16 @@ final class LeanConnection {
     private void handleDisconnect() {
         channel = null;
         firstAttempt.complete(null);
-        List<OpenRequest> lostRequests = List.copyOf(openRequests.values());
-        openRequests.clear();
-        RequestFailure failure = new RequestFailure(ErrorCode.UNKNOWN_OUTCOME, "The connection closed");
-        lostRequests.forEach(request -> request.future().completeExceptionally(failure));
+        failOpenRequests(new RequestFailure(ErrorCode.UNKNOWN_OUTCOME, "The connection closed"));
         if (!isClosed) {
             loop.schedule(this::openChannel, RECONNECT_DELAY_MILLIS, TimeUnit.MILLISECONDS);
         }
+    }
+
+    private void failOpenRequests(RequestFailure failure) {
+        List<OpenRequest> lostRequests = List.copyOf(openRequests.values());
+        openRequests.clear();
+        lostRequests.forEach(request -> request.future().completeExceptionally(failure));
     }
 
     private void handleResponse(ResponseMessage response) {
@@ -205,7 +212,7 @@ final class LeanConnection {
         }
     }
 
-    private final class ResponseHandler extends SimpleChannelInboundHandler<BinaryWebSocketFrame> {
+    private final class ResponseHandler extends SimpleChannelInboundHandler<WebSocketFrame> {
         @Override
         public void userEventTriggered(ChannelHandlerContext context, Object event) {
             if (ClientHandshakeStateEvent.HANDSHAKE_COMPLETE.equals(event)) {
@@ -215,9 +222,18 @@ final class LeanConnection {
         }
 
         @Override
-        protected void channelRead0(ChannelHandlerContext context, BinaryWebSocketFrame frame)
+        protected void channelRead0(ChannelHandlerContext context, WebSocketFrame frame)
                 throws SerializationException {
-            handleResponse(SERIALIZER.deserializeResponse(frame.content()));
+            if (!(frame instanceof CloseWebSocketFrame close)) {
+                handleResponse(SERIALIZER.deserializeResponse(frame.content()));
+                return;
+            }
+            channel = null;
+            if (close.statusCode() == WebSocketCloseStatus.ENDPOINT_UNAVAILABLE.code()) {
+                // A front server that drains has responded to every request that it ran.
+                failOpenRequests(new RequestFailure(ErrorCode.RETRYABLE, "The server is stopping"));
+            }
+            context.close();
         }
 
         @Override

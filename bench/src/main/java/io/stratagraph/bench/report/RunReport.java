@@ -126,7 +126,7 @@ public record RunReport(
         return windows;
     }
 
-    private static String getName(Enum<?> constant) {
+    static String getName(Enum<?> constant) {
         return constant.name().toLowerCase(Locale.ROOT);
     }
 

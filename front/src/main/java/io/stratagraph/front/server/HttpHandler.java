@@ -196,7 +196,7 @@ final class HttpHandler extends ChannelInboundHandlerAdapter {
                 connection
                         .getLane()
                         .dispatcher()
-                        .runOperation(connection, operation, ByteBufUtil.getBytes(request.content()))
+                        .runOperation(connection::setOperation, operation, ByteBufUtil.getBytes(request.content()))
                         .whenComplete((result, failure) -> {
                             if (failure != null) {
                                 sendFailure(ClientError.of(failure));

@@ -98,16 +98,6 @@ final class QueryExecutor {
                 new ResultStream(request, streams ? ResultStream.Mode.STREAMING : ResultStream.Mode.HOLDING));
     }
 
-    /** Runs {@code request} in a transaction of its own, and rolls that back. */
-    CompletableFuture<ResultStream> runWithoutCommit(QueryRequest request, ResultStream.Mode mode) {
-        return transactions
-                .begin(
-                        request.query().isMutating() ? GraphTransaction.Mode.WRITE : GraphTransaction.Mode.READ_ONLY,
-                        request.context())
-                .thenCompose(transaction -> runTask(request, transaction, new ResultStream(request, mode))
-                        .whenComplete((_, _) -> transactions.rollBack(transaction)));
-    }
-
     private CompletableFuture<ResultStream> runTask(
             QueryRequest request, GraphTransaction transaction, ResultStream stream) {
         request.state().startAttempt(transaction, request.options().idempotencyKey() != null);

@@ -108,29 +108,19 @@ public final class RequestDispatcher {
         return starvation.isStarved(loop.getNanos());
     }
 
-    /** Runs an operator command in a context of its own. */
-    CompletableFuture<byte[]> runOperation(ClientConnection connection, AdminOperation operation, byte[] body) {
+    /** Runs an operator command in a context of its own. {@code contextListener} gets that context, and null at the end. */
+    public CompletableFuture<byte[]> runOperation(Consumer<@Nullable RequestContext> contextListener, AdminOperation operation, byte[] body) {
         RequestContext context = new RequestContext(
                 memory, WorkClass.BACKGROUND, loop.getNanos() + AdminOperation.TRANSACTION_TIMEOUT.toNanos());
-        connection.setOperation(context);
+        contextListener.accept(context);
         return Futures.callSafely(() -> {
                     context.reserveMemory(MemoryCharges.computeRequestCharge(memory, body.length));
                     return operation.handler().apply(body, context);
                 })
                 .whenComplete((_, _) -> {
-                    connection.setOperation(null);
+                    contextListener.accept(null);
                     context.close();
                 });
-    }
-
-    /** Runs {@code message} for no client, and rolls its writes back. */
-    CompletableFuture<ResultStream> runWithoutCommit(WireRequest message, Responder responder, ResultStream.Mode mode) {
-        QueryRequest request = tryAdmitRequest(getForegroundCount(), Login.UNRESTRICTED, message, responder, _ -> {});
-        if (request == null) {
-            return CompletableFuture.failedFuture(StratagraphException.retryable("the request was not admitted"));
-        }
-        return executor.runWithoutCommit(request, mode)
-                .whenComplete((_, _) -> request.context().close());
     }
 
     List<ActiveRequest> listRequests() {

@@ -68,6 +68,11 @@ public final class DataDirectory implements AutoCloseable {
         return new FileDisk(root.resolve("files"), context, name -> openBootStore(name, context));
     }
 
+    /** Like {@link #openDisk}, for a node that never restarts and must leave no file outside this directory. */
+    public Disk openDiskWithoutBootStore(DiskContext context) {
+        return new FileDisk(root.resolve("files"), context, _ -> Optional.empty());
+    }
+
     private synchronized Optional<BootStore> openBootStore(String name, DiskContext context) {
         return bootStores
                 .computeIfAbsent(

@@ -39,7 +39,7 @@ public final class NettyRuntime implements NodeRuntime, DiskContext {
         this.process = process;
         this.name = name;
         this.node = node;
-        this.disk = node.dataDirectory() == null ? null : node.dataDirectory().openDisk(this);
+        this.disk = node.dataDirectory() == null ? null : process.openDisk(node.dataDirectory(), this);
         this.memoryPool = memoryPool;
         this.loop = process.createLoop(name, this::handleUncaught);
         this.rpc = node.transport().addEndpoint(loop, memoryPool);

@@ -1,5 +1,6 @@
 package io.stratagraph.runtime.process;
 
+import io.stratagraph.runtime.Disk;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.TimeGauge;
 import io.micrometer.prometheusmetrics.PrometheusConfig;
@@ -60,6 +61,7 @@ public final class ProcessRuntime implements AutoCloseable {
     private static final double STATEFUL_REQUEST_SHARE = 0.15;
 
     private final RuntimeOptions options;
+    private final boolean keepsRestartRecords;
     private final TransportSecurity security;
     private final PrometheusMeterRegistry registry = new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
     private final RpcMetrics rpcMetrics = new RpcMetrics(registry);
@@ -79,12 +81,22 @@ public final class ProcessRuntime implements AutoCloseable {
     }
 
     public ProcessRuntime(RuntimeOptions options) {
+        this(options, true);
+    }
+
+    private ProcessRuntime(RuntimeOptions options, boolean keepsRestartRecords) {
+        this.keepsRestartRecords = keepsRestartRecords;
         this.options = options;
         this.security = new TransportSecurity(options.clusterSecret(), options.tls());
         int threadCount = Math.clamp(Runtime.getRuntime().availableProcessors(), 3, 8);
         this.backgroundExecutor = createPool("background-", threadCount, threadCount, new LinkedBlockingQueue<>());
         // Each open file and each flush occupies at most one thread, and callers bound their reads.
         this.diskExecutor = createPool("disk-", 0, Integer.MAX_VALUE, new SynchronousQueue<>());
+    }
+
+    /** Creates the runtime of temporary nodes, which write only to their data directories. */
+    public static ProcessRuntime createWithoutRestartRecords(RuntimeOptions options) {
+        return new ProcessRuntime(options, false);
     }
 
     /** Starts a node with one loop. */
@@ -169,6 +181,10 @@ public final class ProcessRuntime implements AutoCloseable {
 
     NettyLoop createLoop(String name, Consumer<Throwable> uncaughtHandler) {
         return new NettyLoop(name, backgroundExecutor, uncaughtHandler);
+    }
+
+    Disk openDisk(DataDirectory directory, NettyRuntime runtime) {
+        return keepsRestartRecords ? directory.openDisk(runtime) : directory.openDiskWithoutBootStore(runtime);
     }
 
     Executor getDiskExecutor() {

@@ -168,14 +168,14 @@ public final class PlacementAgent implements AutoCloseable {
                 .whenComplete((ignored, error) -> state.isStepRunning = false);
     }
 
-    /** Fails if {@code step} is a transfer to a node that does not respond within {@link #MAX_TRANSFER_ROUND_TRIP_NANOS}. */
+    /** Fails if {@code step} is a transfer to a node that is warming up or does not respond within {@link #MAX_TRANSFER_ROUND_TRIP_NANOS}. */
     @SuppressWarnings("NullAway") // null is the only value of Void.
     private CompletableFuture<?> probeNextLeader(Step step) {
         return step.nextLeader() == null
                 ? CompletableFuture.completedFuture(null)
                 : rpc.call(
                         view.getRouter().getAddress(step.nextLeader()),
-                        MetadataProtocol.PROBE_NODE,
+                        MetadataProtocol.PROBE_NEXT_LEADER,
                         null,
                         MAX_TRANSFER_ROUND_TRIP_NANOS);
     }

@@ -25,6 +25,11 @@ public record Credentials(String userName, String password) {
         return fields.length == 3 ? new Credentials(fields[1], fields[2]) : null;
     }
 
+    /** Returns the value of an {@code Authorization} header. */
+    public String toBasicHeader() {
+        return BASIC_PREFIX + Base64.getEncoder().encodeToString((userName + ":" + password).getBytes(StandardCharsets.UTF_8));
+    }
+
     private static String decodeBase64(String text) {
         try {
             return text.length() > MAX_ENCODED_LENGTH

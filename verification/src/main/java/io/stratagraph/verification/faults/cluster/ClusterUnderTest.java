@@ -34,6 +34,9 @@ public final class ClusterUnderTest implements Deployment, AutoCloseable {
     private static final int EMPTY_CLUSTER_MEBIBYTES = 2000;
     private static final String BIND_OPTION = "--bind=" + ProxyNetwork.NODE_HOST;
 
+    /** A warm-up after each restart would leave time for few faults. */
+    private static final String NO_WARM_UP_OPTION = "--warm-up=0";
+
     private final LocalCluster launcher;
     private final @Nullable ProxyNetwork network;
     private final boolean stopsOnClose;
@@ -67,6 +70,10 @@ public final class ClusterUnderTest implements Deployment, AutoCloseable {
                 "--base-port=" + options.basePort,
                 "--memory-mib=" + options.memoryMebibytes));
         options.nodeOptions.forEach(option -> arguments.add("--node-option=" + option));
+        if (options.nodeOptions.stream().noneMatch(option -> option.startsWith("--warm-up"))
+                && (isNew || Files.readString(options.directory.resolve("cluster.json")).contains(NO_WARM_UP_OPTION))) {
+            arguments.add("--node-option=" + NO_WARM_UP_OPTION);
+        }
         if (network != null) {
             arguments.add("--node-option=" + BIND_OPTION);
         }

@@ -1,0 +1,52 @@
+package io.stratagraph.server.warmup;
+
+import io.stratagraph.protocol.cluster.NodeRole;
+import java.io.IOException;
+import java.lang.management.ManagementFactory;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+import javax.management.JMException;
+import javax.management.ObjectName;
+
+/** Observes HotSpot's compilers. Until it is closed, the optimizing one skips the tiers that the node will not run. */
+final class JitCompiler implements AutoCloseable {
+    private static final Map<NodeRole, List<String>> PACKAGES = Map.of(
+            NodeRole.FRONT, List.of("io/stratagraph/front", "org/apache/tinkerpop", "io/netty/handler/codec/http"),
+            NodeRole.STORAGE, List.of("io/stratagraph/storage", "io/stratagraph/raft"),
+            NodeRole.INDEX, List.of("io/stratagraph/index"));
+
+    JitCompiler(NodeRole role, Path directory) throws IOException, JMException {
+        String patterns = PACKAGES.entrySet().stream()
+                .filter(tier -> tier.getKey() != role)
+                .flatMap(tier -> tier.getValue().stream())
+                .map("\"%s/*.*\""::formatted)
+                .collect(Collectors.joining(","));
+        Path file = Files.writeString(
+                directory.resolve("compiler-directives.json"),
+                "[{match: [%s, \"io/stratagraph/server/warmup/*.*\"], c2: {Exclude: true}}]".formatted(patterns));
+        runDiagnosticCommand("compilerDirectivesAdd", "\"" + file + "\"");
+    }
+
+    /** Returns the number of queued and running compilations. */
+    long countTasks() throws JMException {
+        // The output names each as Class::method.
+        return runDiagnosticCommand("compilerQueue").lines().filter(line -> line.contains("::")).count();
+    }
+
+    @Override
+    public void close() throws JMException {
+        runDiagnosticCommand("compilerDirectivesRemove");
+    }
+
+    private static String runDiagnosticCommand(String name, String... arguments) throws JMException {
+        return (String) ManagementFactory.getPlatformMBeanServer()
+                .invoke(
+                        new ObjectName("com.sun.management:type=DiagnosticCommand"),
+                        name,
+                        arguments.length == 0 ? new Object[0] : new Object[] {arguments},
+                        arguments.length == 0 ? new String[0] : new String[] {String[].class.getName()});
+    }
+}

@@ -1,0 +1,137 @@
+package io.stratagraph.server.warmup;
+
+import io.stratagraph.protocol.cluster.NodeRole;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Comparator;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Sends reads, writes and searches to a {@link PrivateCluster} until the JVM has compiled the code that serves them. The
+ * real cluster gets none of that load. journal/warm-up.md has the alternatives and the measurements.
+ */
+public final class WarmUp {
+    private static final Logger LOG = LoggerFactory.getLogger(WarmUp.class);
+    private static final String DIRECTORY_NAME = "warm-up";
+    private static final Duration DEFAULT_MAX_DURATION = Duration.ofSeconds(40);
+    private static final Duration POLL_INTERVAL = Duration.ofMillis(100);
+    private static final long MIN_HEAP_BYTES = 512L << 20;
+
+    /** The optimizing compiler takes a method after 5,000 to 15,000 calls, and many methods run once per batch. */
+    private static final int MIN_REQUEST_COUNT = 40_000;
+
+    /** An index node does little work per request, and front servers hedge searches that it is slow to serve. */
+    private static final int INDEX_REQUEST_COUNT = 10_000;
+
+    /** With this many queued compilations, further requests would only take processor time from the compilers. */
+    private static final int BACKLOG_TASK_COUNT = 100;
+
+    /** The warm-up ends once the compilers were idle in this many samples after {@link #MIN_REQUEST_COUNT}. */
+    private static final int IDLE_SAMPLE_COUNT = 5;
+
+    private final NodeRole role;
+    private final Duration maxDuration;
+    private final CompletableFuture<Void> completion = new CompletableFuture<>();
+    private volatile boolean isCancelled;
+
+    public WarmUp(NodeRole role, Duration maxDuration) {
+        this.role = role;
+        this.maxDuration = maxDuration;
+    }
+
+    /** A node with one processor or a small heap belongs to a demo or a test, which gains more from a quick start. */
+    public static Duration getDefaultMaxDuration() {
+        Runtime runtime = Runtime.getRuntime();
+        return runtime.availableProcessors() > 1 && runtime.maxMemory() >= MIN_HEAP_BYTES
+                ? DEFAULT_MAX_DURATION
+                : Duration.ZERO;
+    }
+
+    /**
+     * Returns a future that succeeds when the warm-up has ended, whether or not its requests did.
+     *
+     * @param dataDirectory holds the temporary files, and must be locked by this process; null selects the system's directory
+     */
+    public CompletableFuture<Void> start(@Nullable Path dataDirectory) {
+        if (maxDuration.isZero()) {
+            completion.complete(null);
+        } else {
+            Thread.ofPlatform().name("warm-up").daemon().start(() -> runAndReport(dataDirectory));
+        }
+        return completion.copy();
+    }
+
+    /** Ends a started warm-up, and returns when its files are deleted. */
+    public void cancel() {
+        isCancelled = true;
+        completion.join();
+    }
+
+    private void runAndReport(@Nullable Path dataDirectory) {
+        long startNanos = System.nanoTime();
+        LOG.info("Warming up for at most maxSeconds={}", maxDuration.toSeconds());
+        try {
+            long requestCount = runInDirectory(dataDirectory, startNanos + maxDuration.toNanos());
+            LOG.info(
+                    "Warmed up with requestCount={} in durationMillis={}",
+                    requestCount,
+                    TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNanos));
+        } catch (Exception e) {
+            LOG.warn("The warm-up failed, so the first requests will be slow", e);
+        } finally {
+            completion.complete(null);
+        }
+    }
+
+    private long runInDirectory(@Nullable Path dataDirectory, long deadlineNanos) throws Exception {
+        Path directory = dataDirectory == null
+                ? Files.createTempDirectory("stratagraph-" + DIRECTORY_NAME)
+                : createEmptyDirectory(dataDirectory.resolve(DIRECTORY_NAME));
+        try (LogFilter _ = new LogFilter();
+                JitCompiler compiler = new JitCompiler(role, directory);
+                PrivateCluster cluster = new PrivateCluster(directory, () -> isActive(deadlineNanos))) {
+            if (!cluster.start(role)) {
+                return 0;
+            }
+            WarmUpClient client = cluster.connectClient();
+            for (int idleCount = 0; idleCount < IDLE_SAMPLE_COUNT && isActive(deadlineNanos); ) {
+                Thread.sleep(POLL_INTERVAL);
+                long requestCount = client.getSuccessCount();
+                if (role == NodeRole.INDEX && requestCount >= INDEX_REQUEST_COUNT) {
+                    break;
+                }
+                long taskCount = compiler.countTasks();
+                client.setThrottled(taskCount >= BACKLOG_TASK_COUNT);
+                idleCount += taskCount == 0 && requestCount >= MIN_REQUEST_COUNT ? 1 : 0;
+            }
+            return client.getSuccessCount();
+        } finally {
+            deleteDirectory(directory);
+        }
+    }
+
+    private boolean isActive(long deadlineNanos) {
+        return !isCancelled && System.nanoTime() - deadlineNanos < 0;
+    }
+
+    /** A process that was killed during its warm-up has left files. */
+    private static Path createEmptyDirectory(Path directory) throws IOException {
+        deleteDirectory(Files.createDirectories(directory));
+        return Files.createDirectory(directory);
+    }
+
+    private static void deleteDirectory(Path directory) throws IOException {
+        try (Stream<Path> paths = Files.walk(directory)) {
+            for (Path path : paths.sorted(Comparator.reverseOrder()).toList()) {
+                Files.delete(path);
+            }
+        }
+    }
+}

@@ -1,0 +1,47 @@
+package io.stratagraph.server.warmup;
+
+import org.junit.jupiter.api.io.TempDir;
+import java.io.PrintStream;
+import org.junit.jupiter.api.Test;
+import java.time.Duration;
+import java.nio.file.Files;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Timeout;
+import io.stratagraph.protocol.cluster.NodeRole;
+import java.nio.file.Path;
+import static org.assertj.core.api.Assertions.assertThat;
+
+@Timeout(120)
+class WarmUpTest {
+    @TempDir
+    private Path directory;
+
+    @Test
+    void privateClusterServesEveryKindOfRequest() throws Exception {
+        try (PrivateCluster cluster = new PrivateCluster(directory, () -> true)) {
+            assertThat(cluster.start(NodeRole.STORAGE)).isTrue();
+            WarmUpClient client = cluster.connectClient();
+            // The getter throws after an invalid request.
+            while (client.getSuccessCount() < 1_000) {
+                Thread.sleep(50);
+            }
+        }
+    }
+
+    @Test
+    void cancellationDeletesItsFilesAndThoseOfAKilledProcess() throws Exception {
+        Path storeFile = Files.writeString(directory.resolve("store"), "data");
+        Files.writeString(Files.createDirectory(directory.resolve("warm-up")).resolve("warm-up-storage0"), "torn");
+        PrintStream log = System.err;
+        WarmUp warmUp = new WarmUp(NodeRole.INDEX, Duration.ofMinutes(5));
+        CompletableFuture<Void> completion = warmUp.start(directory);
+        while (!Files.exists(directory.resolve("warm-up/users"))) {
+            assertThat(completion).isNotDone();
+            Thread.sleep(50);
+        }
+        warmUp.cancel();
+        assertThat(completion).succeedsWithin(Duration.ofMinutes(1));
+        assertThat(directory.toFile().listFiles()).containsExactly(storeFile.toFile());
+        assertThat(System.err).isSameAs(log);
+    }
+}
