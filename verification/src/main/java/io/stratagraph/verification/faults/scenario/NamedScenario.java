@@ -21,6 +21,7 @@ public enum NamedScenario {
     NODE_PARTITIONS,
     REBUILD,
     OPERATIONS,
+    INDEX_GROWTH,
     EMPTY_MAJORITY,
     OLD_MAJORITY,
     DEAD_MAJORITY,
@@ -56,6 +57,7 @@ public enum NamedScenario {
                         (_, _) -> operator.loseStorageNode(),
                         (_, _) -> operator.addUniqueIndex(),
                         (_, _) -> operator.restartAllNodes());
+            case INDEX_GROWTH -> List.of((_, _) -> operator.addIndexNodes());
             case EMPTY_MAJORITY -> MajorityLoss.createSteps(cluster, log, random, MajorityLoss.Mode.EMPTY_DISKS);
             case OLD_MAJORITY -> MajorityLoss.createSteps(cluster, log, random, MajorityLoss.Mode.OLD_DISKS);
             case DEAD_MAJORITY -> MajorityLoss.createSteps(cluster, log, random, MajorityLoss.Mode.DECOMMISSION);

@@ -1,5 +1,8 @@
 package io.stratagraph.verification.faults.scenario;
 
+import io.stratagraph.protocol.cluster.ShardPlacement;
+import io.stratagraph.protocol.admin.StatusReport;
+import io.stratagraph.protocol.admin.Json;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.stratagraph.protocol.cluster.NodeRole;
 import io.stratagraph.verification.faults.cluster.ClusterUnderTest;
@@ -16,6 +19,7 @@ import java.util.concurrent.TimeoutException;
 /** The procedures of docs/operations.md, under load. */
 final class OperatorActions {
     private static final int ADDED_NODE_COUNT = 3;
+    private static final int GROWN_INDEX_NODE_COUNT = 8;
     private static final Duration BALANCE_TIMEOUT = Duration.ofMinutes(10);
     private static final Duration SETTLE_TIME = Duration.ofSeconds(5);
 
@@ -36,6 +40,29 @@ final class OperatorActions {
         }
         waitUntilBalanced();
         log.addFigure("seconds to add 3 storage nodes and rebalance", EventLog.getSecondsSince(startNanos));
+    }
+
+    /** Grows the index tier to eight nodes, of which each must end with one replica of one of four shards. */
+    void addIndexNodes() throws Exception {
+        long startNanos = System.nanoTime();
+        while (cluster.getNames(NodeRole.INDEX).size() < GROWN_INDEX_NODE_COUNT) {
+            log.printEvent(Commands.runStratagraph("cluster", "add", "--role=index", getDirectoryOption())
+                    .requireSuccess()
+                    .output());
+        }
+        List<List<String>> replicas;
+        do {
+            replicas = Json.MAPPER.treeToValue(cluster.getStatus(), StatusReport.class).shards().stream()
+                    .map(ShardPlacement::replicas)
+                    .toList();
+            checkTimeout(startNanos, "spread its shards: " + replicas);
+        } while (replicas.size() != GROWN_INDEX_NODE_COUNT / 2
+                || replicas.stream().flatMap(List::stream).distinct().count() != GROWN_INDEX_NODE_COUNT
+                || replicas.stream().anyMatch(names -> names.size() != 2));
+        log.printEvent("shards: " + replicas);
+        log.addFigure("seconds to grow to 8 index nodes and switch to their shards", EventLog.getSecondsSince(startNanos));
+        // The old shards are deleted a quarter of the rebuild delay after the switch.
+        Thread.sleep(SETTLE_TIME.multipliedBy(3));
     }
 
     /** Removes the second, fourth and sixth node: original ones, among them a metadata voter. */
