@@ -1,5 +1,6 @@
 package io.stratagraph.front;
 
+import io.stratagraph.protocol.storage.LabelCounts;
 import io.stratagraph.runtime.Futures;
 import io.stratagraph.protocol.admin.Json;
 import io.stratagraph.protocol.admin.AdminMethod;
@@ -101,6 +102,7 @@ public final class FrontServer implements AutoCloseable {
                         dispatcher,
                         operations,
                         () -> AdminOperations.getClusterId(view),
+() -> LabelCounts.fetchTotals(view, runtime.getLoop().getNanos() + options.defaultTimeout().toNanos()),
                         this::fetchHealthProblem),
                 new IndexUpgrader(runtime, view, transactions),
                 new ExpirySweeper(runtime, view, transactions, ExpiryOptions.DEFAULT));

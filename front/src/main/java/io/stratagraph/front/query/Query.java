@@ -1,5 +1,6 @@
 package io.stratagraph.front.query;
 
+import java.util.function.UnaryOperator;
 import io.stratagraph.model.StratagraphException;
 import java.util.ArrayList;
 import java.util.List;
@@ -20,6 +21,7 @@ public final class Query {
     private final List<Statement> statements = new ArrayList<>(1);
     private final @Nullable String script;
     private final Map<String, ?> bindings;
+    private UnaryOperator<Statement> statementRewrite = UnaryOperator.identity();
     private boolean hasArgumentStatements;
     private boolean beginsTransaction;
     private @Nullable TransactionControl transactionEnd;
@@ -51,6 +53,32 @@ public final class Query {
         return query;
     }
 
+    /** Makes the query return its plan in place of running. */
+    public Query appendExplain() {
+        if (isMutating() && hasArgumentStatements) {
+            throw StratagraphException.invalidRequest("a write whose argument is the result of a traversal cannot be explained without running that traversal");
+        }
+        return rewriteOnlyStatement(statement -> new Statement(statement.bytecode(), Statement.Terminal.EXPLAIN, 0, false));
+    }
+
+    /** Makes the query return the metrics of its run in place of its results. */
+    public Query appendProfile() {
+        return rewriteOnlyStatement(statement -> {
+            Bytecode profiled = statement.bytecode().clone();
+            profiled.addStep("profile");
+            return new Statement(profiled);
+        });
+    }
+
+    private Query rewriteOnlyStatement(UnaryOperator<Statement> rewrite) {
+        if (statements.size() != 1) {
+            throw StratagraphException.invalidRequest("explain and profile take one traversal, not " + statements.size());
+        }
+        statementRewrite = rewrite;
+        statements.replaceAll(rewrite);
+        return this;
+    }
+
     /** Passes the statements to {@code evaluator}. */
     public void evaluate(StatementEvaluator evaluator) {
         if (script != null && hasArgumentStatements) {
@@ -59,7 +87,7 @@ public final class Query {
             new ScriptParser(script, bindings, argument -> evaluator.evaluateArgument(normalizeAgain(argument)))
                     .parseScript(
                             statement -> evaluator.evaluateStatement(
-                                    normalizeAgain(statement), remainingCount.decrementAndGet() == 0),
+                                    statementRewrite.apply(normalizeAgain(statement)), remainingCount.decrementAndGet() == 0),
                             _ -> {});
             return;
         }

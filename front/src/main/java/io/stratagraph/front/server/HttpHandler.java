@@ -1,5 +1,6 @@
 package io.stratagraph.front.server;
 
+import io.stratagraph.front.server.wire.PlanTextFormat;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
@@ -45,6 +46,8 @@ import org.jspecify.annotations.Nullable;
  */
 final class HttpHandler extends ChannelInboundHandlerAdapter {
     private static final String ADMIN_PREFIX = "/admin/";
+    private static final Map<String, PlanTextFormat> PLAN_FORMATS_BY_PATH =
+            Map.of("/gremlin/explain", PlanTextFormat.EXPLAIN, "/gremlin/profile", PlanTextFormat.PROFILE);
 
     private final ClientConnection connection;
     private final ConnectionAuthenticator authenticator;
@@ -122,6 +125,7 @@ final class HttpHandler extends ChannelInboundHandlerAdapter {
             Login login = received.login();
             ClientError refusal = received.refusal();
             boolean gremlinPath = path.equals("/gremlin") || path.equals("/");
+            PlanTextFormat planFormat = PLAN_FORMATS_BY_PATH.get(path);
             if (refusal != null) {
                 sendFailure(refusal);
             } else if (gremlinPath && HttpRequestReader.isUpgrade(request)) {
@@ -134,7 +138,9 @@ final class HttpHandler extends ChannelInboundHandlerAdapter {
                 sendJson(StatusEndpoints.getServerStatus(connection.getLane()));
             } else if (path.equals(AdminProtocol.QUERY_STATUS_PATH)) {
                 sendJson(StatusEndpoints.handleQueryStatus(connection, login, decodeParameters()));
-            } else if (!gremlinPath && !path.startsWith(ADMIN_PREFIX)) {
+            } else if (StatusEndpoints.SUMMARY_PATHS.contains(path)) {
+                sendJson(StatusEndpoints.fetchSummary(connection.getLane()));
+            } else if (!gremlinPath && planFormat == null && !path.startsWith(ADMIN_PREFIX)) {
                 sendFailure(ClientError.invalidHttpRequest(HttpResponseStatus.NOT_FOUND, "unknown path; use /gremlin"));
             } else if (!request.method().equals(HttpMethod.POST)) {
                 sendFailure(ClientError.invalidHttpRequest(
@@ -142,6 +148,8 @@ final class HttpHandler extends ChannelInboundHandlerAdapter {
                         "method " + request.method() + " is not supported; use POST"));
             } else if (gremlinPath) {
                 runQuery(login);
+            } else if (planFormat != null) {
+ reportPlan(login, planFormat);
             } else {
                 runAdminOperation(login.role(), path.substring(ADMIN_PREFIX.length()));
             }
@@ -211,9 +219,6 @@ final class HttpHandler extends ChannelInboundHandlerAdapter {
         }
 
         private void runQuery(Login login) {
-            if (request.content().readableBytes() > QueryLimits.MAX_REQUEST_BYTES) {
-                throw QueryLimits.newLimitError("bytes", QueryLimits.MAX_REQUEST_BYTES);
-            }
             WireFormat format = negotiateFormat(request.headers().get(HttpHeaderNames.ACCEPT));
             if (format == null) {
                 sendFailure(ClientError.invalidHttpRequest(
@@ -221,13 +226,19 @@ final class HttpHandler extends ChannelInboundHandlerAdapter {
                         "no type in the Accept header is supported; use GraphSON 3 or GraphBinary 1"));
                 return;
             }
-            checkNoKeyOutsideBody();
             WireRequest query = decodeQuery();
             boolean bytecode = query.operation().equals(Tokens.OPS_BYTECODE);
             connection
                     .getLane()
                     .dispatcher()
                     .dispatch(connection, login, query, new HttpResponder(format, query.id(), bytecode));
+        }
+
+        private void reportPlan(Login login, PlanTextFormat format) {
+            WireRequest query = decodeQuery();
+            String operation = format == PlanTextFormat.EXPLAIN ? WireRequest.EXPLAIN : WireRequest.PROFILE;
+            WireRequest report = new WireRequest(query.id(), operation, query.arguments(), query.byteCount());
+            connection.getLane().dispatcher().dispatch(connection, login, report, new HttpResponder(format, query.id(), false));
         }
 
         /** Options are read only from the body, so a key elsewhere would let a resend apply twice. */
@@ -241,16 +252,28 @@ final class HttpHandler extends ChannelInboundHandlerAdapter {
 
         /** The body is a JSON object, or a request message as the Java driver's HTTP channelizer sends it. */
         private WireRequest decodeQuery() {
+            if (request.content().readableBytes() > QueryLimits.MAX_REQUEST_BYTES) {
+                throw QueryLimits.newLimitError("bytes", QueryLimits.MAX_REQUEST_BYTES);
+            }
+            checkNoKeyOutsideBody();
             WireFormat messageFormat = HttpRequestReader.findMessageFormat(request);
             if (messageFormat != null) {
                 return decodeMessage(messageFormat, request.content().slice());
             }
             Map<?, ?> arguments = GraphSonFormat.decodeHttpArguments(request.content());
             return new WireRequest(
-                    generateRequestId(),
+                    parseQueryId(arguments.get(OptionNames.QUERY_ID)),
                     Tokens.OPS_EVAL,
                     arguments,
                     request.content().readableBytes());
+        }
+
+        private UUID parseQueryId(@Nullable Object queryId) {
+            try {
+                return queryId == null ? generateRequestId() : UUID.fromString(queryId.toString());
+            } catch (IllegalArgumentException e) {
+                throw StratagraphException.invalidRequest("queryId must be a UUID");
+            }
         }
 
         private UUID generateRequestId() {

@@ -20,6 +20,9 @@ final class OptionNames {
     /** The earlier name of {@code evaluationTimeout}, which the Python, JavaScript and .NET drivers still pass on. */
     static final String SCRIPT_TIMEOUT = "scriptEvaluationTimeout";
 
+    /** In an HTTP body, the id by which {@code /gremlin/status} lists and cancels the query. */
+    static final String QUERY_ID = "queryId";
+
     private static final int MAX_COMPARED_LENGTH = 100;
     private static final int MAX_MISSPELLING_DISTANCE = 4;
 
@@ -44,7 +47,8 @@ final class OptionNames {
                             Tokens.ARGS_MANAGE_TRANSACTION,
                             Tokens.ARGS_MAINTAIN_STATE_AFTER_EXCEPTION,
                             Tokens.ARGS_HOST,
-                            "force",
+                            QUERY_ID,
+"force",
                             "accept",
                             "rebindings"),
                     OPTIONS.stream())

@@ -302,11 +302,15 @@ public final class RequestDispatcher {
     }
 
     private static Query parseQuery(WireRequest message) {
-        if (!message.operation().equals(Tokens.OPS_BYTECODE)
-                && !message.operation().equals(Tokens.OPS_EVAL)) {
-            throw StratagraphException.invalidRequest("unknown operation " + message.operation());
-        }
-        Map<?, ?> arguments = message.arguments();
+        return switch (message.operation()) {
+            case Tokens.OPS_BYTECODE, Tokens.OPS_EVAL -> parseArguments(message.arguments());
+            case WireRequest.EXPLAIN -> parseArguments(message.arguments()).appendExplain();
+            case WireRequest.PROFILE -> parseArguments(message.arguments()).appendProfile();
+            default -> throw StratagraphException.invalidRequest("unknown operation " + message.operation());
+        };
+    }
+
+    private static Query parseArguments(Map<?, ?> arguments) {
         if (arguments.get(Tokens.ARGS_ALIASES) instanceof Map<?, ?> aliases) {
             for (Object source : aliases.values()) {
                 if (!Tokens.VAL_TRAVERSAL_SOURCE_ALIAS.equals(source)) {

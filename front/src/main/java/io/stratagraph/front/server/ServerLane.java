@@ -1,5 +1,6 @@
 package io.stratagraph.front.server;
 
+import io.stratagraph.protocol.storage.LabelCounts;
 import io.stratagraph.model.ClusterId;
 import io.stratagraph.runtime.net.NettyLoop;
 import io.stratagraph.runtime.work.MemoryPool;
@@ -23,4 +24,5 @@ public record ServerLane(
         RequestDispatcher dispatcher,
         Map<String, AdminOperation> adminOperations,
         Supplier<ClusterId> clusterId,
+Supplier<CompletableFuture<LabelCounts>> labelCounts,
         Supplier<CompletableFuture<Optional<String>>> healthProblem) {}

@@ -1,5 +1,8 @@
 package io.stratagraph.front.server;
 
+import io.stratagraph.model.ClusterId;
+import java.util.Set;
+import java.util.Locale;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.stratagraph.front.query.Query;
@@ -15,9 +18,10 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
 
-/** Builds the responses of {@code /status} and {@code /gremlin/status}, with the members that tools for Amazon Neptune read. */
+/** Builds the responses of {@code /status}, {@code /gremlin/status} and the graph's summary, with the members that tools for Amazon Neptune read. */
 final class StatusEndpoints {
     static final String SERVER_PATH = "/status";
+    static final Set<String> SUMMARY_PATHS = Set.of("/pg/statistics/summary", "/propertygraph/statistics/summary");
     private static final int MAX_QUERY_LENGTH = 1_024;
 
     /** What the status shows of a request. */
@@ -40,6 +44,26 @@ final class StatusEndpoints {
                                     .put("dbEngine", "Stratagraph");
                         },
                         lane.loop());
+    }
+
+    static CompletableFuture<ObjectNode> fetchSummary(ServerLane lane) {
+        // Before the server has joined, it knows no partition and would report an empty graph.
+        ClusterId _ = lane.clusterId().get();
+        return lane.labelCounts().get().thenApply(counts -> {
+            ObjectNode response = JsonNodeFactory.instance.objectNode().put("status", "200 OK");
+            ObjectNode summary = response.putObject("payload").put("version", "v1").putObject("graphSummary");
+            putCounts(summary, "Node", counts.vertexCounts());
+            putCounts(summary, "Edge", counts.edgeCounts());
+            return response;
+        });
+    }
+
+    private static void putCounts(ObjectNode summary, String kind, Map<String, Long> countsByLabel) {
+        String prefix = kind.toLowerCase(Locale.ROOT);
+        summary.put("num" + kind + "s", countsByLabel.values().stream().mapToLong(Long::longValue).sum())
+                .put("num" + kind + "Labels", countsByLabel.size());
+        countsByLabel.keySet().forEach(summary.putArray(prefix + "Labels")::add);
+        countsByLabel.forEach(summary.putObject(prefix + "CountsByLabel")::put);
     }
 
     /** Lists the queries of all lanes that {@code login} may see, or shows or cancels the one with the parameter {@code queryId}. */

@@ -1,0 +1,50 @@
+package io.stratagraph.front.server.wire;
+
+import java.util.Objects;
+import java.util.Collection;
+import java.nio.charset.StandardCharsets;
+import java.util.concurrent.TimeUnit;
+import io.netty.buffer.ByteBuf;
+import java.util.Locale;
+import org.apache.tinkerpop.gremlin.process.traversal.util.TraversalMetrics;
+import java.util.List;
+import io.netty.buffer.Unpooled;
+/** Encodes the result of {@code explain()} or {@code profile()} as plain text. It has no requests. */
+public enum PlanTextFormat implements WireFormat {
+    // graph-notebook shows a report only if it contains the title of Neptune's.
+    EXPLAIN("Stratagraph plan (in place of Neptune Gremlin Explain)"),
+    PROFILE("Stratagraph profile (in place of Neptune Gremlin Profile)");
+
+    private final String title;
+
+    PlanTextFormat(String title) {
+        this.title = title;
+    }
+
+    @Override
+    public String getMimeType() {
+        return "text/plain; charset=utf-8";
+    }
+
+    @Override
+    public WireRequest decodeRequest(ByteBuf input) {
+        throw new UnsupportedOperationException("No request is plain text");
+    }
+
+    @Override
+    public void encodeResponse(WireResponse response, ByteBuf output) {
+        for (Object report : Objects.requireNonNullElse(response.results(), List.of())) {
+            output.writeCharSequence(title + "\n\n" + report + "\n", StandardCharsets.UTF_8);
+            if (report instanceof TraversalMetrics metrics) {
+                double millis = metrics.getDuration(TimeUnit.MICROSECONDS) / 1e3;
+                output.writeCharSequence(
+                        String.format(Locale.ROOT, "\nRuntime (ms)\nQuery Execution: %.3f\n", millis), StandardCharsets.UTF_8);
+            }
+        }
+    }
+
+    @Override
+    public ByteBuf joinResponses(ByteBuf emptyResponse, Collection<ByteBuf> responses) {
+        return Unpooled.wrappedBuffer(responses.toArray(ByteBuf[]::new));
+    }
+}
