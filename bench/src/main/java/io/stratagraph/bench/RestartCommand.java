@@ -1,31 +1,32 @@
 package io.stratagraph.bench;
 
+import io.stratagraph.bench.report.ClusterMonitor;
 import io.stratagraph.bench.report.RestartReport;
+import io.stratagraph.bench.report.RunReport;
+import io.stratagraph.bench.report.RunResult;
+import io.stratagraph.bench.run.Benchmark;
+import io.stratagraph.bench.run.RunSettings;
+import io.stratagraph.cli.cluster.LocalCluster;
+import io.stratagraph.cli.options.OutputOptions;
+import io.stratagraph.model.CommandException;
+import io.stratagraph.server.local.LocalNode;
+import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
-import io.stratagraph.bench.run.RunSettings;
-import picocli.CommandLine.Option;
-import io.stratagraph.cli.options.OutputOptions;
-import java.io.IOException;
-import io.stratagraph.server.local.LocalNode;
-import io.stratagraph.bench.run.Benchmark;
-import io.stratagraph.cli.cluster.LocalCluster;
-import java.util.function.Consumer;
-import io.stratagraph.model.CommandException;
-import io.stratagraph.bench.report.RunReport;
-import picocli.CommandLine.Mixin;
-import java.util.concurrent.CopyOnWriteArrayList;
-import io.stratagraph.bench.report.ClusterMonitor;
-import java.util.concurrent.Callable;
 import java.util.List;
-import io.stratagraph.bench.report.RunResult;
+import java.util.concurrent.Callable;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.Consumer;
 import java.util.function.DoubleSupplier;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
 
 @Command(
         name = "restart",
         showDefaultValues = true,
-        description = "Run the benchmark while each node of a local cluster restarts in turn. Exits with 1 if that disturbs it.")
+        description =
+                "Run the benchmark while each node of a local cluster restarts in turn. Exits with 1 if that disturbs it.")
 @SuppressWarnings("NullAway.Init")
 final class RestartCommand implements Callable<Integer> {
     private static final Duration SETTLE_TIME = Duration.ofSeconds(1);
@@ -48,7 +49,9 @@ final class RestartCommand implements Callable<Integer> {
     @Override
     public Integer call() throws IOException, InterruptedException {
         LocalCluster cluster = LocalCluster.open(directory);
-        List<LocalNode> nodes = nodeNames.isEmpty() ? cluster.getNodes() : nodeNames.stream().map(cluster::getNode).toList();
+        List<LocalNode> nodes = nodeNames.isEmpty()
+                ? cluster.getNodes()
+                : nodeNames.stream().map(cluster::getNode).toList();
         serverOptions.setDefaultEndpoints(cluster.getEndpoints());
         RunSettings settings = traffic.toSettings(serverOptions.toServers(), 0, 1, true);
         List<RestartReport.Restart> restarts = new CopyOnWriteArrayList<>();
@@ -60,7 +63,10 @@ final class RestartCommand implements Callable<Integer> {
         }
         operator.join();
         RestartReport report = RestartReport.create(
-                RunReport.create(result, false, traffic::getLatencyLimitMillis), restarts, nodes.size(), traffic::getLatencyLimitMillis);
+                RunReport.create(result, false, traffic::getLatencyLimitMillis),
+                restarts,
+                nodes.size(),
+                traffic::getLatencyLimitMillis);
         output.printResult(report, report.formatText());
         return report.violations().isEmpty() ? 0 : 1;
     }

@@ -1,12 +1,12 @@
 package io.stratagraph.bench;
 
-import org.jspecify.annotations.Nullable;
-import java.util.Objects;
 import io.stratagraph.bench.client.Servers;
 import io.stratagraph.cli.options.CredentialOptions;
 import io.stratagraph.client.AdminClient;
 import io.stratagraph.runtime.NodeAddress;
 import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
@@ -25,7 +25,8 @@ final class ServerOptions {
     private CredentialOptions credentials = new CredentialOptions();
 
     Servers toServers() {
-        return new Servers(getEndpoints(), credentials.getUser(), credentials.getPassword(), credentials.createSslContext());
+        return new Servers(
+                getEndpoints(), credentials.getUser(), credentials.getPassword(), credentials.createSslContext());
     }
 
     AdminClient createAdminClient() {

@@ -1,10 +1,5 @@
 package io.stratagraph.front;
 
-import io.stratagraph.protocol.storage.LabelCounts;
-import io.stratagraph.runtime.Futures;
-import io.stratagraph.protocol.admin.Json;
-import io.stratagraph.protocol.admin.AdminMethod;
-import java.util.Objects;
 import io.micrometer.core.instrument.Gauge;
 import io.stratagraph.front.admin.schema.IndexUpgrader;
 import io.stratagraph.front.expiry.ExpiryOptions;
@@ -15,14 +10,19 @@ import io.stratagraph.front.server.RequestDispatcher;
 import io.stratagraph.front.server.ServerLane;
 import io.stratagraph.front.server.ServerOptions;
 import io.stratagraph.front.transaction.TransactionManager;
+import io.stratagraph.protocol.admin.AdminMethod;
+import io.stratagraph.protocol.admin.Json;
 import io.stratagraph.protocol.cluster.ClusterView;
 import io.stratagraph.protocol.cluster.NodeConfig;
 import io.stratagraph.protocol.cluster.NodeStatus;
+import io.stratagraph.protocol.storage.LabelCounts;
+import io.stratagraph.runtime.Futures;
 import io.stratagraph.runtime.net.NettyLoop;
 import io.stratagraph.runtime.process.NettyRuntime;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -102,7 +102,10 @@ public final class FrontServer implements AutoCloseable {
                         dispatcher,
                         operations,
                         () -> AdminOperations.getClusterId(view),
-() -> LabelCounts.fetchTotals(view, runtime.getLoop().getNanos() + options.defaultTimeout().toNanos()),
+                        () -> LabelCounts.fetchTotals(
+                                view,
+                                runtime.getLoop().getNanos()
+                                        + options.defaultTimeout().toNanos()),
                         this::fetchHealthProblem),
                 new IndexUpgrader(runtime, view, transactions),
                 new ExpirySweeper(runtime, view, transactions, ExpiryOptions.DEFAULT));

@@ -1,7 +1,5 @@
 package io.stratagraph.server;
 
-import io.stratagraph.server.warmup.WarmUp;
-import org.jspecify.annotations.Nullable;
 import io.stratagraph.front.FrontServer;
 import io.stratagraph.front.server.ServerOptions;
 import io.stratagraph.index.IndexNode;
@@ -12,6 +10,7 @@ import io.stratagraph.runtime.NodeAddress;
 import io.stratagraph.runtime.process.NettyRuntime;
 import io.stratagraph.runtime.process.ProcessRuntime;
 import io.stratagraph.runtime.process.RuntimeOptions;
+import io.stratagraph.server.warmup.WarmUp;
 import io.stratagraph.storage.StorageNode;
 import io.stratagraph.storage.partition.state.PartitionOptions;
 import java.io.IOException;
@@ -21,6 +20,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -41,8 +41,8 @@ final class NodeProcess {
             String listenHost,
             int ioThreadCount,
             CertificateMonitor certificates,
- WarmUp warmUp) {
- this.warmUp = warmUp;
+            WarmUp warmUp) {
+        this.warmUp = warmUp;
         this.certificates = certificates;
         this.process = new ProcessRuntime(options);
         this.config = config;

@@ -1,6 +1,5 @@
 package io.stratagraph.server;
 
-import io.stratagraph.server.warmup.WarmUp;
 import io.stratagraph.model.CommandException;
 import io.stratagraph.protocol.cluster.Decommission;
 import io.stratagraph.protocol.cluster.NodeConfig;
@@ -9,6 +8,7 @@ import io.stratagraph.protocol.cluster.NodeRole;
 import io.stratagraph.runtime.NodeAddress;
 import io.stratagraph.runtime.process.RuntimeOptions;
 import io.stratagraph.server.local.ClusterFile;
+import io.stratagraph.server.warmup.WarmUp;
 import io.stratagraph.storage.StorageNode;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -112,8 +112,9 @@ public final class NodeRunCommand implements Callable<Integer> {
     @Option(
             names = "--warm-up",
             paramLabel = "SECONDS",
-            description = "The longest that the node runs sample requests before it reports ready (default: 40, or 0 with one"
-                    + " processor or a heap below 512 MiB).")
+            description =
+                    "The longest that the node runs sample requests before it reports ready (default: 40, or 0 with one"
+                            + " processor or a heap below 512 MiB).")
     private long warmUpSeconds = WarmUp.getDefaultMaxDuration().toSeconds();
 
     @Option(
@@ -168,7 +169,8 @@ public final class NodeRunCommand implements Callable<Integer> {
             throw new IllegalArgumentException("--io-threads=%d must not be negative".formatted(ioThreadCount));
         }
         if (warmUpSeconds < 0 || warmUpSeconds > MAX_WARM_UP_SECONDS) {
-            throw new IllegalArgumentException("--warm-up=%d must be from 0 to %d".formatted(warmUpSeconds, MAX_WARM_UP_SECONDS));
+            throw new IllegalArgumentException(
+                    "--warm-up=%d must be from 0 to %d".formatted(warmUpSeconds, MAX_WARM_UP_SECONDS));
         }
         String listenHost = Objects.requireNonNullElse(bindHost, host);
         List<String> hosts = Stream.concat(
@@ -186,8 +188,13 @@ public final class NodeRunCommand implements Callable<Integer> {
         if (role != NodeRole.FRONT) {
             loadStoreLibrary();
         }
-        NodeProcess process =
-                new NodeProcess(options, config, listenHost, ioThreadCount, security.createCertificateMonitor(), new WarmUp(role, Duration.ofSeconds(warmUpSeconds)));
+        NodeProcess process = new NodeProcess(
+                options,
+                config,
+                listenHost,
+                ioThreadCount,
+                security.createCertificateMonitor(),
+                new WarmUp(role, Duration.ofSeconds(warmUpSeconds)));
         try {
             switch (role) {
                 case FRONT ->

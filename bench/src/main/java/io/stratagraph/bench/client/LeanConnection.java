@@ -1,8 +1,5 @@
 package io.stratagraph.bench.client;
 
-import io.netty.handler.codec.http.websocketx.CloseWebSocketFrame;
-import io.netty.handler.codec.http.websocketx.WebSocketCloseStatus;
-import io.netty.handler.codec.http.websocketx.WebSocketFrame;
 import io.netty.bootstrap.Bootstrap;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
@@ -21,9 +18,12 @@ import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpHeaders;
 import io.netty.handler.codec.http.HttpObjectAggregator;
 import io.netty.handler.codec.http.websocketx.BinaryWebSocketFrame;
+import io.netty.handler.codec.http.websocketx.CloseWebSocketFrame;
 import io.netty.handler.codec.http.websocketx.WebSocketClientProtocolConfig;
 import io.netty.handler.codec.http.websocketx.WebSocketClientProtocolHandler;
 import io.netty.handler.codec.http.websocketx.WebSocketClientProtocolHandler.ClientHandshakeStateEvent;
+import io.netty.handler.codec.http.websocketx.WebSocketCloseStatus;
+import io.netty.handler.codec.http.websocketx.WebSocketFrame;
 import io.netty.handler.codec.http.websocketx.WebSocketFrameAggregator;
 import io.netty.handler.ssl.SslContext;
 import io.stratagraph.model.ErrorCode;
@@ -133,7 +133,7 @@ final class LeanConnection {
                 .maxFramePayloadLength(MAX_MESSAGE_BYTES)
                 .handshakeTimeoutMillis(CONNECT_TIMEOUT_MILLIS)
                 .generateOriginHeader(false)
-.handleCloseFrames(false)
+                .handleCloseFrames(false)
                 .build();
         ChannelFuture attempt = new Bootstrap()
                 .group(loop)
@@ -222,8 +222,7 @@ final class LeanConnection {
         }
 
         @Override
-        protected void channelRead0(ChannelHandlerContext context, WebSocketFrame frame)
-                throws SerializationException {
+        protected void channelRead0(ChannelHandlerContext context, WebSocketFrame frame) throws SerializationException {
             if (!(frame instanceof CloseWebSocketFrame close)) {
                 handleResponse(SERIALIZER.deserializeResponse(frame.content()));
                 return;

@@ -1,11 +1,12 @@
 package io.stratagraph.bench.report;
 
 import io.stratagraph.bench.traffic.Category;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.ArrayList;
 import java.util.Objects;
 import java.util.function.ToIntFunction;
+
 /**
  * What a rolling restart did to the benchmark's traffic. The JSON output is this record.
  *
@@ -34,7 +35,8 @@ public record RestartReport(
             boolean isSlow = false;
             double maxMillis = 0;
             for (Category category : Category.values()) {
-                double millis = Objects.requireNonNull(window.get(RunReport.getName(category))).p99Ms();
+                double millis = Objects.requireNonNull(window.get(RunReport.getName(category)))
+                        .p99Ms();
                 isSlow |= millis > limitMillis.applyAsInt(category);
                 maxMillis = Math.max(maxMillis, millis);
             }
@@ -52,11 +54,20 @@ public record RestartReport(
         if (maxSlowSeconds > ALLOWED_SLOW_SECONDS) {
             violations.add("p99 was outside its limit for more than " + ALLOWED_SLOW_SECONDS + " s");
         }
-        if (restarts.stream().filter(restart -> restart.readySeconds() < run.durationSeconds()).count() < nodeCount) {
+        if (restarts.stream()
+                        .filter(restart -> restart.readySeconds() < run.durationSeconds())
+                        .count()
+                < nodeCount) {
             violations.add("not every node had restarted within --duration");
         }
         return new RestartReport(
-                List.copyOf(restarts), run.failureCount(), run.failureCauses(), run.retryCount(), maxSlowSeconds, p99Millis, violations);
+                List.copyOf(restarts),
+                run.failureCount(),
+                run.failureCauses(),
+                run.retryCount(),
+                maxSlowSeconds,
+                p99Millis,
+                violations);
     }
 
     public String formatText() {

@@ -1,11 +1,11 @@
 package io.stratagraph.front.query;
 
-import java.util.function.UnaryOperator;
 import io.stratagraph.model.StratagraphException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.UnaryOperator;
 import org.apache.tinkerpop.gremlin.process.traversal.Bytecode;
 import org.apache.tinkerpop.gremlin.process.traversal.GraphOp;
 import org.jspecify.annotations.Nullable;
@@ -56,9 +56,11 @@ public final class Query {
     /** Makes the query return its plan in place of running. */
     public Query appendExplain() {
         if (isMutating() && hasArgumentStatements) {
-            throw StratagraphException.invalidRequest("a write whose argument is the result of a traversal cannot be explained without running that traversal");
+            throw StratagraphException.invalidRequest(
+                    "a write whose argument is the result of a traversal cannot be explained without running that traversal");
         }
-        return rewriteOnlyStatement(statement -> new Statement(statement.bytecode(), Statement.Terminal.EXPLAIN, 0, false));
+        return rewriteOnlyStatement(
+                statement -> new Statement(statement.bytecode(), Statement.Terminal.EXPLAIN, 0, false));
     }
 
     /** Makes the query return the metrics of its run in place of its results. */
@@ -72,7 +74,8 @@ public final class Query {
 
     private Query rewriteOnlyStatement(UnaryOperator<Statement> rewrite) {
         if (statements.size() != 1) {
-            throw StratagraphException.invalidRequest("explain and profile take one traversal, not " + statements.size());
+            throw StratagraphException.invalidRequest(
+                    "explain and profile take one traversal, not " + statements.size());
         }
         statementRewrite = rewrite;
         statements.replaceAll(rewrite);
@@ -87,7 +90,8 @@ public final class Query {
             new ScriptParser(script, bindings, argument -> evaluator.evaluateArgument(normalizeAgain(argument)))
                     .parseScript(
                             statement -> evaluator.evaluateStatement(
-                                    statementRewrite.apply(normalizeAgain(statement)), remainingCount.decrementAndGet() == 0),
+                                    statementRewrite.apply(normalizeAgain(statement)),
+                                    remainingCount.decrementAndGet() == 0),
                             _ -> {});
             return;
         }

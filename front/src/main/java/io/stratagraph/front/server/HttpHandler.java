@@ -1,6 +1,5 @@
 package io.stratagraph.front.server;
 
-import io.stratagraph.front.server.wire.PlanTextFormat;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
@@ -19,6 +18,7 @@ import io.stratagraph.front.server.access.Role;
 import io.stratagraph.front.server.wire.DriverProfile;
 import io.stratagraph.front.server.wire.GraphSonFormat;
 import io.stratagraph.front.server.wire.MalformedRequestException;
+import io.stratagraph.front.server.wire.PlanTextFormat;
 import io.stratagraph.front.server.wire.WireFormat;
 import io.stratagraph.front.server.wire.WireRequest;
 import io.stratagraph.model.StratagraphException;
@@ -149,7 +149,7 @@ final class HttpHandler extends ChannelInboundHandlerAdapter {
             } else if (gremlinPath) {
                 runQuery(login);
             } else if (planFormat != null) {
- reportPlan(login, planFormat);
+                reportPlan(login, planFormat);
             } else {
                 runAdminOperation(login.role(), path.substring(ADMIN_PREFIX.length()));
             }
@@ -238,7 +238,10 @@ final class HttpHandler extends ChannelInboundHandlerAdapter {
             WireRequest query = decodeQuery();
             String operation = format == PlanTextFormat.EXPLAIN ? WireRequest.EXPLAIN : WireRequest.PROFILE;
             WireRequest report = new WireRequest(query.id(), operation, query.arguments(), query.byteCount());
-            connection.getLane().dispatcher().dispatch(connection, login, report, new HttpResponder(format, query.id(), false));
+            connection
+                    .getLane()
+                    .dispatcher()
+                    .dispatch(connection, login, report, new HttpResponder(format, query.id(), false));
         }
 
         /** Options are read only from the body, so a key elsewhere would let a resend apply twice. */

@@ -37,8 +37,8 @@ final class HttpResponses {
                 .objectNode()
                 .put("code", error.code().name())
                 .put("message", error.message())
-// Tools for Amazon Neptune read this name.
-.put("detailedMessage", error.message())
+                // Tools for Amazon Neptune read this name.
+                .put("detailedMessage", error.message())
                 .put("requestId", requestId.toString())
                 .toString();
         return create(error.httpStatus(), "application/json", Unpooled.copiedBuffer(body, StandardCharsets.UTF_8));

@@ -48,7 +48,7 @@ final class OptionNames {
                             Tokens.ARGS_MAINTAIN_STATE_AFTER_EXCEPTION,
                             Tokens.ARGS_HOST,
                             QUERY_ID,
-"force",
+                            "force",
                             "accept",
                             "rebindings"),
                     OPTIONS.stream())

@@ -109,7 +109,8 @@ public final class RequestDispatcher {
     }
 
     /** Runs an operator command in a context of its own. {@code contextListener} gets that context, and null at the end. */
-    public CompletableFuture<byte[]> runOperation(Consumer<@Nullable RequestContext> contextListener, AdminOperation operation, byte[] body) {
+    public CompletableFuture<byte[]> runOperation(
+            Consumer<@Nullable RequestContext> contextListener, AdminOperation operation, byte[] body) {
         RequestContext context = new RequestContext(
                 memory, WorkClass.BACKGROUND, loop.getNanos() + AdminOperation.TRANSACTION_TIMEOUT.toNanos());
         contextListener.accept(context);

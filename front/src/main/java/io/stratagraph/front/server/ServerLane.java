@@ -1,7 +1,7 @@
 package io.stratagraph.front.server;
 
-import io.stratagraph.protocol.storage.LabelCounts;
 import io.stratagraph.model.ClusterId;
+import io.stratagraph.protocol.storage.LabelCounts;
 import io.stratagraph.runtime.net.NettyLoop;
 import io.stratagraph.runtime.work.MemoryPool;
 import java.util.Map;
@@ -24,5 +24,5 @@ public record ServerLane(
         RequestDispatcher dispatcher,
         Map<String, AdminOperation> adminOperations,
         Supplier<ClusterId> clusterId,
-Supplier<CompletableFuture<LabelCounts>> labelCounts,
+        Supplier<CompletableFuture<LabelCounts>> labelCounts,
         Supplier<CompletableFuture<Optional<String>>> healthProblem) {}

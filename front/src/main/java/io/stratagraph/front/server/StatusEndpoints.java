@@ -1,18 +1,18 @@
 package io.stratagraph.front.server;
 
-import io.stratagraph.model.ClusterId;
-import java.util.Set;
-import java.util.Locale;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.stratagraph.front.query.Query;
 import io.stratagraph.front.server.access.Login;
 import io.stratagraph.front.server.access.Role;
+import io.stratagraph.model.ClusterId;
 import io.stratagraph.model.StratagraphException;
 import io.stratagraph.runtime.Futures;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
+import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -51,7 +51,8 @@ final class StatusEndpoints {
         ClusterId _ = lane.clusterId().get();
         return lane.labelCounts().get().thenApply(counts -> {
             ObjectNode response = JsonNodeFactory.instance.objectNode().put("status", "200 OK");
-            ObjectNode summary = response.putObject("payload").put("version", "v1").putObject("graphSummary");
+            ObjectNode summary =
+                    response.putObject("payload").put("version", "v1").putObject("graphSummary");
             putCounts(summary, "Node", counts.vertexCounts());
             putCounts(summary, "Edge", counts.edgeCounts());
             return response;
@@ -60,7 +61,11 @@ final class StatusEndpoints {
 
     private static void putCounts(ObjectNode summary, String kind, Map<String, Long> countsByLabel) {
         String prefix = kind.toLowerCase(Locale.ROOT);
-        summary.put("num" + kind + "s", countsByLabel.values().stream().mapToLong(Long::longValue).sum())
+        summary.put(
+                        "num" + kind + "s",
+                        countsByLabel.values().stream()
+                                .mapToLong(Long::longValue)
+                                .sum())
                 .put("num" + kind + "Labels", countsByLabel.size());
         countsByLabel.keySet().forEach(summary.putArray(prefix + "Labels")::add);
         countsByLabel.forEach(summary.putObject(prefix + "CountsByLabel")::put);

@@ -1,11 +1,11 @@
 package io.stratagraph.runtime.process;
 
-import io.stratagraph.runtime.Disk;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.TimeGauge;
 import io.micrometer.prometheusmetrics.PrometheusConfig;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import io.netty.util.ResourceLeakDetector;
+import io.stratagraph.runtime.Disk;
 import io.stratagraph.runtime.EventLoop;
 import io.stratagraph.runtime.NodeAddress;
 import io.stratagraph.runtime.NodeRuntime;

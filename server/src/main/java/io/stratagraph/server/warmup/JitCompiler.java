@@ -33,7 +33,10 @@ final class JitCompiler implements AutoCloseable {
     /** Returns the number of queued and running compilations. */
     long countTasks() throws JMException {
         // The output names each as Class::method.
-        return runDiagnosticCommand("compilerQueue").lines().filter(line -> line.contains("::")).count();
+        return runDiagnosticCommand("compilerQueue")
+                .lines()
+                .filter(line -> line.contains("::"))
+                .count();
     }
 
     @Override

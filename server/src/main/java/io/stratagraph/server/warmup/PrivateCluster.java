@@ -1,43 +1,44 @@
 package io.stratagraph.server.warmup;
 
-import java.util.concurrent.CompletableFuture;
-import java.nio.charset.StandardCharsets;
-import io.stratagraph.protocol.admin.BuildProgress;
-import io.stratagraph.front.server.access.UserFile;
-import io.stratagraph.front.server.access.Role;
-import java.util.UUID;
-import io.stratagraph.front.server.access.Credentials;
-import java.util.List;
-import io.stratagraph.runtime.process.NettyRuntime;
-import io.stratagraph.model.ErrorCode;
-import java.nio.file.Path;
-import java.util.LinkedHashMap;
 import io.stratagraph.front.FrontServer;
-import io.stratagraph.runtime.process.RuntimeOptions;
-import io.stratagraph.storage.partition.state.PartitionOptions;
-import io.stratagraph.protocol.cluster.ReadPolicy;
-import io.stratagraph.runtime.process.ProcessRuntime;
 import io.stratagraph.front.server.ServerOptions;
-import io.stratagraph.index.IndexNode;
-import io.stratagraph.storage.StorageNode;
-import java.io.IOException;
-import io.stratagraph.protocol.cluster.NodeConfig;
-import io.stratagraph.front.server.access.PasswordHash;
-import io.stratagraph.runtime.NodeAddress;
-import org.jspecify.annotations.Nullable;
 import io.stratagraph.front.server.access.AccessOptions;
-import io.stratagraph.protocol.admin.ApplyOptions;
-import java.time.Duration;
-import io.stratagraph.raft.RaftOptions;
-import io.stratagraph.protocol.admin.AdminProtocol;
-import java.util.function.BooleanSupplier;
-import java.util.Map;
-import io.stratagraph.protocol.cluster.NodeInfo;
-import java.util.Objects;
-import io.stratagraph.protocol.cluster.NodeRole;
-import io.stratagraph.protocol.cluster.ClusterShape;
-import java.util.concurrent.CompletionException;
+import io.stratagraph.front.server.access.Credentials;
+import io.stratagraph.front.server.access.PasswordHash;
+import io.stratagraph.front.server.access.Role;
+import io.stratagraph.front.server.access.UserFile;
+import io.stratagraph.index.IndexNode;
+import io.stratagraph.model.ErrorCode;
 import io.stratagraph.model.StratagraphException;
+import io.stratagraph.protocol.admin.AdminProtocol;
+import io.stratagraph.protocol.admin.ApplyOptions;
+import io.stratagraph.protocol.admin.BuildProgress;
+import io.stratagraph.protocol.cluster.ClusterShape;
+import io.stratagraph.protocol.cluster.NodeConfig;
+import io.stratagraph.protocol.cluster.NodeInfo;
+import io.stratagraph.protocol.cluster.NodeRole;
+import io.stratagraph.protocol.cluster.ReadPolicy;
+import io.stratagraph.raft.RaftOptions;
+import io.stratagraph.runtime.NodeAddress;
+import io.stratagraph.runtime.process.NettyRuntime;
+import io.stratagraph.runtime.process.ProcessRuntime;
+import io.stratagraph.runtime.process.RuntimeOptions;
+import io.stratagraph.storage.StorageNode;
+import io.stratagraph.storage.partition.state.PartitionOptions;
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
+
 /**
  * A cluster of all three tiers within this process. It shares only code with the real node, and listens on loopback ports
  * that a random secret protects.
@@ -108,14 +109,17 @@ final class PrivateCluster implements AutoCloseable {
         Map<String, NettyRuntime> runtimes = new LinkedHashMap<>();
         for (int index = 0; index < SHAPE.storageNodeCount(); index++) {
             String name = "warm-up-storage" + index;
-            NettyRuntime runtime = process.createRuntime(name, directory.resolve(name), index == 0 ? firstLoopCount : 1);
+            NettyRuntime runtime =
+                    process.createRuntime(name, directory.resolve(name), index == 0 ? firstLoopCount : 1);
             runtimes.put(name, runtime);
             storageAddresses.put(name, runtime.listen(FREE_PORT));
         }
         runtimes.forEach((name, runtime) -> {
-            NodeConfig config = createConfig(name, NodeRole.STORAGE, Objects.requireNonNull(storageAddresses.get(name)));
+            NodeConfig config =
+                    createConfig(name, NodeRole.STORAGE, Objects.requireNonNull(storageAddresses.get(name)));
             runtime.getLoop()
-                    .execute(() -> new StorageNode(runtime, config, RaftOptions.DEFAULT, PartitionOptions.DEFAULT).start());
+                    .execute(() ->
+                            new StorageNode(runtime, config, RaftOptions.DEFAULT, PartitionOptions.DEFAULT).start());
         });
     }
 
@@ -163,7 +167,8 @@ final class PrivateCluster implements AutoCloseable {
                 continuation = progress.continuation();
             }
         } catch (CompletionException e) {
-            if (!(e.getCause() instanceof StratagraphException failure) || failure.getCode() == ErrorCode.INVALID_REQUEST) {
+            if (!(e.getCause() instanceof StratagraphException failure)
+                    || failure.getCode() == ErrorCode.INVALID_REQUEST) {
                 throw e;
             }
         }

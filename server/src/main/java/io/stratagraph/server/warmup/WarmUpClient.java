@@ -1,31 +1,31 @@
 package io.stratagraph.server.warmup;
 
-import java.util.concurrent.TimeUnit;
-import org.apache.tinkerpop.gremlin.util.message.RequestMessage;
-import io.netty.handler.codec.http.HttpClientCodec;
-import io.stratagraph.runtime.net.NettyTransport;
-import io.netty.handler.codec.http.DefaultHttpHeaders;
-import io.stratagraph.front.server.access.Credentials;
-import io.netty.handler.codec.http.websocketx.WebSocketClientProtocolConfig;
-import io.netty.handler.codec.http.websocketx.WebSocketClientProtocolHandler.ClientHandshakeStateEvent;
-import io.stratagraph.model.ErrorCode;
-import org.apache.tinkerpop.gremlin.util.ser.GraphBinaryMessageSerializerV1;
 import io.netty.bootstrap.Bootstrap;
-import org.apache.tinkerpop.gremlin.util.message.ResponseStatusCode;
-import io.netty.handler.codec.http.websocketx.BinaryWebSocketFrame;
-import java.util.concurrent.atomic.AtomicLong;
-import org.apache.tinkerpop.gremlin.util.ser.SerializationException;
-import org.jspecify.annotations.Nullable;
-import io.stratagraph.runtime.NodeAddress;
-import io.netty.handler.codec.http.HttpObjectAggregator;
-import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
-import io.netty.handler.codec.http.websocketx.WebSocketClientProtocolHandler;
-import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.EventLoop;
-import io.netty.channel.Channel;
+import io.netty.channel.SimpleChannelInboundHandler;
+import io.netty.handler.codec.http.DefaultHttpHeaders;
+import io.netty.handler.codec.http.HttpClientCodec;
+import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.handler.codec.http.HttpObjectAggregator;
+import io.netty.handler.codec.http.websocketx.BinaryWebSocketFrame;
+import io.netty.handler.codec.http.websocketx.WebSocketClientProtocolConfig;
+import io.netty.handler.codec.http.websocketx.WebSocketClientProtocolHandler;
+import io.netty.handler.codec.http.websocketx.WebSocketClientProtocolHandler.ClientHandshakeStateEvent;
+import io.stratagraph.front.server.access.Credentials;
+import io.stratagraph.model.ErrorCode;
+import io.stratagraph.runtime.NodeAddress;
+import io.stratagraph.runtime.net.NettyTransport;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
+import org.apache.tinkerpop.gremlin.util.message.RequestMessage;
 import org.apache.tinkerpop.gremlin.util.message.ResponseStatus;
+import org.apache.tinkerpop.gremlin.util.message.ResponseStatusCode;
+import org.apache.tinkerpop.gremlin.util.ser.GraphBinaryMessageSerializerV1;
+import org.apache.tinkerpop.gremlin.util.ser.SerializationException;
+import org.jspecify.annotations.Nullable;
 
 /** Keeps a varying number of {@link WarmUpRequests} in progress on one WebSocket, so that batches of every size occur. */
 final class WarmUpClient extends SimpleChannelInboundHandler<BinaryWebSocketFrame> {
@@ -87,7 +87,8 @@ final class WarmUpClient extends SimpleChannelInboundHandler<BinaryWebSocketFram
     }
 
     @Override
-    protected void channelRead0(ChannelHandlerContext context, BinaryWebSocketFrame frame) throws SerializationException {
+    protected void channelRead0(ChannelHandlerContext context, BinaryWebSocketFrame frame)
+            throws SerializationException {
         ResponseStatus status = serializer.deserializeResponse(frame.content()).getStatus();
         if (status.getCode() == ResponseStatusCode.PARTIAL_CONTENT) {
             return;

@@ -1,27 +1,27 @@
 package io.stratagraph.server.warmup;
 
-import org.apache.tinkerpop.gremlin.util.message.RequestMessage;
-import org.apache.tinkerpop.gremlin.process.traversal.dsl.graph.GraphTraversal;
-import org.apache.tinkerpop.gremlin.structure.util.empty.EmptyGraph;
-import io.stratagraph.model.schema.SchemaSpec;
-import java.util.UUID;
-import java.util.List;
-import io.stratagraph.model.schema.IndexType;
-import java.util.random.RandomGenerator;
-import org.apache.tinkerpop.gremlin.util.Tokens;
-import org.apache.tinkerpop.gremlin.process.traversal.dsl.graph.GraphTraversalSource;
-import java.util.SplittableRandom;
-import java.util.Map;
 import io.stratagraph.model.schema.EdgeOrder;
-import org.apache.tinkerpop.gremlin.process.traversal.Scope;
-import org.apache.tinkerpop.gremlin.process.traversal.Order;
+import io.stratagraph.model.schema.IndexType;
+import io.stratagraph.model.schema.SchemaSpec;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.UUID;
+import java.util.random.RandomGenerator;
 import org.apache.tinkerpop.gremlin.process.traversal.Merge;
+import org.apache.tinkerpop.gremlin.process.traversal.Order;
 import org.apache.tinkerpop.gremlin.process.traversal.P;
+import org.apache.tinkerpop.gremlin.process.traversal.Scope;
+import org.apache.tinkerpop.gremlin.process.traversal.dsl.graph.GraphTraversal;
+import org.apache.tinkerpop.gremlin.process.traversal.dsl.graph.GraphTraversalSource;
 import org.apache.tinkerpop.gremlin.process.traversal.dsl.graph.__;
 import org.apache.tinkerpop.gremlin.structure.Direction;
 import org.apache.tinkerpop.gremlin.structure.T;
 import org.apache.tinkerpop.gremlin.structure.Vertex;
 import org.apache.tinkerpop.gremlin.structure.VertexProperty.Cardinality;
+import org.apache.tinkerpop.gremlin.structure.util.empty.EmptyGraph;
+import org.apache.tinkerpop.gremlin.util.Tokens;
+import org.apache.tinkerpop.gremlin.util.message.RequestMessage;
 
 /**
  * Random requests with the common steps, value types and id types. The compiler omits each branch that they never take, and
@@ -54,10 +54,12 @@ final class WarmUpRequests {
 
     /** Returns the request that creates one batch of vertices. It may be sent again. */
     RequestMessage createLoadRequest(int batchIndex) {
-        GraphTraversal<?, ?> traversal = g.with("idempotencyKey", "batch" + batchIndex).inject(0);
+        GraphTraversal<?, ?> traversal =
+                g.with("idempotencyKey", "batch" + batchIndex).inject(0);
         for (int offset = 0; offset < VERTICES_PER_LOAD_REQUEST; offset++) {
             int index = batchIndex * VERTICES_PER_LOAD_REQUEST + offset;
-            traversal = traversal.addV(index % 4 == 0 ? "other" : ITEM)
+            traversal = traversal
+                    .addV(index % 4 == 0 ? "other" : ITEM)
                     .property(T.id, toId(index))
                     .property(NAME, NAME + index)
                     .property(FLAG, index % 5 == 0)
@@ -82,18 +84,24 @@ final class WarmUpRequests {
         GraphTraversal<?, ?> write = switch (random.nextInt(6)) {
             case 0 -> g.V(sourceId).property(Cardinality.single, TAG, drawTag()).property(TIME, time);
             case 1, 2 ->
-                g.V(sourceId).property(Cardinality.single, TIME, time)
+                g.V(sourceId)
+                        .property(Cardinality.single, TIME, time)
                         .mergeE(Map.of(T.label, drawLink(), Direction.OUT, sourceId, Direction.IN, drawId()));
             case 3 ->
                 g.mergeV(Map.of(T.label, ITEM, NAME, NAME + (random.nextBoolean() ? time : drawIndex())))
-                        .option(Merge.onCreate, Map.of(random.nextBoolean() ? T.id : TIME, time, TAG, drawTag(), FLAG, false))
+                        .option(
+                                Merge.onCreate,
+                                Map.of(random.nextBoolean() ? T.id : TIME, time, TAG, drawTag(), FLAG, false))
                         .addE(drawLink())
                         .to(__.V(sourceId));
             default ->
-                g.V(sourceId).property(Cardinality.single, TIME, time)
+                g.V(sourceId)
+                        .property(Cardinality.single, TIME, time)
                         .addE(EVENT)
                         .to(__.V(drawId()))
-                        .property(WEIGHT, random.nextBoolean() ? (Object) random.nextDouble() : (Object) random.nextLong(1_000))
+                        .property(
+                                WEIGHT,
+                                random.nextBoolean() ? (Object) random.nextDouble() : (Object) random.nextLong(1_000))
                         .property(TIME, time);
         };
         return random.nextInt(4) == 0 ? write.id() : write.count();
@@ -101,27 +109,44 @@ final class WarmUpRequests {
 
     private GraphTraversal<?, ?> drawSearch() {
         long startTime = time - random.nextInt(2_000);
-        return appendProjection(switch (random.nextInt(4)) {
-            case 0 -> g.V().has(ITEM, NAME, NAME + drawIndex());
-            case 1 -> g.V().has(ITEM, TAG, drawTag());
-            case 2 -> g.V().has(ITEM, TIME, P.between(startTime, startTime + 100)).limit(drawLimit());
-            default -> g.V().has(ITEM, TIME, P.gte(startTime)).limit(drawLimit());
-        });
+        return appendProjection(
+                switch (random.nextInt(4)) {
+                    case 0 -> g.V().has(ITEM, NAME, NAME + drawIndex());
+                    case 1 -> g.V().has(ITEM, TAG, drawTag());
+                    case 2 ->
+                        g.V().has(ITEM, TIME, P.between(startTime, startTime + 100))
+                                .limit(drawLimit());
+                    default -> g.V().has(ITEM, TIME, P.gte(startTime)).limit(drawLimit());
+                });
     }
 
     private GraphTraversal<?, ?> drawRead() {
         GraphTraversal<?, Vertex> start = g.V(drawId());
         return switch (random.nextInt(10)) {
             case 0, 1 -> appendProjection(start.local(__.out(LINKS).limit(drawLimit())));
-            case 2, 3, 4 -> appendProjection(appendTwoHops(start, drawLimit()).dedup().has(FLAG, true));
-            case 5 -> appendProjection(appendTwoHops(appendTwoHops(start, 3), 2).dedup().limit(drawLimit()));
+            case 2, 3, 4 ->
+                appendProjection(appendTwoHops(start, drawLimit()).dedup().has(FLAG, true));
+            case 5 ->
+                appendProjection(
+                        appendTwoHops(appendTwoHops(start, 3), 2).dedup().limit(drawLimit()));
             case 6 ->
-                start.outE(EVENT).has(TIME, P.gte(time - random.nextInt(50_000))).limit(drawLimit())
-                        .values(WEIGHT).fold().project("count", "sum")
-                        .by(__.count(Scope.local)).by(__.sum(Scope.local));
-            case 7 -> appendProjection(start.inE(EVENT).order().by(TIME, Order.desc).limit(drawLimit()));
+                start.outE(EVENT)
+                        .has(TIME, P.gte(time - random.nextInt(50_000)))
+                        .limit(drawLimit())
+                        .values(WEIGHT)
+                        .fold()
+                        .project("count", "sum")
+                        .by(__.count(Scope.local))
+                        .by(__.sum(Scope.local));
+            case 7 ->
+                appendProjection(start.inE(EVENT).order().by(TIME, Order.desc).limit(drawLimit()));
             case 8 -> appendProjection(start.both(drawLink()).limit(drawLimit()).hasLabel(ITEM));
-            default -> start.repeat(__.local(__.both().limit(3)).simplePath()).times(2).limit(5).path().by(T.id);
+            default ->
+                start.repeat(__.local(__.both().limit(3)).simplePath())
+                        .times(2)
+                        .limit(5)
+                        .path()
+                        .by(T.id);
         };
     }
 
@@ -164,7 +189,9 @@ final class WarmUpRequests {
     }
 
     private RequestMessage createRequest(GraphTraversal<?, ?> traversal) {
-        return createBuilder(Tokens.OPS_BYTECODE, traversal.asAdmin().getBytecode()).processor("traversal").create();
+        return createBuilder(Tokens.OPS_BYTECODE, traversal.asAdmin().getBytecode())
+                .processor("traversal")
+                .create();
     }
 
     private RequestMessage.Builder createBuilder(String operation, Object gremlin) {

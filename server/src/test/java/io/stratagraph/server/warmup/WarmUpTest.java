@@ -1,15 +1,16 @@
 package io.stratagraph.server.warmup;
 
-import org.junit.jupiter.api.io.TempDir;
-import java.io.PrintStream;
-import org.junit.jupiter.api.Test;
-import java.time.Duration;
-import java.nio.file.Files;
-import java.util.concurrent.CompletableFuture;
-import org.junit.jupiter.api.Timeout;
-import io.stratagraph.protocol.cluster.NodeRole;
-import java.nio.file.Path;
 import static org.assertj.core.api.Assertions.assertThat;
+
+import io.stratagraph.protocol.cluster.NodeRole;
+import java.io.PrintStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
 
 @Timeout(120)
 class WarmUpTest {

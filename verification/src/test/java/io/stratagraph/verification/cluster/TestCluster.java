@@ -54,8 +54,14 @@ public final class TestCluster implements AutoCloseable {
     /** Starts the stopped cluster in {@code clusterDirectory} with {@code loopCount} data loops per storage node. */
     static TestCluster restartWithStorageLoops(Path clusterDirectory, int loopCount)
             throws IOException, InterruptedException {
-        CommandResult result = runWithoutEndpoint(Stream.of(
-                "cluster", "start", "--directory=" + clusterDirectory, "--node-option=--storage-loops=" + loopCount));
+        return restartWithOption(clusterDirectory, "--storage-loops=" + loopCount);
+    }
+
+    /** Starts the stopped cluster in {@code clusterDirectory} with {@code nodeOption} for every node. */
+    public static TestCluster restartWithOption(Path clusterDirectory, String nodeOption)
+            throws IOException, InterruptedException {
+        CommandResult result = runWithoutEndpoint(
+                Stream.of("cluster", "start", "--directory=" + clusterDirectory, "--node-option=" + nodeOption));
         assertThat(result.exitStatus()).as(result.toString()).isZero();
         return start(LocalCluster.open(clusterDirectory));
     }

@@ -8,6 +8,7 @@ import java.net.ConnectException;
 import java.net.http.HttpResponse;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
@@ -71,16 +72,18 @@ class FrontHealthTest {
 
     @Test
     void warmsUpBeforeItIsReadyAndStoresNothing() throws Exception {
-        http.query("g.inject(1..2000).unfold().addV('account').as('v').addE('paid').to('v').count()");
-        cluster.getCluster().killNode("front1");
+        Path directory = cluster.getCluster().getDirectory();
+        cluster.close();
 
-        cluster.getCluster().startNode("front1");
+        cluster = TestCluster.restartWithOption(directory, "--warm-up=6");
 
-        assertThat(Files.readString(cluster.getCluster().getDirectory().resolve("logs/front1.log")))
-                .containsPattern("successCount=[1-9]\\d* failureCount=0");
-        assertThat(http.query("g.V().union(count(), outE().count(), properties().count(), outE().properties().count())")
-                        .toString())
-                .isEqualTo("[2000,2000,0,0]");
+        for (String name : List.of("front1", "storage1", "index1")) {
+            assertThat(Files.readString(directory.resolve("logs/" + name + ".log")))
+                    .contains("Warmed up with")
+                    .doesNotContain("warm-up-storage");
+            assertThat(directory.resolve(name).resolve("warm-up")).doesNotExist();
+        }
+        assertThat(http.query("g.V().count()").toString()).isEqualTo("[0]");
     }
 
     private String waitForHealth(int expectedStatus) throws Exception {

@@ -27,7 +27,8 @@ public record Credentials(String userName, String password) {
 
     /** Returns the value of an {@code Authorization} header. */
     public String toBasicHeader() {
-        return BASIC_PREFIX + Base64.getEncoder().encodeToString((userName + ":" + password).getBytes(StandardCharsets.UTF_8));
+        return BASIC_PREFIX
+                + Base64.getEncoder().encodeToString((userName + ":" + password).getBytes(StandardCharsets.UTF_8));
     }
 
     private static String decodeBase64(String text) {

@@ -1,14 +1,15 @@
 package io.stratagraph.front.server.wire;
 
-import java.util.Objects;
-import java.util.Collection;
-import java.nio.charset.StandardCharsets;
-import java.util.concurrent.TimeUnit;
 import io.netty.buffer.ByteBuf;
-import java.util.Locale;
-import org.apache.tinkerpop.gremlin.process.traversal.util.TraversalMetrics;
-import java.util.List;
 import io.netty.buffer.Unpooled;
+import java.nio.charset.StandardCharsets;
+import java.util.Collection;
+import java.util.List;
+import java.util.Locale;
+import java.util.Objects;
+import java.util.concurrent.TimeUnit;
+import org.apache.tinkerpop.gremlin.process.traversal.util.TraversalMetrics;
+
 /** Encodes the result of {@code explain()} or {@code profile()} as plain text. It has no requests. */
 public enum PlanTextFormat implements WireFormat {
     // graph-notebook shows a report only if it contains the title of Neptune's.
@@ -38,7 +39,8 @@ public enum PlanTextFormat implements WireFormat {
             if (report instanceof TraversalMetrics metrics) {
                 double millis = metrics.getDuration(TimeUnit.MICROSECONDS) / 1e3;
                 output.writeCharSequence(
-                        String.format(Locale.ROOT, "\nRuntime (ms)\nQuery Execution: %.3f\n", millis), StandardCharsets.UTF_8);
+                        String.format(Locale.ROOT, "\nRuntime (ms)\nQuery Execution: %.3f\n", millis),
+                        StandardCharsets.UTF_8);
             }
         }
     }

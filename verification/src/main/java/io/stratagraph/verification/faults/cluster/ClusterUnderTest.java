@@ -71,7 +71,9 @@ public final class ClusterUnderTest implements Deployment, AutoCloseable {
                 "--memory-mib=" + options.memoryMebibytes));
         options.nodeOptions.forEach(option -> arguments.add("--node-option=" + option));
         if (options.nodeOptions.stream().noneMatch(option -> option.startsWith("--warm-up"))
-                && (isNew || Files.readString(options.directory.resolve("cluster.json")).contains(NO_WARM_UP_OPTION))) {
+                && (isNew
+                        || Files.readString(options.directory.resolve("cluster.json"))
+                                .contains(NO_WARM_UP_OPTION))) {
             arguments.add("--node-option=" + NO_WARM_UP_OPTION);
         }
         if (network != null) {

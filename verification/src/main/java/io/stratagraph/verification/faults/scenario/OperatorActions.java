@@ -1,10 +1,10 @@
 package io.stratagraph.verification.faults.scenario;
 
-import io.stratagraph.protocol.cluster.ShardPlacement;
-import io.stratagraph.protocol.admin.StatusReport;
-import io.stratagraph.protocol.admin.Json;
 import com.fasterxml.jackson.databind.JsonNode;
+import io.stratagraph.protocol.admin.Json;
+import io.stratagraph.protocol.admin.StatusReport;
 import io.stratagraph.protocol.cluster.NodeRole;
+import io.stratagraph.protocol.cluster.ShardPlacement;
 import io.stratagraph.verification.faults.cluster.ClusterUnderTest;
 import io.stratagraph.verification.faults.cluster.Commands;
 import java.io.IOException;
@@ -60,7 +60,8 @@ final class OperatorActions {
                 || replicas.stream().flatMap(List::stream).distinct().count() != GROWN_INDEX_NODE_COUNT
                 || replicas.stream().anyMatch(names -> names.size() != 2));
         log.printEvent("shards: " + replicas);
-        log.addFigure("seconds to grow to 8 index nodes and switch to their shards", EventLog.getSecondsSince(startNanos));
+        log.addFigure(
+                "seconds to grow to 8 index nodes and switch to their shards", EventLog.getSecondsSince(startNanos));
         // The old shards are deleted a quarter of the rebuild delay after the switch.
         Thread.sleep(SETTLE_TIME.multipliedBy(3));
     }
