@@ -30,4 +30,5 @@ a Raft epoch above 0, which proves the operator's consent. Without consent the g
 return. The restored map is unconfirmed, so the [usual steps](recovery-epochs.md) replace it by any newer one and regain the schema and the timestamps.
 
 Two more faults were behind this one. `cluster recover` reported success in the second during which the empty replicas had a leader; it now
-also needs a placed map. And consent in that second made the group delete itself and resume without end.
+also needs a placed map. And consent in that second made the group delete itself and resume without end. The first fix stopped only the leader from
+proposing the deletion, and 1 of 12,000 seeds showed that replicas still replayed the earlier entry.

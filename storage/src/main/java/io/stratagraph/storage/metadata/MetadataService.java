@@ -206,7 +206,8 @@ public final class MetadataService implements AutoCloseable {
         replica = opened;
         opened.getDeletionRequest()
                 .thenRun(() -> runtime.getLoop().schedule(DELETION_DELAY_NANOS, () -> {
-                    if (opened.equals(replica)) {
+                    // After the operator's consent, the entry is part of the log that the group continues with.
+if (opened.equals(replica) && opened.getGroup().getCondition().epoch() == 0) {
                         removeReplica(opened);
                         openReplica(List.of());
                     }
