@@ -207,7 +207,8 @@ public final class MetadataService implements AutoCloseable {
         opened.getDeletionRequest()
                 .thenRun(() -> runtime.getLoop().schedule(DELETION_DELAY_NANOS, () -> {
                     // After the operator's consent, the entry is part of the log that the group continues with.
-if (opened.equals(replica) && opened.getGroup().getCondition().epoch() == 0) {
+                    if (opened.equals(replica)
+                            && opened.getGroup().getCondition().epoch() == 0) {
                         removeReplica(opened);
                         openReplica(List.of());
                     }

@@ -27,7 +27,7 @@ import org.junit.jupiter.api.io.TempDir;
 @Tag("cluster")
 class GherkinTest {
     private static final String EXCLUDED_TAGS =
-            "not @GraphComputerOnly and not @AllowNullPropertyValues and not @TinkerServiceRegistry and not @StepRead and not @StepWrite";
+            "not @GraphComputerOnly and not @AllowNullPropertyValues and not @StepRead and not @StepWrite";
     /** Every failing scenario is a list item of this page, under its reason. */
     private static final Path CONFORMANCE_PAGE = Path.of("../docs/conformance.md");
 

@@ -208,6 +208,7 @@ public final class TransactionGraph implements Graph {
     public ServiceRegistry getServiceRegistry() {
         ServiceRegistry registry = new ServiceRegistry();
         registry.registerService(new SearchService(search, Service.Type.Start));
+        registry.registerService(new DegreeService(this));
         return registry;
     }
 
