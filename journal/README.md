@@ -24,6 +24,7 @@ fallback, and the "fast path" is what the executor replaced.
 | [replica-placement](replica-placement.md) | Rebuilding, moving and draining replicas |
 | [partial-failures](partial-failures.md) | Slow nodes and broken links |
 | [cluster-identity](cluster-identity.md) | Binding nodes and directories to one cluster |
+| [warm-up](warm-up.md) | Compiling the request paths before a node is ready |
 | [rolling-upgrades](rolling-upgrades.md) | Upgrading without a stop |
 | [node-process](node-process.md) | One entry point and one set of JVM options |
 

@@ -17,3 +17,9 @@ cause one build. The old set stays for the same time; a search that outlasts it 
 
 Two hazards were found by reading. Storage trimmed its intent log by node name, but a node now follows a partition for two shards.
 And an abandoned build frees its ids, so a node compares a stored shard's partitions before it opens it.
+
+## On real processes
+
+`bin/fault-run --scenario index_growth --front 2 --storage 3 --index 2 --no-proxies --bench-edges 500000 --bench-rate 2000` added six nodes
+and switched to four shards in 50 s, with no violation in 22,103 operations. Six partitions don't divide by four, so two shards have
+49,000 postings and two have 24,000. The host was oversubscribed and the nodes cold, and 7% of the operations were refused as overload.

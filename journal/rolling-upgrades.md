@@ -30,3 +30,15 @@ then called the first loop through a method that is not thread-safe. After that 
 which restarted a front server with the older build after the finalization; the node refused, as it should.
 Its second run found a real fault: `cluster upgrade finalize` failed as retryable, because the metadata leadership returns to a
 restarted node just when the operator runs it. The front server now repeats the call with the new leader.
+
+## The stop from 0.1.0
+
+Release 0.1.0 wrote the benchmark's graph and a `datetime` index on 2 + 3 + 2 nodes, and ran traffic just before the stop. Seconds count from the
+start of `cluster stop`; one run each, with `--warm-up 0`, on a busy host.
+
+| Edges; indexed dates | Stopped | First write and search | Date index rebuilt | Labels counted |
+| --- | --- | --- | --- | --- |
+| 2 million; 100,000 | 3.3 | 13.3 | 18.4 | 16.1 |
+| 20 million; 1 million | 3.6 | 12.1 | 18.6 | 50.4 |
+
+At 3,000 operations/s during the migrations no request failed, and `index verify` was clean afterwards.

@@ -25,7 +25,7 @@ public final class WarmUp {
     private static final long MIN_HEAP_BYTES = 512L << 20;
 
     /** The optimizing compiler takes a method after 5,000 to 15,000 calls, and many methods run once per batch. */
-    private static final int MIN_REQUEST_COUNT = 40_000;
+    private static final int MIN_REQUEST_COUNT = 80_000;
 
     /** An index node does little work per request, and front servers hedge searches that it is slow to serve. */
     private static final int INDEX_REQUEST_COUNT = 10_000;

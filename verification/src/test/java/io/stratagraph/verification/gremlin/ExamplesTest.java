@@ -94,6 +94,21 @@ class ExamplesTest {
                 .start());
     }
 
+    @Test
+    void findsTheRingWithPython() throws Exception {
+        assumeTrue(
+                isInstalled("python3")
+                        && new ProcessBuilder("python3", "-c", "import gremlin_python")
+                                        .start()
+                                        .waitFor()
+                                == 0,
+                "needs gremlinpython");
+        String script = StockDriver.EXAMPLES.resolve("python/find_ring.py").toString();
+        assertRing(new ProcessBuilder("python3", script, LocalNode.HOST, Integer.toString(proxyPort))
+                .redirectErrorStream(true)
+                .start());
+    }
+
     private static void assertRing(Process example) throws Exception {
         assertThat(StockDriver.readOutput(example))
                 .containsSubsequence("ann@example.com", "bob@example.com", "cat@example.com")

@@ -1,0 +1,29 @@
+# Warming up before a node is ready
+
+## Problem
+
+A new cluster of 2 + 3 + 2 nodes with 2 million edges, offered 15,000 operations/s at once, failed 16,516 requests without any warm-up.
+The optimizing compiler needs about 30 CPU seconds for a front server's paths, and the profiling code that runs meanwhile is several times slower.
+
+## Options
+
+| Option | Result |
+| --- | --- |
+| 4 s of rolled-back queries from a front server against the real graph | Built first, and removed. It reached no commit, log, index or socket code, found nothing to read in a new cluster, and did nothing for a restarted storage node. 4 + 6 + 4 nodes failed 13,000 requests at 20,000/s |
+| Writes to the real cluster | Rejected unbuilt: they would load its other nodes and enter its logs |
+| An ahead-of-time cache | Not tried. In JDK 25 it holds classes and profiles, but no compiled code |
+| A private cluster of all three tiers in each process, on real sockets and files | Chosen. A compiler directive keeps the optimizing compiler off the other tiers |
+
+## Measurements
+
+One run each, on a 32-core host with a load average of 40 to 55. The generator's own start gives a first second of 270 to 420 ms on a warm cluster.
+
+| Warm-up | Cluster start | Failed | Retries | p99 of the first seconds, ms |
+| --- | --- | --- | --- | --- |
+| None | 5 s | 16,516 | 82,120 | Timeouts for 5 s, 864, 167 |
+| Cut off at 30 s, after 37,000 to 47,000 requests | 34 s | 33 | 21,178 | 3,326, 2,933, 1,917, 995, 111 |
+| 100,000 requests and an idle compiler | 53 s | 0 | 0 | 541, 264, 62, 43, 25 |
+| 40,000 requests and an idle compiler, throttled while 100 compilations are queued | 29 s | 0 | 298 | 1,475, 1,212, 586, 79, 81 |
+
+The last run also had a newer admission control. I had expected the request count to bound the warm-up, but the compiler does: its two
+threads were busy for 15 of 21 s, while the requests took three more cores from it. Hence the throttle.
