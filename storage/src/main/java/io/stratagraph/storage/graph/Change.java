@@ -74,6 +74,11 @@ record Change(byte[] chunk, int offset) {
         return layout.getSpaceOrdinal(chunk, offset + HEADER_LENGTH);
     }
 
+    /** See {@link KeyLayout#getHeader}. */
+    long getKeyHeader(KeyLayout layout) {
+        return layout.getHeaderAt(chunk, offset + HEADER_LENGTH);
+    }
+
     int getLength() {
         return getFieldOffset(FIELD_COUNT) - offset;
     }

@@ -11,6 +11,9 @@ final class GroupCache {
     private final int firstNamespace;
     private final ByteWriter headWriter = new ByteWriter();
 
+    /** Until edges are read, as during a bulk load, writing one needs no look-up. */
+    private boolean mayHaveLists;
+
     /** {@code instanceId} is never reused on a loop, so the entries of a closed replica are unreachable. */
     GroupCache(ReadCache cache, KeyLayout layout, int instanceId) {
         this.cache = cache;
@@ -49,6 +52,7 @@ final class GroupCache {
 
     /** Adds a group that was read from the state store, unless it is cached. */
     void offer(GroupKind kind, Slice key, Slice value) {
+        mayHaveLists |= kind.hasLists();
         cache.offer(getNamespace(key), getHash(kind, key), getOwner(key), value);
     }
 
@@ -64,7 +68,7 @@ final class GroupCache {
 
     /** Applies the change of {@code edgeKey} to the head or list {@code key}, and returns whether that changed a cached value. */
     boolean updateLists(GroupKind kind, Slice key, byte[] edgeKey, int groupLength, byte @Nullable [] value) {
-        Slice head = get(kind, key);
+        Slice head = mayHaveLists ? get(kind, key) : null;
         headWriter.truncate(0);
         if (head == null || !AdjacencyHead.applyChange(headWriter, kind, head, edgeKey, groupLength, value)) {
             return false;

@@ -134,7 +134,11 @@ final class KeyLayout {
 
     /** Returns the space and the hash of {@code key} as one number. */
     long getHeader(byte[] key) {
-        return getHeader(key[prefix.length], (int) INT.get(key, prefix.length + 1));
+        return getHeaderAt(key, 0);
+    }
+
+    long getHeaderAt(byte[] bytes, int keyOffset) {
+        return getHeader(getSpaceOrdinal(bytes, keyOffset), (int) INT.get(bytes, keyOffset + prefix.length + 1));
     }
 
     static long getHeader(int spaceOrdinal, int hash) {
