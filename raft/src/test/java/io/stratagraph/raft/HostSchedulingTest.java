@@ -1,5 +1,8 @@
 package io.stratagraph.raft;
 
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.ParameterizedTest;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.stratagraph.raft.SimulatedRaftCluster.Member;
@@ -15,8 +18,9 @@ class HostSchedulingTest {
     private final SimulatedRaftCluster cluster = new SimulatedRaftCluster(1, 3, 3, 1, RaftOptions.DEFAULT);
     private final Simulation simulation = cluster.simulation;
 
-    @Test
-    void manyProposalsShareEachAppend() {
+    @ParameterizedTest
+    @CsvSource({"100, 2200", "1000, 1250"})
+    void manyProposalsShareEachAppend(int commandBytes, int maxMessageCount) {
         cluster.waitUntilConverged(0);
         RaftGroup leader = cluster.waitForLeader(0).getGroup(0);
         AtomicInteger messageCount = new AtomicInteger();
@@ -26,12 +30,51 @@ class HostSchedulingTest {
         });
 
         for (int count = 0; count < 5000; count++) {
-            leader.propose(cluster.createCommand(100));
+            leader.propose(cluster.createCommand(commandBytes));
             simulation.runFor(Duration.ofNanos(200_000));
         }
 
-        assertThat(messageCount).hasValueLessThan(2200);
+        assertThat(messageCount).hasValueLessThan(maxMessageCount);
         assertThat(leader.getStatus().commitIndex()).isGreaterThan(4900);
+    }
+
+    @Test
+    void idleLeaderProposesAndSendsWithoutDelay() {
+        cluster.waitUntilConverged(0);
+        simulation.runFor(Duration.ofSeconds(1));
+        RaftGroup leader = cluster.waitForLeader(0).getGroup(0);
+        long expectedIndex = leader.getStatus().lastIndex() + 1;
+
+        leader.runBeforeReplication(() -> leader.propose(cluster.createCommand(100)));
+        simulation.runFor(Duration.ofMillis(1));
+
+        assertThat(cluster.members).allMatch(member -> member.getGroup(0).getStatus().lastIndex() == expectedIndex);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void followerCollectsEntriesOnlyWithoutReaders(boolean hasReaders) {
+        cluster.waitUntilConverged(0);
+        RaftGroup leader = cluster.waitForLeader(0).getGroup(0);
+        RaftGroup follower = cluster.members.stream()
+                .map(member -> member.getGroup(0))
+                .filter(group -> !group.isLeader())
+                .findFirst()
+                .orElseThrow();
+        if (hasReaders) {
+            follower.learnCommitIndex(leader.getTerm(), leader.getStatus().commitIndex());
+        }
+
+        long maxUnappliedCount = 0;
+        for (int count = 0; count < 100; count++) {
+            leader.propose(cluster.createCommand(100));
+            simulation.runFor(Duration.ofMillis(5));
+            GroupStatus status = follower.getStatus();
+            maxUnappliedCount = Math.max(maxUnappliedCount, status.commitIndex() - status.appliedIndex());
+        }
+
+        // A tick spans ten proposals.
+        assertThat(maxUnappliedCount).isBetween(hasReaders ? 0L : 8L, hasReaders ? 1L : 11L);
     }
 
     @Test

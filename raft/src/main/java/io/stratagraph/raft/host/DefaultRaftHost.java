@@ -254,6 +254,7 @@ public final class DefaultRaftHost implements RaftHost {
             metrics.countSync();
             syncStartNanos = loop.getNanos();
             isSyncAwaited = true;
+            pacer.onSyncStarted(writeAheadLog.getBufferedBytes());
             writeAheadLog.startSync();
         }
     }

@@ -9,15 +9,24 @@ import org.jspecify.annotations.Nullable;
 /**
  * Decides when a loop syncs its log and when it sends appends. Both have a high fixed cost, so under load they form one cycle:
  * a sync starts once per period, and the appends leave when it completes, in the frames of the acknowledgements that it
- * causes. The period follows the transport's send interval. See journal/replication-cycle.md.
+ * causes. The period grows with the rate of writes, and is at least the transport's
+ * send interval. See journal/replication-cycle.md.
  *
  * <p>After an idle time, a burst of syncs is not delayed, and the appends leave as each one starts.
  */
 final class ReplicationPacer {
     private static final long MIN_PERIOD_NANOS = TimeUnit.MILLISECONDS.toNanos(2);
 
-    /** Up to this period, a cycle spans two send intervals, since a sync costs as much as several frames. */
-    private static final long MAX_DOUBLED_PERIOD_NANOS = TimeUnit.MILLISECONDS.toNanos(4);
+    /**
+     * Under light load latency counts, and under heavy load the CPU time of the loop. The period is therefore proportional to
+     * the log's growth, and reaches its maximum at {@link #BUSY_BYTES_PER_SECOND}.
+     */
+    private static final long BUSY_PERIOD_NANOS = TimeUnit.MILLISECONDS.toNanos(4);
+
+    /** About 10,000 small prepares with their decisions. */
+    private static final double BUSY_BYTES_PER_SECOND = 1_500_000;
+
+    private static final long RATE_WINDOW_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
     private static final long BURST_NANOS = 8 * MIN_PERIOD_NANOS;
 
@@ -28,6 +37,10 @@ final class ReplicationPacer {
     private long syncDueNanos;
     private long appendsDueNanos;
 
+    private long loadPeriodNanos = MIN_PERIOD_NANOS;
+    private long windowStartNanos;
+    private long windowByteCount;
+
     private @Nullable Cancellable retryTimer;
     private long retryNanos;
 
@@ -37,6 +50,7 @@ final class ReplicationPacer {
         this.retryTask = retryTask;
         this.syncDueNanos = loop.getNanos() - BURST_NANOS;
         this.appendsDueNanos = syncDueNanos;
+        this.windowStartNanos = loop.getNanos();
     }
 
     /** Returns true if a sync may start now; otherwise the retry task runs when it may. */
@@ -50,6 +64,17 @@ final class ReplicationPacer {
             appendsDueNanos = nowNanos;
         }
         return true;
+    }
+
+    void onSyncStarted(int byteCount) {
+        windowByteCount += byteCount;
+        long windowNanos = loop.getNanos() - windowStartNanos;
+        if (windowNanos >= RATE_WINDOW_NANOS) {
+            double load = windowByteCount * 1e9 / windowNanos / BUSY_BYTES_PER_SECOND;
+            loadPeriodNanos = Math.clamp((long) (load * BUSY_PERIOD_NANOS), MIN_PERIOD_NANOS, BUSY_PERIOD_NANOS);
+            windowStartNanos += windowNanos;
+            windowByteCount = 0;
+        }
     }
 
     void onSyncCompleted() {
@@ -68,8 +93,7 @@ final class ReplicationPacer {
     }
 
     private long getPeriodNanos() {
-        long intervalNanos = sendIntervalNanos.getAsLong();
-        return Math.max(intervalNanos, Math.clamp(2 * intervalNanos, MIN_PERIOD_NANOS, MAX_DOUBLED_PERIOD_NANOS));
+        return Math.max(sendIntervalNanos.getAsLong(), loadPeriodNanos);
     }
 
     private boolean scheduleRetryIfEarly(long dueNanos, long nowNanos) {

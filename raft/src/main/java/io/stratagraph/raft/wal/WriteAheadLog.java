@@ -125,6 +125,11 @@ public final class WriteAheadLog implements AutoCloseable {
         }
     }
 
+    /** Returns the size of the next frame so far. */
+    public int getBufferedBytes() {
+        return buffer.getSize();
+    }
+
     public boolean canStartSync() {
         return !dirtyLogs.isEmpty() && !isSyncing && !isClosed && (current != null || spare != null);
     }
