@@ -10,6 +10,7 @@ fallback, and the "fast path" is what the executor replaced.
 | --- | --- |
 | [raft-core](raft-core.md) | A deterministic Raft that tolerates old and empty disks |
 | [write-ahead-log](write-ahead-log.md) | One log for several Raft groups |
+| [replication-cycle](replication-cycle.md) | Pacing syncs and appends, and the cost of writes |
 | [timestamps](timestamps.md) | Ordering requests without trusting a clock |
 | [replaced-processes](replaced-processes.md) | Keeping a replaced process from voting |
 | [restart-record](restart-record.md) | Resuming at once after a process restart |

@@ -1,8 +1,5 @@
 package io.stratagraph.raft;
 
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.ParameterizedTest;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.stratagraph.raft.SimulatedRaftCluster.Member;
@@ -12,6 +9,9 @@ import io.stratagraph.simulation.Simulation;
 import java.time.Duration;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** How a host batches its messages under load, and that load alone deposes no leader. */
 class HostSchedulingTest {
@@ -48,7 +48,8 @@ class HostSchedulingTest {
         leader.runBeforeReplication(() -> leader.propose(cluster.createCommand(100)));
         simulation.runFor(Duration.ofMillis(1));
 
-        assertThat(cluster.members).allMatch(member -> member.getGroup(0).getStatus().lastIndex() == expectedIndex);
+        assertThat(cluster.members)
+                .allMatch(member -> member.getGroup(0).getStatus().lastIndex() == expectedIndex);
     }
 
     @ParameterizedTest

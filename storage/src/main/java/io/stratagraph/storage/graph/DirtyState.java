@@ -1,8 +1,8 @@
 package io.stratagraph.storage.graph;
 
-import java.util.Arrays;
 import io.stratagraph.runtime.WriteBatch;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.Objects;
