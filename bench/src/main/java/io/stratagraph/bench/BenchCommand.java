@@ -11,6 +11,7 @@ import picocli.CommandLine.Command;
             BenchRunCommand.class,
             IsolationCommand.class,
             RestartCommand.class,
+            StressCommand.class,
             ShapesCommand.class,
             FeaturesCommand.class,
             ContentionCommand.HotKey.class,

@@ -63,7 +63,7 @@ public record IsolationBenchmark(
                             .map(category -> compareRuns(category, before, during))
                             .toList(),
                     before.wrongAnswerCount() + during.wrongAnswerCount(),
-                    countElections(end, unmeasuredNodes) - countElections(start, unmeasuredNodes),
+                    end.countElections(unmeasuredNodes) - start.countElections(unmeasuredNodes),
                     unmeasuredNodes,
                     outcomes);
         }
@@ -125,10 +125,5 @@ public record IsolationBenchmark(
                 Objects.requireNonNull(during.categories().get(name)));
     }
 
-    private static long countElections(Sample sample, List<String> excludedNodes) {
-        return sample.processes().entrySet().stream()
-                .filter(entry -> !excludedNodes.contains(entry.getKey()))
-                .mapToLong(entry -> entry.getValue().electionCount())
-                .sum();
-    }
+    
 }

@@ -20,7 +20,14 @@ public interface ResourceMonitor {
             long electionCount) {}
 
     /** The counters of the processes that answered, by name, and the CPU time of the load generator. */
-    record Sample(Map<String, ProcessCounters> processes, long sampleNanos, double generatorCpuSeconds) {}
+    record Sample(Map<String, ProcessCounters> processes, long sampleNanos, double generatorCpuSeconds) {
+        public long countElections(List<String> excludedNodes) {
+            return processes.entrySet().stream()
+                .filter(entry -> !excludedNodes.contains(entry.getKey()))
+                .mapToLong(entry -> entry.getValue().electionCount())
+                .sum();
+        }
+    }
 
     List<String> getProcessNames();
 
