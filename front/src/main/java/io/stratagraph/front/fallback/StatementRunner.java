@@ -1,4 +1,5 @@
 package io.stratagraph.front.fallback;
+import org.apache.tinkerpop.gremlin.process.traversal.util.TraversalHelper;
 
 import io.stratagraph.front.fallback.process.StorageStrategy;
 import io.stratagraph.front.fallback.structure.TransactionGraph;
@@ -29,12 +30,18 @@ final class StatementRunner implements StatementEvaluator {
     /** Results are detached this many at a time, which costs at most a few reads. */
     private static final int RESULT_BATCH_SIZE = 1_024;
 
+private static final int STEP_BYTES = 1_024;
+
     private final TransactionGraph graph;
     private final String fallbackCause;
     private final ResultConsumer consumer;
     private final GraphTraversalSource source;
     private final List<@Nullable Object> batch = new ArrayList<>();
     private boolean withProperties;
+
+ /** The memory meter reaches the steps through this field. */
+ @SuppressWarnings({"UnusedVariable", "FieldCanBeLocal"})
+ private Traversal.@Nullable Admin<?, ?> currentTraversal;
 
     StatementRunner(TransactionGraph graph, String fallbackCause, ResultConsumer consumer) {
         this.fallbackCause = fallbackCause;
@@ -80,7 +87,10 @@ final class StatementRunner implements StatementEvaluator {
     }
 
     private Traversal.Admin<?, ?> buildTraversal(Statement statement) {
-        return TraversalBuilder.buildTraversal(source, statement);
+        Traversal.Admin<?, ?> traversal = TraversalBuilder.buildTraversal(source, statement);
+ currentTraversal = traversal;
+ TraversalHelper.applyTraversalRecursively(child -> graph.getBudget().chargeMemory((long) STEP_BYTES * child.getSteps().size()), traversal);
+ return traversal;
     }
 
     private @Nullable Object evaluateTerminal(Statement statement, Traversal.Admin<?, ?> traversal) {

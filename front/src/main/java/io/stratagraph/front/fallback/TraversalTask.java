@@ -1,4 +1,5 @@
 package io.stratagraph.front.fallback;
+import io.stratagraph.front.fallback.structure.MemoryMeter;
 
 import io.stratagraph.front.execution.ResultSink;
 import io.stratagraph.front.fallback.process.StorageStrategy;
@@ -25,10 +26,8 @@ import org.jspecify.annotations.Nullable;
  * transaction's loop. Once the future is complete, the thread no longer affects the transaction.
  */
 public final class TraversalTask {
-    /** Estimates of a thread with its traversal, and of what a query holds when it becomes heavy or streams. */
-    private static final long BASE_BYTES = 32 << 10;
-
-    private static final long HEAVY_BYTES = 2 << 20;
+    /** An estimate of the batch of results that a streaming query holds. */
+private static final long STREAMING_BYTES = 512 << 10;
 
     private final EventLoop loop;
     private final RequestContext request;
@@ -36,7 +35,7 @@ public final class TraversalTask {
     private final WorkThrottle.Permit permit;
     private final TransactionBridge bridge;
     private final CompletableFuture<Void> completion = new CompletableFuture<>();
-    private boolean isDemoted;
+    private long reservedBytes;
 
     /** Written by the query's thread before it ends. */
     private List<@Nullable Object> lastResults = List.of();
@@ -59,7 +58,7 @@ public final class TraversalTask {
      * as soon as the request is cancelled. {@code explain()} and {@code profile()} report {@code cause} as the reason for the fallback.
      */
     public CompletableFuture<Void> start(Query query, String cause) {
-        request.reserveMemory(BASE_BYTES);
+        setReservation(MemoryMeter.INITIAL_BYTES);
         long seed = loop.getRandom().nextLong();
         Thread thread = Thread.startVirtualThread(() -> {
             Throwable failure = runQuery(query, cause, new SinkAdapter(), seed);
@@ -73,29 +72,36 @@ public final class TraversalTask {
         request.addCancelListener(canceller);
         return completion.whenComplete((_, _) -> {
             request.removeCancelListener(canceller);
-            request.getMemory().release(BASE_BYTES + (isDemoted ? HEAVY_BYTES : 0));
+            request.getMemory().release(reservedBytes);
         });
     }
 
     private void demoteRequest() {
-        if (isDemoted || completion.isDone()) {
-            return;
-        }
-        request.recordWork(RequestContext.SHORT_READ_WORK_UNITS + 1);
-        try {
-            request.reserveMemory(HEAVY_BYTES);
-            isDemoted = true;
-        } catch (StratagraphException e) {
-            request.cancel(e);
-        }
-    }
+ request.recordWork(RequestContext.SHORT_READ_WORK_UNITS + 1);
+ }
+
+ private void setReservation(long byteCount) {
+ request.throwIfCancelled();
+ if (byteCount > reservedBytes) {
+ request.reserveMemory(byteCount - reservedBytes);
+ } else {
+ request.getMemory().release(reservedBytes - byteCount);
+ }
+ reservedBytes = byteCount;
+ }
+
+ /** Runs on the query's thread. */
+ private void awaitReservation(long byteCount) {
+ bridge.await(CompletableFuture.runAsync(() -> setReservation(byteCount), loop));
+ }
 
     private @Nullable Throwable runQuery(Query query, String cause, ResultConsumer consumer, long seed) {
         try (permit) {
-            TransactionGraph graph = new TransactionGraph(
-                    bridge, new SplittableRandom(seed), StorageStrategy.LOOKUP_STRATEGIES, query.isMutating());
+            MemoryMeter memory = new MemoryMeter(this::awaitReservation);
+TransactionGraph graph = new TransactionGraph(bridge, new WorkBudget(permit, memory), new SplittableRandom(seed), StorageStrategy.LOOKUP_STRATEGIES, query.isMutating());
             StatementRunner runner = new StatementRunner(graph, cause, consumer);
-            query.evaluate(runner);
+            memory.addRoot(runner);
+query.evaluate(runner);
             runner.finish();
             return null;
         } catch (RuntimeException | Error e) {
@@ -114,7 +120,7 @@ public final class TraversalTask {
                     return cause;
                 }
                 case OutOfMemoryError _ -> {
-                    return WorkBudget.createMemoryError();
+                    return StratagraphException.invalidRequest("the request needs more memory than the front server's heap of %d MiB has free".formatted(Runtime.getRuntime().maxMemory() >> 20));
                 }
                 case StackOverflowError _ -> {
                     return StratagraphException.invalidRequest(
@@ -166,7 +172,7 @@ public final class TraversalTask {
             }
             bridge.await(Futures.callOnLoop(loop, () -> {
                 demoteRequest();
-                request.throwIfCancelled();
+setReservation(Math.max(reservedBytes, STREAMING_BYTES));
                 return sink.offerResults(results, false);
             }));
         }

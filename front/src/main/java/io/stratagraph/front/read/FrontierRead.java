@@ -1,4 +1,5 @@
 package io.stratagraph.front.read;
+import io.stratagraph.model.StratagraphException;
 
 import io.stratagraph.model.ElementId;
 import io.stratagraph.model.SlotTable;
@@ -35,8 +36,8 @@ final class FrontierRead<K, V extends @Nullable Object> extends CompletableFutur
 
     private static final int BYTES_PER_WORK_UNIT = 64;
 
-    /** Smaller rounds are bounded by the number of requests alone. */
-    private static final int MIN_CHARGED_BYTES = 16 << 10;
+    /** Smaller reads are bounded by the number of requests alone. */
+private static final int MIN_CHARGED_BYTES = 64 << 10;
 
     private static final int HEAP_BYTES_PER_ENCODED_BYTE = 4;
 
@@ -58,7 +59,7 @@ final class FrontierRead<K, V extends @Nullable Object> extends CompletableFutur
     private @Nullable Part lastPart;
 
     private int openPartCount;
-    private long unchargedBytes;
+    
     private long receivedBytes;
     private long reservedBytes;
 
@@ -110,7 +111,7 @@ final class FrontierRead<K, V extends @Nullable Object> extends CompletableFutur
             values = new Object[nextKeyIndexes.length];
         }
         try {
-            chargeRound();
+            
             for (Part part = finishedParts; part != null; part = part.previous) {
                 part.decodeResult(values);
                 if (part.remainingCount > 0) {
@@ -130,7 +131,9 @@ final class FrontierRead<K, V extends @Nullable Object> extends CompletableFutur
     @Override
     public boolean completeExceptionally(Throwable error) {
         releaseMemory();
-        return super.completeExceptionally(error);
+ values = null;
+ for (Part part = lastPart; part != null; part = part.previous) { part.result = null; }
+ return super.completeExceptionally(error);
     }
 
     private void continuePart(Part part, @Nullable Object[] target) {
@@ -146,16 +149,17 @@ final class FrontierRead<K, V extends @Nullable Object> extends CompletableFutur
     }
 
     /** The values are charged until the read completes. From then on, its caller accounts for what it keeps. */
-    private void chargeRound() {
-        long roundBytes = unchargedBytes;
-        unchargedBytes = 0;
-        receivedBytes += roundBytes;
-        context.recordWork(roundBytes / BYTES_PER_WORK_UNIT);
-        if (roundBytes >= MIN_CHARGED_BYTES) {
-            context.reserveMemory(roundBytes * HEAP_BYTES_PER_ENCODED_BYTE);
-            reservedBytes += roundBytes * HEAP_BYTES_PER_ENCODED_BYTE;
-        }
-    }
+    private void chargeResult(int byteCount) {
+ receivedBytes += byteCount;
+ context.recordWork(byteCount / BYTES_PER_WORK_UNIT);
+ long missingBytes = receivedBytes * HEAP_BYTES_PER_ENCODED_BYTE - reservedBytes;
+ if (missingBytes >= MIN_CHARGED_BYTES) {
+ try {
+ context.reserveMemory(missingBytes);
+ reservedBytes += missingBytes;
+ } catch (StratagraphException e) {
+ completeExceptionally(e);
+ } } }
 
     private void releaseMemory() {
         if (reservedBytes > 0) {
@@ -213,8 +217,10 @@ final class FrontierRead<K, V extends @Nullable Object> extends CompletableFutur
 
         @Override
         boolean acceptResult(ReadResult newResult) {
-            result = newResult;
-            unchargedBytes += newResult instanceof ReadResult.KeyResults keyResults ? keyResults.length() : 0;
+            if (newResult instanceof ReadResult.KeyResults keyResults && !isDone()) {
+ chargeResult(keyResults.length());
+ }
+ result = isDone() ? null : newResult;
             return --openPartCount == 0;
         }
 

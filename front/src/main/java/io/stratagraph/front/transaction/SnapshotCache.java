@@ -1,4 +1,5 @@
 package io.stratagraph.front.transaction;
+import io.stratagraph.front.plan.value.Values;
 
 import io.stratagraph.front.read.Page;
 import io.stratagraph.front.read.Snapshot;
@@ -26,7 +27,11 @@ import org.jspecify.annotations.Nullable;
 final class SnapshotCache {
     private static final int MAX_ENTRY_COUNT = 2 * TransactionLimits.MAX_WRITE_COUNT;
 
-    /** Bounds the vertices per request, the lists, and the edges per list that a batch of contended requests shares. */
+    /** The records above the first size are dropped whenever their total exceeds the second. */
+ private static final int MIN_LARGE_RECORD_BYTES = 1 << 10;
+ private static final int MAX_LARGE_RECORD_BYTES = 8 << 20;
+
+ /** Bounds the vertices per request, the lists, and the edges per list that a batch of contended requests shares. */
     private static final int MAX_SHARED_COUNT = 128;
 
     /** A vertex that is absent if {@code record} is null, and otherwise has all its properties or none. */
@@ -37,7 +42,9 @@ final class SnapshotCache {
     private final Map<ClaimKey, byte[]> claims = new HashMap<>();
 
     private final Map<AdjacencyQuery, List<Page<EdgeRecord>>> contendedLists = new HashMap<>();
-    private @Nullable ElementId contendedVertex;
+    private final List<ElementId> largeVertexIds = new ArrayList<>();
+private long largeRecordBytes;
+private @Nullable ElementId contendedVertex;
 
     SnapshotCache(Snapshot snapshot) {
         this.snapshot = snapshot;
@@ -119,7 +126,9 @@ final class SnapshotCache {
                 .toArray(CompletableFuture<?>[]::new));
     }
 
-    int getEntryCount() {
+    long getLargeRecordBytes() { return largeRecordBytes; }
+
+int getEntryCount() {
         return vertices.size() + claims.size();
     }
 
@@ -129,6 +138,16 @@ final class SnapshotCache {
     }
 
     private void putVertex(ElementId id, Entry entry) {
+ long byteCount = entry.record == null ? 0 : Values.estimateVertexBytes(entry.record);
+ if (byteCount > MIN_LARGE_RECORD_BYTES) {
+ if (largeRecordBytes > MAX_LARGE_RECORD_BYTES) {
+ largeVertexIds.forEach(vertices::remove);
+ largeVertexIds.clear();
+ largeRecordBytes = 0;
+ }
+ largeVertexIds.add(id);
+ largeRecordBytes += byteCount;
+ }
         if (vertices.size() < MAX_ENTRY_COUNT) {
             vertices.merge(id, entry, (old, added) -> old.isWhole ? old : added);
         }

@@ -77,7 +77,7 @@ record WriteState(SnapshotCache cache, WriteSet writes, ReadSet reads) {
     }
 
     long estimateRetainedBytes() {
-        return writes.getByteCount()
+        return writes.getByteCount() + cache.getLargeRecordBytes()
                 + ENTRY_BYTES * (writes.getWriteCount() + reads.getConditionCount() + cache.getEntryCount());
     }
 }

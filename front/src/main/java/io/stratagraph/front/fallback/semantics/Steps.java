@@ -20,7 +20,7 @@ import org.apache.tinkerpop.gremlin.structure.util.StringFactory;
 import org.jspecify.annotations.Nullable;
 
 /** Edits of a traversal that is not locked yet. */
-final class Steps {
+public final class Steps {
     private Steps() {}
 
     /** Visits every step at any depth, each after the steps of its children. {@code action} may edit the traversal. */
@@ -62,7 +62,7 @@ final class Steps {
     }
 
     /** Returns an argument of a step for which TinkerPop has no accessor. */
-    static @Nullable Object readArgument(Object holder, String fieldName) {
+    public static @Nullable Object readArgument(Object holder, String fieldName) {
         try {
             return FieldUtils.readField(holder, fieldName, true);
         } catch (IllegalAccessException e) {

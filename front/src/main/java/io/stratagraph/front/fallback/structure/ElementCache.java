@@ -1,4 +1,5 @@
 package io.stratagraph.front.fallback.structure;
+import io.stratagraph.front.plan.value.Values;
 
 import io.stratagraph.model.ElementId;
 import io.stratagraph.model.graph.EdgeKey;
@@ -14,16 +15,18 @@ import org.jspecify.annotations.Nullable;
  * The vertices and edges that a request has seen, and the batch loading of vertex records.
  *
  * <p>Invariant: in a write transaction there is one object per element, so every reference to it sees every write. A
- * read-only transaction needs no identity, and forgets its vertices when they are many, so that a scan streams.
+ * read-only transaction needs no identity, and forgets its vertices when they are many or large, so that a scan streams.
  */
 final class ElementCache {
     private static final int MAX_READ_ONLY_VERTICES = 100_000;
+private static final int MAX_READ_ONLY_BYTES = 16 << 20;
 
     private final TransactionGraph graph;
     private final TransactionBridge bridge;
     private final Map<ElementId, StoredVertex> vertices = new HashMap<>();
     private final Map<EdgeKey, StoredEdge> edges = new HashMap<>();
     private final BatchSize batchSize = new BatchSize();
+private long loadedBytes;
 
     ElementCache(TransactionGraph graph, TransactionBridge bridge) {
         this.graph = graph;
@@ -70,7 +73,23 @@ final class ElementCache {
         return edge;
     }
 
-    /** Loads {@code missed}, and the members of its cohort that are not loaded. */
+    /** Returns the object for a vertex that a search returned. */
+ StoredVertex addHit(VertexRecord hit) {
+ recordLoad(Values.estimateVertexBytes(hit));
+ StoredVertex vertex = getVertex(hit.id());
+ vertex.setLoadedFromSearch(hit);
+ return vertex;
+ }
+
+ private void recordLoad(long byteCount) {
+ if (loadedBytes > MAX_READ_ONLY_BYTES && bridge.isReadOnly()) {
+ vertices.clear();
+ loadedBytes = 0;
+ }
+ loadedBytes += byteCount;
+ }
+
+ /** Loads {@code missed}, and the members of its cohort that are not loaded. */
     void loadWithCohort(StoredVertex missed) {
         List<ElementId> ids = missed.selectBatch(batchSize.get(), id -> {
             StoredVertex member = vertices.get(id);
@@ -79,7 +98,8 @@ final class ElementCache {
         batchSize.recordBatch(ids.size());
         graph.getBudget().charge(ids.size());
         List<@Nullable VertexRecord> records = bridge.read(reader -> reader.readVertices(ids, VertexQuery.WHOLE));
-        missed.setLoaded(records.getFirst());
+        recordLoad(graph.getBudget().chargeRecords(records));
+ missed.setLoaded(records.getFirst());
         for (int index = 1; index < ids.size(); index++) {
             getVertex(ids.get(index)).setLoaded(records.get(index));
         }

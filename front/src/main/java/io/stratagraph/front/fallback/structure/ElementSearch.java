@@ -175,8 +175,7 @@ public final class ElementSearch {
     private Iterator<Vertex> iterateVertices(Page<VertexRecord> first) {
         Iterator<StoredVertex> vertices = CachedPage.create(graph, first, (cohort, hit) -> cohort.add(hit.id()))
                 .iterate((record, cohort, index) -> {
-                    StoredVertex vertex = elements.getVertex(record.id()).joinCohort(cohort, index);
-                    vertex.setLoadedFromSearch(record);
+                    StoredVertex vertex = elements.addHit(record).joinCohort(cohort, index);
                     vertex.registerExistence();
                     return vertex;
                 });

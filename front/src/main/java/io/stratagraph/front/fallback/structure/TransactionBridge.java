@@ -65,9 +65,7 @@ public final class TransactionBridge {
         }
     }
 
-    WorkThrottle.Permit getPermit() {
-        return permit;
-    }
+    
 
     boolean isReadOnly() {
         return transaction.isReadOnly();

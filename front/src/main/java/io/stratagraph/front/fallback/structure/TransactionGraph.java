@@ -51,12 +51,12 @@ public final class TransactionGraph implements Graph {
      * @param isMutating whether the request has a step that writes
      */
     public TransactionGraph(
-            TransactionBridge bridge,
+            TransactionBridge bridge, WorkBudget budget,
             RandomGenerator random,
             TraversalStrategies lookupStrategies,
             boolean isMutating) {
         this.bridge = bridge;
-        this.budget = new WorkBudget(bridge.getPermit());
+        this.budget = budget;
         this.random = random;
         this.lookupStrategies = lookupStrategies;
         this.elements = new ElementCache(this, bridge);

@@ -1,34 +1,40 @@
 package io.stratagraph.front.fallback.structure;
+import io.stratagraph.model.graph.EdgeRecord;
+import io.stratagraph.model.graph.VertexRecord;
 
+import io.stratagraph.front.plan.value.Values;
 import io.stratagraph.front.query.QueryLimits;
-import io.stratagraph.model.StratagraphException;
-import java.lang.management.ManagementFactory;
-import java.lang.management.MemoryPoolMXBean;
-import java.lang.management.MemoryType;
-import java.lang.management.MemoryUsage;
+import java.util.List;
 
 /**
  * Bounds the work and memory of one request. A unit is an element read from storage, a traverser in a loop, or an item
  * added to a collection.
- *
- * <p>The JVM cannot attribute retained memory to a thread. So a request that has done much work fails if the
- * tenured heap is nearly full and has grown much while it ran. Garbage that an earlier request left does not count as growth.
  */
 public final class WorkBudget {
     public static final long MAX_WORK_UNITS = 50_000_000;
 
-    private static final long CHECK_INTERVAL = 1_024;
-    private static final long HEAVY_UNITS = 16_384;
-    private static final double HEAP_LIMIT_FRACTION = 0.70;
-    private static final double HEAP_GROWTH_FRACTION = 0.15;
+    /** About a traverser and its entry in a set. */
+    public static final int BYTES_PER_UNIT = 128;
+
+    /** A query is heavy once it has allocated this much, and then ends its turn after each {@code TURN_BYTES}. */
+    private static final long HEAVY_BYTES = 2 << 20;
+
+    private static final long TURN_BYTES = 128 << 10;
 
     private final WorkThrottle.Permit permit;
+    private final MemoryMeter memory;
+    private final Runnable yieldAction;
     private long usedUnits;
-    private long nextCheckUnits = CHECK_INTERVAL;
-    private double minHeapFraction = 1;
+    private long bytesUntilYield = HEAVY_BYTES;
 
-    WorkBudget(WorkThrottle.Permit permit) {
+    public WorkBudget(WorkThrottle.Permit permit, MemoryMeter memory) {
         this.permit = permit;
+        this.memory = memory;
+        this.yieldAction = () -> {
+            if (permit.isHeavy()) {
+                permit.yieldProcessor();
+            }
+        };
     }
 
     public long getUsedUnits() {
@@ -36,50 +42,39 @@ public final class WorkBudget {
     }
 
     public void charge(long units) {
+        chargeWork(units);
+        chargeMemory(units * BYTES_PER_UNIT);
+    }
+
+    /** Counts {@code units} whose allocations the caller charges itself. */
+    public void chargeWork(long units) {
         if (units < 0 || units > MAX_WORK_UNITS - usedUnits) {
             throw QueryLimits.newLimitError("elements read, looped over or collected", MAX_WORK_UNITS);
         }
         usedUnits += units;
-        if (usedUnits >= nextCheckUnits) {
-            nextCheckUnits = usedUnits + CHECK_INTERVAL;
-            if (usedUnits >= HEAVY_UNITS) {
-                permit.yieldProcessor();
+    }
+
+    /** Charges {@code byteCount} that the query is about to allocate, or has just allocated. */
+    public void chargeMemory(long byteCount) {
+        memory.recordAllocation(byteCount, yieldAction);
+        bytesUntilYield -= byteCount;
+        if (bytesUntilYield < 0) {
+            bytesUntilYield = TURN_BYTES;
+            permit.yieldProcessor();
+        }
+    }
+
+    /** Charges the memory of the vertex and edge records among {@code items}, and returns it. */
+    long chargeRecords(List<?> items) {
+        long byteCount = 0;
+        for (Object item : items) {
+            if (item instanceof VertexRecord vertex) {
+                byteCount += Values.estimateVertexBytes(vertex);
+            } else if (item instanceof EdgeRecord edge) {
+                byteCount += Values.estimateBytes(edge.properties());
             }
-            checkHeap(units);
         }
-    }
-
-    /** Each of {@code pendingUnits} is about to take at least a slot in a growing array. */
-    private void checkHeap(long pendingUnits) {
-        minHeapFraction = Math.min(minHeapFraction, TenuredHeap.getUsedFraction(0));
-        double heapFraction = TenuredHeap.getUsedFraction(pendingUnits * 3 * Integer.BYTES);
-        // A heap that was already past the limit holds the garbage of a failed request, until the next collection.
-        if (minHeapFraction < HEAP_LIMIT_FRACTION
-                && heapFraction > HEAP_LIMIT_FRACTION
-                && heapFraction - minHeapFraction > HEAP_GROWTH_FRACTION) {
-            throw createMemoryError();
-        }
-    }
-
-    public static StratagraphException createMemoryError() {
-        return StratagraphException.invalidRequest(
-                "the request needs more memory than the front server's heap of %d MiB has free"
-                        .formatted(Runtime.getRuntime().maxMemory() >> 20));
-    }
-
-    /** Loaded on first use, because the management classes cost memory that most processes never need. */
-    private static final class TenuredHeap {
-        /** Among the heap's pools, only the one for old objects supports a usage threshold. */
-        private static final MemoryPoolMXBean POOL = ManagementFactory.getMemoryPoolMXBeans().stream()
-                .filter(pool -> pool.getType() == MemoryType.HEAP && pool.isUsageThresholdSupported())
-                .reduce((_, last) -> last)
-                .orElseThrow();
-
-        static double getUsedFraction(long pendingBytes) {
-            MemoryUsage usage = POOL.getUsage();
-            long maxBytes =
-                    usage.getMax() > 0 ? usage.getMax() : Runtime.getRuntime().maxMemory();
-            return (double) (usage.getUsed() + pendingBytes) / maxBytes;
-        }
+        chargeMemory(byteCount);
+        return byteCount;
     }
 }

@@ -1,0 +1,197 @@
+package io.stratagraph.front.fallback.process;
+import io.stratagraph.front.fallback.semantics.Steps;
+import java.util.Iterator;
+import org.apache.tinkerpop.gremlin.process.traversal.step.filter.DedupGlobalStep;
+import org.apache.tinkerpop.gremlin.process.traversal.step.map.ReplaceLocalStep;
+import org.apache.tinkerpop.gremlin.process.traversal.step.map.SampleLocalStep;
+import org.apache.tinkerpop.gremlin.process.traversal.step.util.CollectingBarrierStep;
+import org.apache.tinkerpop.gremlin.process.traversal.step.map.TreeStep;
+import org.apache.tinkerpop.gremlin.process.traversal.step.SideEffectCapable;
+import org.apache.tinkerpop.gremlin.process.traversal.step.map.PathStep;
+import org.apache.tinkerpop.gremlin.process.traversal.step.map.SubstringGlobalStep;
+import org.apache.tinkerpop.gremlin.process.traversal.step.map.GroupStep;
+import org.apache.tinkerpop.gremlin.process.traversal.step.map.RTrimGlobalStep;
+import org.apache.tinkerpop.gremlin.process.traversal.step.map.ElementMapStep;
+import org.apache.tinkerpop.gremlin.process.traversal.step.map.SplitGlobalStep;
+import org.apache.tinkerpop.gremlin.process.traversal.step.map.ToLowerGlobalStep;
+import org.apache.tinkerpop.gremlin.process.traversal.step.map.AsStringLocalStep;
+import org.apache.tinkerpop.gremlin.process.traversal.step.util.BulkSet;
+import org.apache.tinkerpop.gremlin.process.traversal.step.map.TailLocalStep;
+import org.apache.tinkerpop.gremlin.process.traversal.step.map.ReverseStep;
+import org.apache.tinkerpop.gremlin.process.traversal.step.map.RangeLocalStep;
+import org.apache.tinkerpop.gremlin.process.traversal.step.map.FormatStep;
+import org.apache.tinkerpop.gremlin.process.traversal.step.map.NoOpBarrierStep;
+import org.apache.tinkerpop.gremlin.process.traversal.step.map.IndexStep;
+import org.apache.tinkerpop.gremlin.process.traversal.step.map.SplitLocalStep;
+import org.apache.tinkerpop.gremlin.process.traversal.step.sideEffect.ProfileSideEffectStep;
+import org.apache.tinkerpop.gremlin.process.traversal.step.map.ConjoinStep;
+import org.apache.tinkerpop.gremlin.process.traversal.step.map.PropertyMapStep;
+import org.apache.tinkerpop.gremlin.process.traversal.step.map.TraversalMapStep;
+import org.apache.tinkerpop.gremlin.process.traversal.step.map.ConcatStep;
+import org.apache.tinkerpop.gremlin.process.traversal.step.Mutating;
+import org.apache.tinkerpop.gremlin.process.traversal.step.map.TrimGlobalStep;
+import org.apache.tinkerpop.gremlin.process.traversal.step.map.OrderLocalStep;
+import org.apache.tinkerpop.gremlin.process.traversal.util.ListFunction;
+import org.apache.tinkerpop.gremlin.process.traversal.step.map.AsStringGlobalStep;
+import org.apache.tinkerpop.gremlin.process.traversal.step.map.ReplaceGlobalStep;
+import org.apache.tinkerpop.gremlin.process.traversal.step.map.LTrimGlobalStep;
+import org.apache.tinkerpop.gremlin.process.traversal.step.filter.TailGlobalStep;
+import org.apache.tinkerpop.gremlin.process.traversal.step.map.GroupCountStep;
+import org.apache.tinkerpop.gremlin.process.traversal.step.util.StringLocalStep;
+import org.apache.tinkerpop.gremlin.process.traversal.step.map.ToUpperGlobalStep;
+import org.apache.tinkerpop.gremlin.process.traversal.step.map.DedupLocalStep;
+
+import io.stratagraph.front.fallback.structure.WorkBudget;
+import io.stratagraph.front.plan.value.Values;
+import java.math.BigDecimal;
+import java.math.BigInteger;
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+import java.util.function.ToLongFunction;
+import org.apache.commons.lang3.StringUtils;
+import org.apache.tinkerpop.gremlin.process.traversal.Path;
+import org.apache.tinkerpop.gremlin.process.traversal.Step;
+import org.jspecify.annotations.Nullable;
+
+/** Estimates what TinkerPop's steps allocate for one traverser. */
+final class StepAllocations {
+    /** About the memory of one member of a collection. */
+    private static final int MEMBER_BYTES = 64;
+
+    /** A string builder has up to twice its length, and is then copied. */
+    private static final int BUILDER_BYTES_PER_CHARACTER = 3;
+
+    private static final long MAX_TEXT_BYTES = (long) BUILDER_BYTES_PER_CHARACTER * Integer.MAX_VALUE;
+
+/** The steps that keep their inputs, or something for each. */
+    private static final List<Class<?>> COLLECTING_STEPS = List.of(
+            CollectingBarrierStep.class,
+            DedupGlobalStep.class,
+            GroupCountStep.class,
+            GroupStep.class,
+            NoOpBarrierStep.class,
+            TailGlobalStep.class,
+            TreeStep.class,
+            Mutating.class,
+            SideEffectCapable.class);
+
+    /** The steps whose output is a new value of about the size of their input and operands. */
+    private static final List<Class<?>> COPYING_STEPS = List.of(
+            ConcatStep.class,
+            DedupLocalStep.class,
+            ElementMapStep.class,
+            FormatStep.class,
+            IndexStep.class,
+            ListFunction.class,
+            LTrimGlobalStep.class,
+            OrderLocalStep.class,
+            PathStep.class,
+            PropertyMapStep.class,
+            RangeLocalStep.class,
+            ReverseStep.class,
+            RTrimGlobalStep.class,
+            SampleLocalStep.class,
+            SubstringGlobalStep.class,
+            TailLocalStep.class,
+            ToLowerGlobalStep.class,
+            ToUpperGlobalStep.class,
+            TraversalMapStep.class,
+            TrimGlobalStep.class);
+
+    private StepAllocations() {}
+
+    static boolean createsValue(Step<?, ?> step) {
+        return isAnyOf(COPYING_STEPS, step);
+    }
+
+    /** Returns the bytes by input value, for a step that collects or whose output can be far larger than its input. */
+    static @Nullable ToLongFunction<@Nullable Object> findInputEstimator(Step<?, ?> step) {
+        return switch (step) {
+            case ReplaceGlobalStep<?, ?> _, ReplaceLocalStep<?, ?> _ -> createReplaceEstimator(step);
+case SplitGlobalStep<?, ?> split -> createMatchEstimator(split.getSeparator(), MEMBER_BYTES);
+            case SplitLocalStep<?, ?> split -> createMatchEstimator(split.getSeparator(), MEMBER_BYTES);
+            case ConjoinStep<?> join ->
+                value -> estimateTextBytes(value)
+                        + (long) BUILDER_BYTES_PER_CHARACTER * Values.getItems(value).size() * join.getDelimiter().length();
+            case ConcatStep<?> concat ->
+                value -> estimateTextBytes(value) * (1 + concat.getLocalChildren().size());
+            case AsStringGlobalStep<?, ?> _, AsStringLocalStep<?, ?> _, StringLocalStep<?, ?> _ ->
+                StepAllocations::estimateTextBytes;
+            case ProfileSideEffectStep<?> _ -> null;
+            default -> isAnyOf(COLLECTING_STEPS, step) ? _ -> WorkBudget.BYTES_PER_UNIT : null;
+        };
+    }
+
+    /** Returns the work units of visiting the direct members of {@code value}. */
+    static long countUnits(@Nullable Object value) {
+        return switch (value) {
+            case String text -> text.length() / MEMBER_BYTES;
+            case Collection<?> items -> items.size();
+            case BigInteger number -> number.bitLength() / Byte.SIZE;
+            case BigDecimal number -> countUnits(number.unscaledValue());
+            case null, default -> 0;
+        };
+    }
+
+    /** Returns the size of {@code value} without what its members refer to. */
+    static long estimateShallowBytes(@Nullable Object value) {
+        return MEMBER_BYTES
+                * switch (value) {
+                    case Map<?, ?> map -> 2L * map.size();
+                    case Path path -> path.size();
+                    case BulkSet<?> items -> items.uniqueSize();
+                    case null, default -> 1 + countUnits(value);
+                };
+    }
+
+    private static long estimateTextBytes(@Nullable Object value) {
+        return switch (value) {
+ case String text -> (long) BUILDER_BYTES_PER_CHARACTER * text.length();
+ case Map.Entry<?, ?> entry -> estimateTextBytes(entry.getKey()) + estimateTextBytes(entry.getValue());
+ case BulkSet<?> items -> estimateTextBytes(items.asBulk());
+ case Collection<?> _, Map<?, ?> _, Path _ -> sumTextBytes(Values.getItems(value));
+ case null, default -> MEMBER_BYTES;
+ }; }
+
+ /** Stops early, because the text of shared members can be exponentially long. */
+ private static long sumTextBytes(Collection<?> items) {
+ long byteCount = MEMBER_BYTES;
+ for (Iterator<?> iterator = items.iterator(); iterator.hasNext() && byteCount < MAX_TEXT_BYTES; ) {
+ byteCount += estimateTextBytes(iterator.next());
+ }
+ return byteCount;
+    }
+
+    private static ToLongFunction<@Nullable Object> createReplaceEstimator(
+            Step<?, ?> step) {
+String target = (String) Steps.readArgument(step, "oldChar");
+String replacement = (String) Steps.readArgument(step, "newChar");
+        return createMatchEstimator(
+                target, StringUtils.isEmpty(target) ? 0 : (long) BUILDER_BYTES_PER_CHARACTER * StringUtils.length(replacement));
+    }
+
+    /** An empty {@code pattern} matches at every character, and a null one at white space. */
+    private static ToLongFunction<@Nullable Object> createMatchEstimator(@Nullable String pattern, long bytesPerMatch) {
+        return value -> {
+            long byteCount = 0;
+            for (Object item : Values.getItems(value)) {
+                if (item instanceof String text) {
+                    byteCount += text.length() + bytesPerMatch * countMatches(text, pattern);
+                }
+            }
+            return byteCount;
+        };
+    }
+
+    private static long countMatches(String text, @Nullable String pattern) {
+        if (pattern == null) {
+            return text.chars().filter(Character::isWhitespace).count();
+        }
+        return pattern.isEmpty() ? text.length() : StringUtils.countMatches(text, pattern);
+    }
+
+    private static boolean isAnyOf(List<Class<?>> types, Step<?, ?> step) {
+        return types.stream().anyMatch(type -> type.isInstance(step));
+    }
+}

@@ -1,0 +1,61 @@
+package io.stratagraph.front.fallback.structure;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.LongConsumer;
+
+/**
+ * Keeps the reservation of one fallback query above what it holds. Confined to the query's thread.
+ *
+ * <p>TinkerPop's steps don't report what they keep or release. So the query reports estimates of what it allocates, and
+ * whenever those could have used up the reservation's headroom, {@link RetainedSize} measures what it still holds. The headroom
+ * is a fraction of that size, so the total cost of measuring is linear in the allocations.
+ */
+public final class MemoryMeter {
+    /** What the owner must have reserved before the query starts. */
+    public static final long INITIAL_BYTES = 32 << 10;
+
+    /** A short query allocates less, and is never measured. */
+    private static final long MIN_HEADROOM_BYTES = 512 << 10;
+
+    private static final int HEADROOM_DIVISOR = 4;
+    private static final long MAX_SMALL_ALLOCATION_BYTES = 4 << 10;
+    private static final double MIN_RETENTION_RATIO = 1.0 / 8;
+
+    private final LongConsumer reserver;
+    private final List<Object> roots = new ArrayList<>();
+    private long measuredBytes;
+    private double headroomBytes = MIN_HEADROOM_BYTES;
+
+    /** The sum of the estimates since the last measurement. */
+    private long allocatedBytes;
+
+    /** The expected growth per estimated byte of small allocations. */
+    private double retentionRatio = 1;
+
+    /** {@code reserver} sets the query's reservation to its argument, or throws. */
+    public MemoryMeter(LongConsumer reserver) {
+        this.reserver = reserver;
+    }
+
+    /** Counts what {@code root} refers to from now on. */
+    public void addRoot(Object root) {
+        roots.add(root);
+    }
+
+    /** Records {@code byteCount} that the query is about to allocate, or to which no root refers yet. */
+    void recordAllocation(long byteCount, Runnable progressListener) {
+        headroomBytes -= byteCount > MAX_SMALL_ALLOCATION_BYTES ? (double) byteCount : byteCount * retentionRatio;
+        if (headroomBytes < 0) {
+            long previousBytes = measuredBytes;
+            measuredBytes = RetainedSize.measureBytes(roots, progressListener);
+            double observedRatio = (double) (measuredBytes - previousBytes) / Math.max(allocatedBytes, MIN_HEADROOM_BYTES);
+            retentionRatio = Math.max(observedRatio, Math.max(retentionRatio / 2, MIN_RETENTION_RATIO));
+            long newHeadroomBytes = Math.max(MIN_HEADROOM_BYTES, measuredBytes / HEADROOM_DIVISOR);
+            reserver.accept(measuredBytes + byteCount + newHeadroomBytes);
+            headroomBytes = (double) newHeadroomBytes;
+            allocatedBytes = 0;
+        }
+        allocatedBytes += byteCount;
+    }
+}
