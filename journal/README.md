@@ -97,6 +97,7 @@ fallback, and the "fast path" is what the executor replaced.
 | [storage-loops](storage-loops.md) | Several event loops per storage node |
 | [front-server-costs](front-server-costs.md) | The CPU of the Gremlin port |
 | [front-admission](front-admission.md) | Deadlines, memory, admission, draining and warm-up |
+| [fallback-memory](fallback-memory.md) | Counting the memory of the fallback |
 | [tail-latency](tail-latency.md) | The causes of p99 on one host |
 
 ## Measurements

@@ -1,9 +1,4 @@
 package io.stratagraph.bench;
-import io.stratagraph.protocol.admin.ApplyOptions;
-import io.stratagraph.cli.options.OutputOptions;
-import io.stratagraph.client.schema.SchemaFile;
-import io.stratagraph.client.schema.SchemaClient;
-import io.stratagraph.client.AdminClient;
 
 import static io.stratagraph.bench.OptionRanges.requireWithin;
 
@@ -12,8 +7,12 @@ import io.stratagraph.bench.shapes.QueryShape;
 import io.stratagraph.bench.stress.StressGraph;
 import io.stratagraph.bench.stress.StressReport;
 import io.stratagraph.bench.stress.StressRun;
+import io.stratagraph.cli.options.OutputOptions;
+import io.stratagraph.client.AdminClient;
+import io.stratagraph.client.schema.SchemaClient;
+import io.stratagraph.client.schema.SchemaFile;
+import io.stratagraph.protocol.admin.ApplyOptions;
 import io.stratagraph.runtime.NodeAddress;
-
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.Callable;
@@ -34,7 +33,12 @@ import picocli.CommandLine.Spec;
                 + " Exits with 1 if a node stops or hangs, or a request gets no response.")
 @SuppressWarnings("NullAway.Init")
 final class StressCommand implements Callable<Integer> {
-    @Option(names = "--endpoints", required = true, split = ",", paramLabel = "HOST:PORT", description = "The front servers.")
+    @Option(
+            names = "--endpoints",
+            required = true,
+            split = ",",
+            paramLabel = "HOST:PORT",
+            description = "The front servers.")
     private List<NodeAddress> endpoints;
 
     @Option(names = "--seed", paramLabel = "S", description = "Selects the requests.")
@@ -96,7 +100,10 @@ final class StressCommand implements Callable<Integer> {
 
     private void loadGraph(AdminClient admin, StressGraph graph) throws InterruptedException {
         new SchemaClient(admin)
-                .apply(SchemaFile.parse(StressGraph.SCHEMA, "stress"), ApplyOptions.KEEP_EXISTING, output::printProgress);
+                .apply(
+                        SchemaFile.parse(StressGraph.SCHEMA, "stress"),
+                        ApplyOptions.KEEP_EXISTING,
+                        output::printProgress);
         Cluster driver = Cluster.build(endpoints.getFirst().host())
                 .port(endpoints.getFirst().port())
                 .create();

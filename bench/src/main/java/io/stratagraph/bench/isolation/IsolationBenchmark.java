@@ -124,6 +124,4 @@ public record IsolationBenchmark(
                 Objects.requireNonNull(before.categories().get(name)),
                 Objects.requireNonNull(during.categories().get(name)));
     }
-
-    
 }

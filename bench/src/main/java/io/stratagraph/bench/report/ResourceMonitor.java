@@ -23,9 +23,9 @@ public interface ResourceMonitor {
     record Sample(Map<String, ProcessCounters> processes, long sampleNanos, double generatorCpuSeconds) {
         public long countElections(List<String> excludedNodes) {
             return processes.entrySet().stream()
-                .filter(entry -> !excludedNodes.contains(entry.getKey()))
-                .mapToLong(entry -> entry.getValue().electionCount())
-                .sum();
+                    .filter(entry -> !excludedNodes.contains(entry.getKey()))
+                    .mapToLong(entry -> entry.getValue().electionCount())
+                    .sum();
         }
     }
 

@@ -7,6 +7,7 @@ import java.util.Arrays;
 import java.util.Map;
 import java.util.UUID;
 import org.apache.tinkerpop.gremlin.language.grammar.GremlinAntlrToJava;
+import org.apache.tinkerpop.gremlin.language.grammar.GremlinParserException;
 import org.apache.tinkerpop.gremlin.language.grammar.GremlinQueryParser;
 import org.apache.tinkerpop.gremlin.language.grammar.VariableResolver;
 import org.apache.tinkerpop.gremlin.process.traversal.Traversal;
@@ -46,12 +47,18 @@ record RequestEncoder(StressRequest request) {
         return serializeInSession(session, buildScript("g.tx()." + methodName + "()", Map.of()));
     }
 
+    /** Returns a script if TinkerPop's grammar allows no binding where the request has one. */
     byte[] encodeBytecode() {
-        Traversal<?, ?> traversal = (Traversal<?, ?>) GremlinQueryParser.parse(
-                request.script(),
-                new GremlinAntlrToJava(
-                        EmptyGraph.instance().traversal(),
-                        new VariableResolver.DirectVariableResolver(request.bindings())));
+        Traversal<?, ?> traversal;
+        try {
+            traversal = (Traversal<?, ?>) GremlinQueryParser.parse(
+                    request.script(),
+                    new GremlinAntlrToJava(
+                            EmptyGraph.instance().traversal(),
+                            new VariableResolver.DirectVariableResolver(request.bindings())));
+        } catch (GremlinParserException _) {
+            return encodeScript();
+        }
         return serializeMessage(
                 GRAPH_BINARY,
                 RequestMessage.build(Tokens.OPS_BYTECODE)

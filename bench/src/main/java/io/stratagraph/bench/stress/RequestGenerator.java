@@ -21,8 +21,6 @@ record RequestGenerator(StressGraph graph, List<QueryShape> templates, Duration 
     /** TinkerPop's parser, which makes the bytecode, recurses once per step. */
     private static final int MAX_BYTECODE_SCRIPT_LENGTH = 2_000;
 
-    
-
     StressRequest generateRequest() {
         QueryShape template = templates.get(random.nextInt(templates.size()));
         String script = SIZE.matcher(template.script())

@@ -26,7 +26,10 @@ final class StressClient implements AutoCloseable {
     private static final int TRANSACTION_REQUEST_COUNT = 3;
     private static final int PIPELINED_REQUEST_COUNT = 8;
 
-    private final HttpClient http = HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).proxy(HttpClient.Builder.NO_PROXY).build();
+    private final HttpClient http = HttpClient.newBuilder()
+            .version(HttpClient.Version.HTTP_1_1)
+            .proxy(HttpClient.Builder.NO_PROXY)
+            .build();
     private final NodeAddress endpoint;
     private StressConnection connection;
 
@@ -58,12 +61,14 @@ final class StressClient implements AutoCloseable {
             case ABANDONED_TRANSACTION -> runTransaction(encoder, 1, false);
             case PIPELINE -> runPipeline(encoder);
             case DELAYED_READ -> {
-                limitWait(request, connection.sendMessage(encoder.encodeScript())).get();
+                limitWait(request, connection.sendMessage(encoder.encodeScript()))
+                        .get();
                 Thread.sleep(request.timeout());
                 yield limitWait(request, connection.readOutcome());
             }
             case DISCONNECT -> {
-                limitWait(request, connection.sendMessage(encoder.encodeScript())).get();
+                limitWait(request, connection.sendMessage(encoder.encodeScript()))
+                        .get();
                 Thread.sleep(request.timeout().dividedBy(10));
                 replaceConnection();
                 yield CompletableFuture.completedFuture(new Outcome(Kind.DISCONNECTED, ""));
@@ -128,6 +133,8 @@ final class StressClient implements AutoCloseable {
     }
 
     @Override
-    public void close() { connection.close(); http.shutdownNow();
+    public void close() {
+        connection.close();
+        http.shutdownNow();
     }
 }

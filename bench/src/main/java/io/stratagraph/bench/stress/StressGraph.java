@@ -1,5 +1,4 @@
 package io.stratagraph.bench.stress;
-import org.apache.tinkerpop.gremlin.driver.Client;
 
 import java.util.List;
 import java.util.Map;
@@ -8,6 +7,7 @@ import java.util.function.IntFunction;
 import java.util.random.RandomGenerator;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import org.apache.tinkerpop.gremlin.driver.Client;
 import org.apache.tinkerpop.gremlin.structure.Direction;
 import org.apache.tinkerpop.gremlin.structure.T;
 import org.jspecify.annotations.Nullable;
@@ -37,9 +37,15 @@ public record StressGraph(int itemCount) {
     /** Creates the graph, unless an earlier run has completed it. */
     public void load(Client client) {
         Map<String, Object> marker = Map.of("hub", HUB_ID, "itemCount", itemCount);
-        if (client.submit("g.V(hub).has('item_count', gte(itemCount)).id()", marker).all().join().isEmpty()) {
-            writeElements((script, bindings) -> client.submit(script, bindings).all().join());
-            client.submit("g.V(hub).property('item_count', itemCount).iterate()", marker).all().join();
+        if (client.submit("g.V(hub).has('item_count', gte(itemCount)).id()", marker)
+                .all()
+                .join()
+                .isEmpty()) {
+            writeElements(
+                    (script, bindings) -> client.submit(script, bindings).all().join());
+            client.submit("g.V(hub).property('item_count', itemCount).iterate()", marker)
+                    .all()
+                    .join();
         }
     }
 

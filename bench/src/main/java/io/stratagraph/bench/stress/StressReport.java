@@ -43,7 +43,8 @@ public record StressReport(
         lines.add("Small writes: %,d of %,d failed; at most %,d ms between two successes; %,d elections"
                 .formatted(failedProbeCount, probeCount, maxProbeGapMillis, electionCount));
         List<String> violations = listViolations();
-        lines.addAll(violations.isEmpty() ? List.of("No node stopped or hung, and no request was unanswered") : violations);
+        lines.addAll(
+                violations.isEmpty() ? List.of("No node stopped or hung, and no request was unanswered") : violations);
         return String.join("\n", lines);
     }
 }

@@ -7,7 +7,6 @@ import io.stratagraph.bench.shapes.QueryShape;
 import io.stratagraph.bench.stress.Outcome.Kind;
 import io.stratagraph.bench.stress.StressRequest.Delivery;
 import io.stratagraph.runtime.NodeAddress;
-
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -67,7 +66,8 @@ public final class StressRun {
         SplittableRandom random = new SplittableRandom(settings.seed());
         List<Callable<Boolean>> clients = new ArrayList<>();
         for (int index = 0; index < settings.clientCount(); index++) {
-            NodeAddress endpoint = settings.endpoints().get(index % settings.endpoints().size());
+            NodeAddress endpoint =
+                    settings.endpoints().get(index % settings.endpoints().size());
             RequestGenerator generator =
                     new RequestGenerator(settings.graph(), settings.templates(), settings.maxTimeout(), random.split());
             clients.add(() -> {
@@ -115,7 +115,11 @@ public final class StressRun {
                 StressRequest probe = new StressRequest(
                         "probe",
                         "g.mergeV([(T.id): probeId, (T.label): 'stress_probe']).property('number', probeNumber).id()",
-                        Map.of("probeId", "stress-" + endpoint + "-" + number % PROBE_VERTEX_COUNT, "probeNumber", number),
+                        Map.of(
+                                "probeId",
+                                "stress-" + endpoint + "-" + number % PROBE_VERTEX_COUNT,
+                                "probeNumber",
+                                number),
                         Delivery.SCRIPT,
                         PROBE_TIMEOUT);
                 long startNanos = System.nanoTime();
@@ -131,17 +135,19 @@ public final class StressRun {
         }
     }
 
-    private synchronized void logOutcome(NodeAddress endpoint, StressRequest request, Outcome outcome, long startNanos) {
-        String line = "request=\"%s\" endpoint=%s delivery=%s forcesFallback=%b timeoutMillis=%d durationMillis=%d %s %s"
-                .formatted(
-                        request.name(),
-                        endpoint,
-                        request.delivery(),
-                        request.script().startsWith(RequestGenerator.FALLBACK_SOURCE),
-                        request.timeout().toMillis(),
-                        TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNanos),
-                        outcome.kind(),
-                        outcome.detail());
+    private synchronized void logOutcome(
+            NodeAddress endpoint, StressRequest request, Outcome outcome, long startNanos) {
+        String line =
+                "request=\"%s\" endpoint=%s delivery=%s forcesFallback=%b timeoutMillis=%d durationMillis=%d %s %s"
+                        .formatted(
+                                request.name(),
+                                endpoint,
+                                request.delivery(),
+                                request.script().startsWith(RequestGenerator.FALLBACK_SOURCE),
+                                request.timeout().toMillis(),
+                                TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNanos),
+                                outcome.kind(),
+                                outcome.detail());
         requestLog.accept(line);
         if (outcome.kind() == Kind.UNANSWERED) {
             unansweredRequests.add(line);

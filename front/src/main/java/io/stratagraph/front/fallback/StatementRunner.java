@@ -1,5 +1,4 @@
 package io.stratagraph.front.fallback;
-import org.apache.tinkerpop.gremlin.process.traversal.util.TraversalHelper;
 
 import io.stratagraph.front.fallback.process.StorageStrategy;
 import io.stratagraph.front.fallback.structure.TransactionGraph;
@@ -21,6 +20,7 @@ import org.apache.tinkerpop.gremlin.process.traversal.dsl.graph.GraphTraversalSo
 import org.apache.tinkerpop.gremlin.process.traversal.strategy.decoration.HaltedTraverserStrategy;
 import org.apache.tinkerpop.gremlin.process.traversal.util.DefaultTraversalMetrics;
 import org.apache.tinkerpop.gremlin.process.traversal.util.MutableMetrics;
+import org.apache.tinkerpop.gremlin.process.traversal.util.TraversalHelper;
 import org.apache.tinkerpop.gremlin.process.traversal.util.TraversalMetrics;
 import org.apache.tinkerpop.gremlin.structure.util.reference.ReferenceFactory;
 import org.jspecify.annotations.Nullable;
@@ -30,7 +30,7 @@ final class StatementRunner implements StatementEvaluator {
     /** Results are detached this many at a time, which costs at most a few reads. */
     private static final int RESULT_BATCH_SIZE = 1_024;
 
-private static final int STEP_BYTES = 1_024;
+    private static final int STEP_BYTES = 1_024;
 
     private final TransactionGraph graph;
     private final String fallbackCause;
@@ -39,9 +39,9 @@ private static final int STEP_BYTES = 1_024;
     private final List<@Nullable Object> batch = new ArrayList<>();
     private boolean withProperties;
 
- /** The memory meter reaches the steps through this field. */
- @SuppressWarnings({"UnusedVariable", "FieldCanBeLocal"})
- private Traversal.@Nullable Admin<?, ?> currentTraversal;
+    /** The memory meter reaches the steps through this field. */
+    @SuppressWarnings({"UnusedVariable", "FieldCanBeLocal"})
+    private Traversal.@Nullable Admin<?, ?> currentTraversal;
 
     StatementRunner(TransactionGraph graph, String fallbackCause, ResultConsumer consumer) {
         this.fallbackCause = fallbackCause;
@@ -88,9 +88,12 @@ private static final int STEP_BYTES = 1_024;
 
     private Traversal.Admin<?, ?> buildTraversal(Statement statement) {
         Traversal.Admin<?, ?> traversal = TraversalBuilder.buildTraversal(source, statement);
- currentTraversal = traversal;
- TraversalHelper.applyTraversalRecursively(child -> graph.getBudget().chargeMemory((long) STEP_BYTES * child.getSteps().size()), traversal);
- return traversal;
+        currentTraversal = traversal;
+        TraversalHelper.applyTraversalRecursively(
+                child -> graph.getBudget()
+                        .chargeMemory((long) STEP_BYTES * child.getSteps().size()),
+                traversal);
+        return traversal;
     }
 
     private @Nullable Object evaluateTerminal(Statement statement, Traversal.Admin<?, ?> traversal) {

@@ -1,8 +1,8 @@
 package io.stratagraph.front.fallback;
-import io.stratagraph.front.fallback.structure.MemoryMeter;
 
 import io.stratagraph.front.execution.ResultSink;
 import io.stratagraph.front.fallback.process.StorageStrategy;
+import io.stratagraph.front.fallback.structure.MemoryMeter;
 import io.stratagraph.front.fallback.structure.TransactionBridge;
 import io.stratagraph.front.fallback.structure.TransactionFailure;
 import io.stratagraph.front.fallback.structure.TransactionGraph;
@@ -27,7 +27,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class TraversalTask {
     /** An estimate of the batch of results that a streaming query holds. */
-private static final long STREAMING_BYTES = 512 << 10;
+    private static final long STREAMING_BYTES = 512 << 10;
 
     private final EventLoop loop;
     private final RequestContext request;
@@ -77,31 +77,36 @@ private static final long STREAMING_BYTES = 512 << 10;
     }
 
     private void demoteRequest() {
- request.recordWork(RequestContext.SHORT_READ_WORK_UNITS + 1);
- }
+        request.recordWork(RequestContext.SHORT_READ_WORK_UNITS + 1);
+    }
 
- private void setReservation(long byteCount) {
- request.throwIfCancelled();
- if (byteCount > reservedBytes) {
- request.reserveMemory(byteCount - reservedBytes);
- } else {
- request.getMemory().release(reservedBytes - byteCount);
- }
- reservedBytes = byteCount;
- }
+    private void setReservation(long byteCount) {
+        request.throwIfCancelled();
+        if (byteCount > reservedBytes) {
+            request.reserveMemory(byteCount - reservedBytes);
+        } else {
+            request.getMemory().release(reservedBytes - byteCount);
+        }
+        reservedBytes = byteCount;
+    }
 
- /** Runs on the query's thread. */
- private void awaitReservation(long byteCount) {
- bridge.await(CompletableFuture.runAsync(() -> setReservation(byteCount), loop));
- }
+    /** Runs on the query's thread. */
+    private void awaitReservation(long byteCount) {
+        bridge.await(CompletableFuture.runAsync(() -> setReservation(byteCount), loop));
+    }
 
     private @Nullable Throwable runQuery(Query query, String cause, ResultConsumer consumer, long seed) {
         try (permit) {
             MemoryMeter memory = new MemoryMeter(this::awaitReservation);
-TransactionGraph graph = new TransactionGraph(bridge, new WorkBudget(permit, memory), new SplittableRandom(seed), StorageStrategy.LOOKUP_STRATEGIES, query.isMutating());
+            TransactionGraph graph = new TransactionGraph(
+                    bridge,
+                    new WorkBudget(permit, memory),
+                    new SplittableRandom(seed),
+                    StorageStrategy.LOOKUP_STRATEGIES,
+                    query.isMutating());
             StatementRunner runner = new StatementRunner(graph, cause, consumer);
             memory.addRoot(runner);
-query.evaluate(runner);
+            query.evaluate(runner);
             runner.finish();
             return null;
         } catch (RuntimeException | Error e) {
@@ -120,7 +125,9 @@ query.evaluate(runner);
                     return cause;
                 }
                 case OutOfMemoryError _ -> {
-                    return StratagraphException.invalidRequest("the request needs more memory than the front server's heap of %d MiB has free".formatted(Runtime.getRuntime().maxMemory() >> 20));
+                    return StratagraphException.invalidRequest(
+                            "the request needs more memory than the front server's heap of %d MiB has free"
+                                    .formatted(Runtime.getRuntime().maxMemory() >> 20));
                 }
                 case StackOverflowError _ -> {
                     return StratagraphException.invalidRequest(
@@ -172,7 +179,7 @@ query.evaluate(runner);
             }
             bridge.await(Futures.callOnLoop(loop, () -> {
                 demoteRequest();
-setReservation(Math.max(reservedBytes, STREAMING_BYTES));
+                setReservation(Math.max(reservedBytes, STREAMING_BYTES));
                 return sink.offerResults(results, false);
             }));
         }

@@ -1,8 +1,8 @@
 package io.stratagraph.front.read;
-import io.stratagraph.model.StratagraphException;
 
 import io.stratagraph.model.ElementId;
 import io.stratagraph.model.SlotTable;
+import io.stratagraph.model.StratagraphException;
 import io.stratagraph.model.codec.ByteReader;
 import io.stratagraph.model.codec.MalformedDataException;
 import io.stratagraph.model.graph.ClaimKey;
@@ -37,7 +37,7 @@ final class FrontierRead<K, V extends @Nullable Object> extends CompletableFutur
     private static final int BYTES_PER_WORK_UNIT = 64;
 
     /** Smaller reads are bounded by the number of requests alone. */
-private static final int MIN_CHARGED_BYTES = 64 << 10;
+    private static final int MIN_CHARGED_BYTES = 64 << 10;
 
     private static final int HEAP_BYTES_PER_ENCODED_BYTE = 4;
 
@@ -59,7 +59,7 @@ private static final int MIN_CHARGED_BYTES = 64 << 10;
     private @Nullable Part lastPart;
 
     private int openPartCount;
-    
+
     private long receivedBytes;
     private long reservedBytes;
 
@@ -111,7 +111,7 @@ private static final int MIN_CHARGED_BYTES = 64 << 10;
             values = new Object[nextKeyIndexes.length];
         }
         try {
-            
+
             for (Part part = finishedParts; part != null; part = part.previous) {
                 part.decodeResult(values);
                 if (part.remainingCount > 0) {
@@ -131,9 +131,11 @@ private static final int MIN_CHARGED_BYTES = 64 << 10;
     @Override
     public boolean completeExceptionally(Throwable error) {
         releaseMemory();
- values = null;
- for (Part part = lastPart; part != null; part = part.previous) { part.result = null; }
- return super.completeExceptionally(error);
+        values = null;
+        for (Part part = lastPart; part != null; part = part.previous) {
+            part.result = null;
+        }
+        return super.completeExceptionally(error);
     }
 
     private void continuePart(Part part, @Nullable Object[] target) {
@@ -150,16 +152,18 @@ private static final int MIN_CHARGED_BYTES = 64 << 10;
 
     /** The values are charged until the read completes. From then on, its caller accounts for what it keeps. */
     private void chargeResult(int byteCount) {
- receivedBytes += byteCount;
- context.recordWork(byteCount / BYTES_PER_WORK_UNIT);
- long missingBytes = receivedBytes * HEAP_BYTES_PER_ENCODED_BYTE - reservedBytes;
- if (missingBytes >= MIN_CHARGED_BYTES) {
- try {
- context.reserveMemory(missingBytes);
- reservedBytes += missingBytes;
- } catch (StratagraphException e) {
- completeExceptionally(e);
- } } }
+        receivedBytes += byteCount;
+        context.recordWork(byteCount / BYTES_PER_WORK_UNIT);
+        long missingBytes = receivedBytes * HEAP_BYTES_PER_ENCODED_BYTE - reservedBytes;
+        if (missingBytes >= MIN_CHARGED_BYTES) {
+            try {
+                context.reserveMemory(missingBytes);
+                reservedBytes += missingBytes;
+            } catch (StratagraphException e) {
+                completeExceptionally(e);
+            }
+        }
+    }
 
     private void releaseMemory() {
         if (reservedBytes > 0) {
@@ -218,9 +222,9 @@ private static final int MIN_CHARGED_BYTES = 64 << 10;
         @Override
         boolean acceptResult(ReadResult newResult) {
             if (newResult instanceof ReadResult.KeyResults keyResults && !isDone()) {
- chargeResult(keyResults.length());
- }
- result = isDone() ? null : newResult;
+                chargeResult(keyResults.length());
+            }
+            result = isDone() ? null : newResult;
             return --openPartCount == 0;
         }
 

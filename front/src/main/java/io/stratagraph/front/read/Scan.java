@@ -1,5 +1,6 @@
 package io.stratagraph.front.read;
 
+import io.stratagraph.front.plan.value.Values;
 import io.stratagraph.model.StratagraphException;
 import io.stratagraph.model.graph.EdgeRecord;
 import io.stratagraph.model.graph.VertexRecord;
@@ -10,6 +11,7 @@ import io.stratagraph.protocol.storage.ReadResult;
 import io.stratagraph.runtime.Futures;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
@@ -29,7 +31,21 @@ public final class Scan<T> {
     private static final int CHUNK_SIZE = 4096;
     private static final int MIN_FIRST_CHUNK_SIZE = 64;
 
-    private record Chunk<T>(List<T> items, int examinedCount, byte @Nullable [] cursor) {}
+    /** A larger chunk is not kept until its partition's turn, which nothing would charge, but read again then. */
+    private static final int MAX_BUFFERED_CHUNK_BYTES = 1 << 20;
+
+    /** An empty {@code cursor} continues from the start of the partition. */
+    private record Chunk<T>(List<T> items, int examinedCount, byte @Nullable [] cursor) {
+        Chunk<T> dropItems() {
+            return new Chunk<>(List.of(), examinedCount, cursor);
+        }
+
+        Chunk<T> dropIfLarge() {
+            return Values.estimateRecordBytes(items) > MAX_BUFFERED_CHUNK_BYTES
+                    ? new Chunk<>(List.of(), 0, new byte[0])
+                    : this;
+        }
+    }
 
     @FunctionalInterface
     private interface ChunkReader<T> {
@@ -91,7 +107,8 @@ public final class Scan<T> {
         int chunkSize = Math.max(MIN_FIRST_CHUNK_SIZE, CHUNK_SIZE / snapshot.getPartitionCount());
         List<CompletableFuture<Chunk<T>>> reads = new ArrayList<>();
         for (int partition = 0; partition < snapshot.getPartitionCount(); partition++) {
-            reads.add(reader.readChunk(partition, chunkSize, null));
+            CompletableFuture<Chunk<T>> read = reader.readChunk(partition, chunkSize, null);
+            reads.add(partition == 0 ? read : read.thenApply(Chunk::dropIfLarge));
         }
         snapshot.getCounters().countRoundTrip();
         return Futures.collectAll(reads).thenApply(firstChunks -> {
@@ -106,6 +123,7 @@ public final class Scan<T> {
         List<T> items = new ArrayList<>();
         for (int partition = firstPartition; partition < chunks.size(); partition++) {
             items.addAll(chunks.get(partition).items());
+            chunks.set(partition, chunks.get(partition).dropItems());
             if (chunks.get(partition).cursor() != null) {
                 int unfinishedPartition = partition;
                 return new Page<>(items, () -> continuePartition(unfinishedPartition));
@@ -121,7 +139,8 @@ public final class Scan<T> {
                             .formatted(MAX_SCANNED_COUNT, advice.get())));
         }
         snapshot.getCounters().countRoundTrip();
-        return reader.readChunk(partition, CHUNK_SIZE, chunks.get(partition).cursor())
+        byte[] cursor = Objects.requireNonNull(chunks.get(partition).cursor());
+        return reader.readChunk(partition, CHUNK_SIZE, cursor.length == 0 ? null : cursor)
                 .thenApply(chunk -> {
                     countChunk(chunk);
                     chunks.set(partition, chunk);

@@ -1,6 +1,6 @@
 package io.stratagraph.front.transaction;
-import io.stratagraph.front.plan.value.Values;
 
+import io.stratagraph.front.plan.value.Values;
 import io.stratagraph.front.read.Page;
 import io.stratagraph.front.read.Snapshot;
 import io.stratagraph.model.ElementId;
@@ -28,10 +28,11 @@ final class SnapshotCache {
     private static final int MAX_ENTRY_COUNT = 2 * TransactionLimits.MAX_WRITE_COUNT;
 
     /** The records above the first size are dropped whenever their total exceeds the second. */
- private static final int MIN_LARGE_RECORD_BYTES = 1 << 10;
- private static final int MAX_LARGE_RECORD_BYTES = 8 << 20;
+    private static final int MIN_LARGE_RECORD_BYTES = 1 << 10;
 
- /** Bounds the vertices per request, the lists, and the edges per list that a batch of contended requests shares. */
+    private static final int MAX_LARGE_RECORD_BYTES = 8 << 20;
+
+    /** Bounds the vertices per request, the lists, and the edges per list that a batch of contended requests shares. */
     private static final int MAX_SHARED_COUNT = 128;
 
     /** A vertex that is absent if {@code record} is null, and otherwise has all its properties or none. */
@@ -43,8 +44,8 @@ final class SnapshotCache {
 
     private final Map<AdjacencyQuery, List<Page<EdgeRecord>>> contendedLists = new HashMap<>();
     private final List<ElementId> largeVertexIds = new ArrayList<>();
-private long largeRecordBytes;
-private @Nullable ElementId contendedVertex;
+    private long largeRecordBytes;
+    private @Nullable ElementId contendedVertex;
 
     SnapshotCache(Snapshot snapshot) {
         this.snapshot = snapshot;
@@ -126,9 +127,11 @@ private @Nullable ElementId contendedVertex;
                 .toArray(CompletableFuture<?>[]::new));
     }
 
-    long getLargeRecordBytes() { return largeRecordBytes; }
+    long getLargeRecordBytes() {
+        return largeRecordBytes;
+    }
 
-int getEntryCount() {
+    int getEntryCount() {
         return vertices.size() + claims.size();
     }
 
@@ -138,16 +141,16 @@ int getEntryCount() {
     }
 
     private void putVertex(ElementId id, Entry entry) {
- long byteCount = entry.record == null ? 0 : Values.estimateVertexBytes(entry.record);
- if (byteCount > MIN_LARGE_RECORD_BYTES) {
- if (largeRecordBytes > MAX_LARGE_RECORD_BYTES) {
- largeVertexIds.forEach(vertices::remove);
- largeVertexIds.clear();
- largeRecordBytes = 0;
- }
- largeVertexIds.add(id);
- largeRecordBytes += byteCount;
- }
+        long byteCount = entry.record == null ? 0 : Values.estimateVertexBytes(entry.record);
+        if (byteCount > MIN_LARGE_RECORD_BYTES) {
+            if (largeRecordBytes > MAX_LARGE_RECORD_BYTES) {
+                largeVertexIds.forEach(vertices::remove);
+                largeVertexIds.clear();
+                largeRecordBytes = 0;
+            }
+            largeVertexIds.add(id);
+            largeRecordBytes += byteCount;
+        }
         if (vertices.size() < MAX_ENTRY_COUNT) {
             vertices.merge(id, entry, (old, added) -> old.isWhole ? old : added);
         }

@@ -77,7 +77,8 @@ record WriteState(SnapshotCache cache, WriteSet writes, ReadSet reads) {
     }
 
     long estimateRetainedBytes() {
-        return writes.getByteCount() + cache.getLargeRecordBytes()
+        return writes.getByteCount()
+                + cache.getLargeRecordBytes()
                 + ENTRY_BYTES * (writes.getWriteCount() + reads.getConditionCount() + cache.getEntryCount());
     }
 }

@@ -65,12 +65,12 @@ class QueryLimitsTest {
 
     @ParameterizedTest
     @CsvSource(delimiterString = " => ", quoteCharacter = '"', textBlock = """
-            g.inject('a').repeat(concat(identity())).times(40) => exceeds the limit|more memory
+            g.inject('a').repeat(concat(identity())).times(40) => exceeds the limit|memoryBytes
             g.inject(1).repeat(union(identity(), identity()).barrier()).times(40).fold() => memoryBytes
             g.inject(1).repeat(constant(1..1000).unfold()).times(5).path().fold() => memoryBytes
             g.inject(1).repeat(constant(1..1000).unfold()).times(5).path().order() => memoryBytes
             g.withSideEffect('x', 0).inject(1).repeat(union(identity(), identity()).barrier()).times(40).fold() => exceeds the limit
-            g.withSideEffect('x', 0).inject(1).repeat(constant(1..1000).unfold()).times(5).path().order() => exceeds the limit|more memory
+            g.withSideEffect('x', 0).inject(1).repeat(constant(1..1000).unfold()).times(5).path().order() => exceeds the limit|memoryBytes
             g.inject(1).repeat(local(fold())).times(1000) => nests too many|nesting levels
             g.inject(1..50000).unfold().union(addV(), addV(), addV()).count() => 100000
             g.inject('a').repeat(concat(identity())).times(21).as('s').addV().property('k', select('s')) => maxValueBytes

@@ -1,7 +1,7 @@
 package io.stratagraph.front.fallback.process;
-import io.stratagraph.front.plan.value.Values;
 
 import io.stratagraph.front.fallback.structure.WorkBudget;
+import io.stratagraph.front.plan.value.Values;
 import java.util.function.Consumer;
 import java.util.function.ToLongFunction;
 import org.apache.tinkerpop.gremlin.process.traversal.Step;
@@ -37,7 +37,8 @@ final class BudgetStep extends AbstractStep<Object, Object> {
         }
     }
 
-    private static void insertStep(Traversal.Admin<?, ?> traversal, int index, @Nullable Consumer<Traverser<?>> charger) {
+    private static void insertStep(
+            Traversal.Admin<?, ?> traversal, int index, @Nullable Consumer<Traverser<?>> charger) {
         if (charger != null) {
             traversal.addStep(index, new BudgetStep(traversal, charger));
         }

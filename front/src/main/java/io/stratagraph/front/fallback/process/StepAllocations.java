@@ -1,57 +1,57 @@
 package io.stratagraph.front.fallback.process;
-import io.stratagraph.front.fallback.semantics.Steps;
-import java.util.Iterator;
-import org.apache.tinkerpop.gremlin.process.traversal.step.filter.DedupGlobalStep;
-import org.apache.tinkerpop.gremlin.process.traversal.step.map.ReplaceLocalStep;
-import org.apache.tinkerpop.gremlin.process.traversal.step.map.SampleLocalStep;
-import org.apache.tinkerpop.gremlin.process.traversal.step.util.CollectingBarrierStep;
-import org.apache.tinkerpop.gremlin.process.traversal.step.map.TreeStep;
-import org.apache.tinkerpop.gremlin.process.traversal.step.SideEffectCapable;
-import org.apache.tinkerpop.gremlin.process.traversal.step.map.PathStep;
-import org.apache.tinkerpop.gremlin.process.traversal.step.map.SubstringGlobalStep;
-import org.apache.tinkerpop.gremlin.process.traversal.step.map.GroupStep;
-import org.apache.tinkerpop.gremlin.process.traversal.step.map.RTrimGlobalStep;
-import org.apache.tinkerpop.gremlin.process.traversal.step.map.ElementMapStep;
-import org.apache.tinkerpop.gremlin.process.traversal.step.map.SplitGlobalStep;
-import org.apache.tinkerpop.gremlin.process.traversal.step.map.ToLowerGlobalStep;
-import org.apache.tinkerpop.gremlin.process.traversal.step.map.AsStringLocalStep;
-import org.apache.tinkerpop.gremlin.process.traversal.step.util.BulkSet;
-import org.apache.tinkerpop.gremlin.process.traversal.step.map.TailLocalStep;
-import org.apache.tinkerpop.gremlin.process.traversal.step.map.ReverseStep;
-import org.apache.tinkerpop.gremlin.process.traversal.step.map.RangeLocalStep;
-import org.apache.tinkerpop.gremlin.process.traversal.step.map.FormatStep;
-import org.apache.tinkerpop.gremlin.process.traversal.step.map.NoOpBarrierStep;
-import org.apache.tinkerpop.gremlin.process.traversal.step.map.IndexStep;
-import org.apache.tinkerpop.gremlin.process.traversal.step.map.SplitLocalStep;
-import org.apache.tinkerpop.gremlin.process.traversal.step.sideEffect.ProfileSideEffectStep;
-import org.apache.tinkerpop.gremlin.process.traversal.step.map.ConjoinStep;
-import org.apache.tinkerpop.gremlin.process.traversal.step.map.PropertyMapStep;
-import org.apache.tinkerpop.gremlin.process.traversal.step.map.TraversalMapStep;
-import org.apache.tinkerpop.gremlin.process.traversal.step.map.ConcatStep;
-import org.apache.tinkerpop.gremlin.process.traversal.step.Mutating;
-import org.apache.tinkerpop.gremlin.process.traversal.step.map.TrimGlobalStep;
-import org.apache.tinkerpop.gremlin.process.traversal.step.map.OrderLocalStep;
-import org.apache.tinkerpop.gremlin.process.traversal.util.ListFunction;
-import org.apache.tinkerpop.gremlin.process.traversal.step.map.AsStringGlobalStep;
-import org.apache.tinkerpop.gremlin.process.traversal.step.map.ReplaceGlobalStep;
-import org.apache.tinkerpop.gremlin.process.traversal.step.map.LTrimGlobalStep;
-import org.apache.tinkerpop.gremlin.process.traversal.step.filter.TailGlobalStep;
-import org.apache.tinkerpop.gremlin.process.traversal.step.map.GroupCountStep;
-import org.apache.tinkerpop.gremlin.process.traversal.step.util.StringLocalStep;
-import org.apache.tinkerpop.gremlin.process.traversal.step.map.ToUpperGlobalStep;
-import org.apache.tinkerpop.gremlin.process.traversal.step.map.DedupLocalStep;
 
+import io.stratagraph.front.fallback.semantics.Steps;
 import io.stratagraph.front.fallback.structure.WorkBudget;
 import io.stratagraph.front.plan.value.Values;
 import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.util.Collection;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.function.ToLongFunction;
 import org.apache.commons.lang3.StringUtils;
 import org.apache.tinkerpop.gremlin.process.traversal.Path;
 import org.apache.tinkerpop.gremlin.process.traversal.Step;
+import org.apache.tinkerpop.gremlin.process.traversal.step.Mutating;
+import org.apache.tinkerpop.gremlin.process.traversal.step.SideEffectCapable;
+import org.apache.tinkerpop.gremlin.process.traversal.step.filter.DedupGlobalStep;
+import org.apache.tinkerpop.gremlin.process.traversal.step.filter.TailGlobalStep;
+import org.apache.tinkerpop.gremlin.process.traversal.step.map.AsStringGlobalStep;
+import org.apache.tinkerpop.gremlin.process.traversal.step.map.AsStringLocalStep;
+import org.apache.tinkerpop.gremlin.process.traversal.step.map.ConcatStep;
+import org.apache.tinkerpop.gremlin.process.traversal.step.map.ConjoinStep;
+import org.apache.tinkerpop.gremlin.process.traversal.step.map.DedupLocalStep;
+import org.apache.tinkerpop.gremlin.process.traversal.step.map.ElementMapStep;
+import org.apache.tinkerpop.gremlin.process.traversal.step.map.FormatStep;
+import org.apache.tinkerpop.gremlin.process.traversal.step.map.GroupCountStep;
+import org.apache.tinkerpop.gremlin.process.traversal.step.map.GroupStep;
+import org.apache.tinkerpop.gremlin.process.traversal.step.map.IndexStep;
+import org.apache.tinkerpop.gremlin.process.traversal.step.map.LTrimGlobalStep;
+import org.apache.tinkerpop.gremlin.process.traversal.step.map.NoOpBarrierStep;
+import org.apache.tinkerpop.gremlin.process.traversal.step.map.OrderLocalStep;
+import org.apache.tinkerpop.gremlin.process.traversal.step.map.PathStep;
+import org.apache.tinkerpop.gremlin.process.traversal.step.map.PropertyMapStep;
+import org.apache.tinkerpop.gremlin.process.traversal.step.map.RTrimGlobalStep;
+import org.apache.tinkerpop.gremlin.process.traversal.step.map.RangeLocalStep;
+import org.apache.tinkerpop.gremlin.process.traversal.step.map.ReplaceGlobalStep;
+import org.apache.tinkerpop.gremlin.process.traversal.step.map.ReplaceLocalStep;
+import org.apache.tinkerpop.gremlin.process.traversal.step.map.ReverseStep;
+import org.apache.tinkerpop.gremlin.process.traversal.step.map.SampleLocalStep;
+import org.apache.tinkerpop.gremlin.process.traversal.step.map.SplitGlobalStep;
+import org.apache.tinkerpop.gremlin.process.traversal.step.map.SplitLocalStep;
+import org.apache.tinkerpop.gremlin.process.traversal.step.map.SubstringGlobalStep;
+import org.apache.tinkerpop.gremlin.process.traversal.step.map.TailLocalStep;
+import org.apache.tinkerpop.gremlin.process.traversal.step.map.ToLowerGlobalStep;
+import org.apache.tinkerpop.gremlin.process.traversal.step.map.ToUpperGlobalStep;
+import org.apache.tinkerpop.gremlin.process.traversal.step.map.TraversalMapStep;
+import org.apache.tinkerpop.gremlin.process.traversal.step.map.TreeStep;
+import org.apache.tinkerpop.gremlin.process.traversal.step.map.TrimGlobalStep;
+import org.apache.tinkerpop.gremlin.process.traversal.step.sideEffect.ProfileSideEffectStep;
+import org.apache.tinkerpop.gremlin.process.traversal.step.util.BulkSet;
+import org.apache.tinkerpop.gremlin.process.traversal.step.util.CollectingBarrierStep;
+import org.apache.tinkerpop.gremlin.process.traversal.step.util.StringLocalStep;
+import org.apache.tinkerpop.gremlin.process.traversal.util.ListFunction;
 import org.jspecify.annotations.Nullable;
 
 /** Estimates what TinkerPop's steps allocate for one traverser. */
@@ -64,7 +64,7 @@ final class StepAllocations {
 
     private static final long MAX_TEXT_BYTES = (long) BUILDER_BYTES_PER_CHARACTER * Integer.MAX_VALUE;
 
-/** The steps that keep their inputs, or something for each. */
+    /** The steps that keep their inputs, or something for each. */
     private static final List<Class<?>> COLLECTING_STEPS = List.of(
             CollectingBarrierStep.class,
             DedupGlobalStep.class,
@@ -109,13 +109,16 @@ final class StepAllocations {
     static @Nullable ToLongFunction<@Nullable Object> findInputEstimator(Step<?, ?> step) {
         return switch (step) {
             case ReplaceGlobalStep<?, ?> _, ReplaceLocalStep<?, ?> _ -> createReplaceEstimator(step);
-case SplitGlobalStep<?, ?> split -> createMatchEstimator(split.getSeparator(), MEMBER_BYTES);
+            case SplitGlobalStep<?, ?> split -> createMatchEstimator(split.getSeparator(), MEMBER_BYTES);
             case SplitLocalStep<?, ?> split -> createMatchEstimator(split.getSeparator(), MEMBER_BYTES);
             case ConjoinStep<?> join ->
                 value -> estimateTextBytes(value)
-                        + (long) BUILDER_BYTES_PER_CHARACTER * Values.getItems(value).size() * join.getDelimiter().length();
+                        + (long) BUILDER_BYTES_PER_CHARACTER
+                                * Values.getItems(value).size()
+                                * join.getDelimiter().length();
             case ConcatStep<?> concat ->
-                value -> estimateTextBytes(value) * (1 + concat.getLocalChildren().size());
+                value -> estimateTextBytes(value)
+                        * (1 + concat.getLocalChildren().size());
             case AsStringGlobalStep<?, ?> _, AsStringLocalStep<?, ?> _, StringLocalStep<?, ?> _ ->
                 StepAllocations::estimateTextBytes;
             case ProfileSideEffectStep<?> _ -> null;
@@ -147,28 +150,29 @@ case SplitGlobalStep<?, ?> split -> createMatchEstimator(split.getSeparator(), M
 
     private static long estimateTextBytes(@Nullable Object value) {
         return switch (value) {
- case String text -> (long) BUILDER_BYTES_PER_CHARACTER * text.length();
- case Map.Entry<?, ?> entry -> estimateTextBytes(entry.getKey()) + estimateTextBytes(entry.getValue());
- case BulkSet<?> items -> estimateTextBytes(items.asBulk());
- case Collection<?> _, Map<?, ?> _, Path _ -> sumTextBytes(Values.getItems(value));
- case null, default -> MEMBER_BYTES;
- }; }
-
- /** Stops early, because the text of shared members can be exponentially long. */
- private static long sumTextBytes(Collection<?> items) {
- long byteCount = MEMBER_BYTES;
- for (Iterator<?> iterator = items.iterator(); iterator.hasNext() && byteCount < MAX_TEXT_BYTES; ) {
- byteCount += estimateTextBytes(iterator.next());
- }
- return byteCount;
+            case String text -> (long) BUILDER_BYTES_PER_CHARACTER * text.length();
+            case Map.Entry<?, ?> entry -> estimateTextBytes(entry.getKey()) + estimateTextBytes(entry.getValue());
+            case BulkSet<?> items -> estimateTextBytes(items.asBulk());
+            case Collection<?> _, Map<?, ?> _, Path _ -> sumTextBytes(Values.getItems(value));
+            case null, default -> MEMBER_BYTES;
+        };
     }
 
-    private static ToLongFunction<@Nullable Object> createReplaceEstimator(
-            Step<?, ?> step) {
-String target = (String) Steps.readArgument(step, "oldChar");
-String replacement = (String) Steps.readArgument(step, "newChar");
+    /** Stops early, because the text of shared members can be exponentially long. */
+    private static long sumTextBytes(Collection<?> items) {
+        long byteCount = MEMBER_BYTES;
+        for (Iterator<?> iterator = items.iterator(); iterator.hasNext() && byteCount < MAX_TEXT_BYTES; ) {
+            byteCount += estimateTextBytes(iterator.next());
+        }
+        return byteCount;
+    }
+
+    private static ToLongFunction<@Nullable Object> createReplaceEstimator(Step<?, ?> step) {
+        String target = (String) Steps.readArgument(step, "oldChar");
+        String replacement = (String) Steps.readArgument(step, "newChar");
         return createMatchEstimator(
-                target, StringUtils.isEmpty(target) ? 0 : (long) BUILDER_BYTES_PER_CHARACTER * StringUtils.length(replacement));
+                target,
+                StringUtils.isEmpty(target) ? 0 : (long) BUILDER_BYTES_PER_CHARACTER * StringUtils.length(replacement));
     }
 
     /** An empty {@code pattern} matches at every character, and a null one at white space. */

@@ -46,7 +46,7 @@ final class CachedPage<T> {
         this.cohort = cohort;
         this.firstIndex = cohort.size();
         graph.getBudget().charge(page.items().size());
-graph.getBudget().chargeRecords(page.items());
+        graph.getBudget().chargeRecords(page.items());
         page.items().forEach(item -> addMembers.accept(cohort, item));
         this.membersPerItem =
                 (cohort.size() - firstIndex) / Math.max(1, page.items().size());

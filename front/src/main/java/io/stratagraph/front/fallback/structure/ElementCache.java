@@ -1,6 +1,6 @@
 package io.stratagraph.front.fallback.structure;
-import io.stratagraph.front.plan.value.Values;
 
+import io.stratagraph.front.plan.value.Values;
 import io.stratagraph.model.ElementId;
 import io.stratagraph.model.graph.EdgeKey;
 import io.stratagraph.model.graph.EdgeRecord;
@@ -19,14 +19,14 @@ import org.jspecify.annotations.Nullable;
  */
 final class ElementCache {
     private static final int MAX_READ_ONLY_VERTICES = 100_000;
-private static final int MAX_READ_ONLY_BYTES = 16 << 20;
+    private static final int MAX_READ_ONLY_BYTES = 16 << 20;
 
     private final TransactionGraph graph;
     private final TransactionBridge bridge;
     private final Map<ElementId, StoredVertex> vertices = new HashMap<>();
     private final Map<EdgeKey, StoredEdge> edges = new HashMap<>();
     private final BatchSize batchSize = new BatchSize();
-private long loadedBytes;
+    private long loadedBytes;
 
     ElementCache(TransactionGraph graph, TransactionBridge bridge) {
         this.graph = graph;
@@ -74,22 +74,22 @@ private long loadedBytes;
     }
 
     /** Returns the object for a vertex that a search returned. */
- StoredVertex addHit(VertexRecord hit) {
- recordLoad(Values.estimateVertexBytes(hit));
- StoredVertex vertex = getVertex(hit.id());
- vertex.setLoadedFromSearch(hit);
- return vertex;
- }
+    StoredVertex addHit(VertexRecord hit) {
+        recordLoad(Values.estimateVertexBytes(hit));
+        StoredVertex vertex = getVertex(hit.id());
+        vertex.setLoadedFromSearch(hit);
+        return vertex;
+    }
 
- private void recordLoad(long byteCount) {
- if (loadedBytes > MAX_READ_ONLY_BYTES && bridge.isReadOnly()) {
- vertices.clear();
- loadedBytes = 0;
- }
- loadedBytes += byteCount;
- }
+    private void recordLoad(long byteCount) {
+        if (loadedBytes > MAX_READ_ONLY_BYTES && bridge.isReadOnly()) {
+            vertices.clear();
+            loadedBytes = 0;
+        }
+        loadedBytes += byteCount;
+    }
 
- /** Loads {@code missed}, and the members of its cohort that are not loaded. */
+    /** Loads {@code missed}, and the members of its cohort that are not loaded. */
     void loadWithCohort(StoredVertex missed) {
         List<ElementId> ids = missed.selectBatch(batchSize.get(), id -> {
             StoredVertex member = vertices.get(id);
@@ -99,7 +99,7 @@ private long loadedBytes;
         graph.getBudget().charge(ids.size());
         List<@Nullable VertexRecord> records = bridge.read(reader -> reader.readVertices(ids, VertexQuery.WHOLE));
         recordLoad(graph.getBudget().chargeRecords(records));
- missed.setLoaded(records.getFirst());
+        missed.setLoaded(records.getFirst());
         for (int index = 1; index < ids.size(); index++) {
             getVertex(ids.get(index)).setLoaded(records.get(index));
         }

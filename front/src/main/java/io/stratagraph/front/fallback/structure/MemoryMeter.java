@@ -49,7 +49,8 @@ public final class MemoryMeter {
         if (headroomBytes < 0) {
             long previousBytes = measuredBytes;
             measuredBytes = RetainedSize.measureBytes(roots, progressListener);
-            double observedRatio = (double) (measuredBytes - previousBytes) / Math.max(allocatedBytes, MIN_HEADROOM_BYTES);
+            double observedRatio =
+                    (double) (measuredBytes - previousBytes) / Math.max(allocatedBytes, MIN_HEADROOM_BYTES);
             retentionRatio = Math.max(observedRatio, Math.max(retentionRatio / 2, MIN_RETENTION_RATIO));
             long newHeadroomBytes = Math.max(MIN_HEADROOM_BYTES, measuredBytes / HEADROOM_DIVISOR);
             reserver.accept(measuredBytes + byteCount + newHeadroomBytes);

@@ -100,7 +100,8 @@ final class RetainedSize {
     private void visitMembers(Object value) {
         switch (value) {
             case Collection<?> items -> {
-                byteCount += CONTAINER_BYTES + (long) items.size() * (items instanceof Set ? HASH_ENTRY_BYTES : LIST_SLOT_BYTES);
+                byteCount += CONTAINER_BYTES
+                        + (long) items.size() * (items instanceof Set ? HASH_ENTRY_BYTES : LIST_SLOT_BYTES);
                 items.forEach(this::addReference);
             }
             case Map<?, ?> map -> {
@@ -138,8 +139,7 @@ final class RetainedSize {
                 }
             }
         }
-        boolean hasMembers = owner.isArray()
-                || (owner != Object.class && !Modifier.isAbstract(owner.getModifiers()));
+        boolean hasMembers = owner.isArray() || (owner != Object.class && !Modifier.isAbstract(owner.getModifiers()));
         return new Layout(Math.ceilDiv(byteCount, Long.BYTES) * Long.BYTES, List.copyOf(references), hasMembers);
     }
 

@@ -65,8 +65,6 @@ public final class TransactionBridge {
         }
     }
 
-    
-
     boolean isReadOnly() {
         return transaction.isReadOnly();
     }

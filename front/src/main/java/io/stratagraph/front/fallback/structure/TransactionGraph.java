@@ -51,7 +51,8 @@ public final class TransactionGraph implements Graph {
      * @param isMutating whether the request has a step that writes
      */
     public TransactionGraph(
-            TransactionBridge bridge, WorkBudget budget,
+            TransactionBridge bridge,
+            WorkBudget budget,
             RandomGenerator random,
             TraversalStrategies lookupStrategies,
             boolean isMutating) {

@@ -1,6 +1,4 @@
 package io.stratagraph.front.fallback.structure;
-import io.stratagraph.model.graph.EdgeRecord;
-import io.stratagraph.model.graph.VertexRecord;
 
 import io.stratagraph.front.plan.value.Values;
 import io.stratagraph.front.query.QueryLimits;
@@ -66,14 +64,7 @@ public final class WorkBudget {
 
     /** Charges the memory of the vertex and edge records among {@code items}, and returns it. */
     long chargeRecords(List<?> items) {
-        long byteCount = 0;
-        for (Object item : items) {
-            if (item instanceof VertexRecord vertex) {
-                byteCount += Values.estimateVertexBytes(vertex);
-            } else if (item instanceof EdgeRecord edge) {
-                byteCount += Values.estimateBytes(edge.properties());
-            }
-        }
+        long byteCount = Values.estimateRecordBytes(items);
         chargeMemory(byteCount);
         return byteCount;
     }

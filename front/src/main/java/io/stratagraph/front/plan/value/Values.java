@@ -104,6 +104,19 @@ public final class Values {
         return byteCount;
     }
 
+    /** Returns the approximate heap size of the vertex and edge records among {@code items}. */
+    public static long estimateRecordBytes(List<?> items) {
+        long byteCount = 0;
+        for (Object item : items) {
+            if (item instanceof VertexRecord vertex) {
+                byteCount += estimateVertexBytes(vertex);
+            } else if (item instanceof EdgeRecord edge) {
+                byteCount += estimateEdgeBytes(edge);
+            }
+        }
+        return byteCount;
+    }
+
     static long estimateEdgeBytes(EdgeRecord edge) {
         return EDGE_BYTES + sumBytes(edge.properties().values(), 0);
     }

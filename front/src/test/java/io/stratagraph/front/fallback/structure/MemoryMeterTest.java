@@ -1,0 +1,41 @@
+package io.stratagraph.front.fallback.structure;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import org.apache.tinkerpop.gremlin.process.traversal.step.util.BulkSet;
+import org.junit.jupiter.api.Test;
+
+class MemoryMeterTest {
+    private final List<Long> reservations = new ArrayList<>();
+    private final MemoryMeter meter = new MemoryMeter(reservations::add);
+
+    @Test
+    void reservationFollowsWhatTheQueryHoldsWithFewMeasurements() {
+        List<byte[]> retained = new ArrayList<>();
+        meter.addRoot(retained);
+        for (int count = 0; count < 20_000; count++) {
+            meter.recordAllocation(1_000, () -> {});
+            retained.add(new byte[1_000]);
+        }
+        assertThat(reservations.getLast()).isBetween(20_000_000L, 27_000_000L);
+        assertThat(reservations).hasSizeLessThan(25);
+
+        retained.clear();
+        for (int count = 0; count < 20_000; count++) {
+            meter.recordAllocation(1_000, () -> {});
+        }
+        assertThat(reservations.getLast()).isLessThan(1L << 20);
+    }
+
+    @Test
+    void countsASharedValueOnce() {
+        String text = "x".repeat(100_000);
+        BulkSet<String> bulked = new BulkSet<>();
+        bulked.add(text, 1L << 40);
+        assertThat(RetainedSize.measureBytes(List.of(bulked, Collections.nCopies(100, text)), () -> {}))
+                .isBetween(100_000L, 102_000L);
+    }
+}
