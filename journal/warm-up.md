@@ -27,3 +27,7 @@ One run each, on a 32-core host with a load average of 40 to 55. The generator's
 
 The last run also had a newer admission control. I had expected the request count to bound the warm-up, but the compiler does: its two
 threads were busy for 15 of 21 s, while the requests took three more cores from it. Hence the throttle.
+
+The default is 80,000 requests with the throttle. As the host's load fell, that cluster started in 27 s and had no failure or retry, with a p99 of
+170 ms in its first second and 27 in the next. `bench restart` then restarted all seven nodes at 15,000/s, each in 7 to 19 s, and no request failed.
+p99 was outside the limits for 9 s in a row while one of the two front servers carried all requests.
