@@ -38,14 +38,17 @@ final class BranchStep implements WindowOperator.Step {
         List<TraverserBatch> routed = new ArrayList<>();
         node.options().forEach(_ -> routed.add(new TraverserBatch(0)));
         for (int index = 0; index < rows.size(); index++) {
-            try {
-                routed.get(selector.router().applyAsInt(operands.getRow(index)[0]))
-                        .addCopy(rows, index);
-            } catch (RuntimeException e) {
-                throw EvaluationException.convert(e);
-            }
+            routed.get(chooseOption(selector, operands.getRow(index)[0])).addCopy(rows, index);
         }
         return routed;
+    }
+
+    static int chooseOption(Selector selector, @Nullable Object operand) {
+        try {
+            return selector.router().applyAsInt(operand);
+        } catch (RuntimeException e) {
+            throw EvaluationException.convert(e);
+        }
     }
 
     static boolean isSequential(Scope scope, Branch node) {

@@ -29,7 +29,7 @@ final class DedupAction implements RowOperator.Action {
 
     @Override
     public void processRow(TraverserBatch rows, int index, @Nullable Object[] operands, TraverserBatch output) {
-        if (!Operands.areAllPresent(operands)) {
+        if (!Values.areAllPresent(operands)) {
             return;
         }
         ElementId vertexId = operands.length == 0 ? rows.findVertexId(index) : null;

@@ -42,7 +42,7 @@ final class GroupOperator extends BarrierOperator {
         Operator evaluateValues(GroupBy node, Operator input) {
             Operator keyed =
                     ScalarOperator.createOperator(scope, List.of(node.key()), input, (window, index, key, output) -> {
-                        if (Operands.areAllPresent(key)) {
+                        if (Values.areAllPresent(key)) {
                             output.addCopy(
                                     window, index, getIndex(window.getGroup(index), key[0]), window.getBulk(index));
                         }

@@ -104,7 +104,7 @@ final class ItemSteps {
         @Nullable Object[] operands = new Object[positions.length];
         for (Object item : getItems(value)) {
             Arrays.setAll(operands, this::takeResult);
-            if (Operands.areAllPresent(operands)) {
+            if (Values.areAllPresent(operands)) {
                 entries.add(new KeyedItem(item, SortOperator.toKeys(operands)));
             }
         }

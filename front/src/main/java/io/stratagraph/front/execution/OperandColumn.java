@@ -28,7 +28,7 @@ final class OperandColumn implements Demand {
         this.window = window;
         this.values = new Object[window.size()];
         this.missingCount = values.length;
-        if (!ScalarSteps.mayEvaluate(plan)) {
+        if (!ScalarPlans.mayEvaluate(plan)) {
             startRun();
         }
     }
@@ -57,7 +57,7 @@ final class OperandColumn implements Demand {
             if (scope.context.mustYield()) {
                 return false;
             }
-            Object value = ScalarSteps.evaluatePlan(scope, plan, window, scalarCount);
+            Object value = ScalarPlans.evaluatePlan(scope, plan, window, scalarCount);
             if (ScalarSteps.needsOperators(value)) {
                 startRun();
             } else {

@@ -2,7 +2,6 @@ package io.stratagraph.front.execution;
 
 import io.stratagraph.front.execution.batch.TraverserBatch;
 import io.stratagraph.front.plan.PlanNode;
-import io.stratagraph.front.plan.value.Values;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -45,14 +44,5 @@ final class Operands {
             rowValues[column] = columns[column].getValue(index);
         }
         return rowValues;
-    }
-
-    static boolean areAllPresent(@Nullable Object[] operands) {
-        for (Object operand : operands) {
-            if (Values.isAbsent(operand)) {
-                return false;
-            }
-        }
-        return true;
     }
 }

@@ -121,6 +121,11 @@ final class QueryContext {
         return totalWorkUnits >= sliceEndWorkUnits;
     }
 
+    /** Returns whether work that cannot yield has overrun the slice by several batches, and must be split. */
+    boolean isFarPastSlice() {
+        return totalWorkUnits >= sliceEndWorkUnits + 4L * TraverserBatch.MAX_SIZE;
+    }
+
     /** Throws if the request's account cannot grow by {@code deltaBytes}. */
     void changeMemory(long deltaBytes) {
         if (isClosed) {

@@ -36,21 +36,24 @@ final class ReduceOperator extends BarrierOperator {
         if (reduction == Reduction.FOLD) {
             scope.retainValue(rows.getValue(index), Long.BYTES * Math.min(rows.getBulk(index), 1L << 40));
         }
-        accumulator.addValue(rows.getValue(index), rows.getBulk(index));
+        accumulator.addValue(reduction == Reduction.COUNT ? null : rows.getValue(index), rows.getBulk(index));
     }
 
     @Override
     Operator finishInput() {
-        return emitPerGroup(group -> {
-            Reduction.Accumulator accumulator = group < accumulators.size() ? accumulators.get(group) : null;
-            if (accumulator == null) {
-                return reduction.hasIdentity() ? reduction.createAccumulator().getResult() : Values.ABSENT;
-            }
-            try {
-                return accumulator.getResult();
-            } catch (RuntimeException e) {
-                throw EvaluationException.convert(e);
-            }
-        });
+        return emitPerGroup(
+                group -> getResult(reduction, group < accumulators.size() ? accumulators.get(group) : null));
+    }
+
+    /** Returns the result, which may be absent. {@code accumulator} is null for an empty input. */
+    static @Nullable Object getResult(Reduction reduction, Reduction.@Nullable Accumulator accumulator) {
+        if (accumulator == null) {
+            return reduction.hasIdentity() ? reduction.createAccumulator().getResult() : Values.ABSENT;
+        }
+        try {
+            return accumulator.getResult();
+        } catch (RuntimeException e) {
+            throw EvaluationException.convert(e);
+        }
     }
 }

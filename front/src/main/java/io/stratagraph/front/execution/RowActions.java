@@ -36,19 +36,11 @@ final class RowActions {
                     output.addRow(value, rows.getGroup(index), rows.getBulk(index), path, rows.getSack(index));
                 };
             case Combine combine ->
-                (rows, index, operands, output) -> {
-                    Object result = combine.combiner().combine(operands);
-                    if (result instanceof Collection) {
-                        // A list step can double its input, so its result must stay within the size limit.
-                        scope.context.measureValue(result);
-                    }
-                    moveIfPresent(rows, index, result, output);
-                };
+                (rows, index, operands, output) ->
+                        moveIfPresent(rows, index, combineOperands(scope.context, combine, operands), output);
             case Where where ->
                 (rows, index, operands, output) -> {
-                    recordWork(scope.context, operands);
-                    if (Operands.areAllPresent(operands)
-                            && Boolean.TRUE.equals(where.test().combine(operands))) {
+                    if (testOperands(scope.context, where, operands)) {
                         output.addCopy(rows, index);
                     }
                 };
@@ -69,7 +61,7 @@ final class RowActions {
                         output.addRow(scope.context.createRow(rows.getValue(index), rows.getGroup(index)));
             case UpdateSack update ->
                 (rows, index, operands, output) -> {
-                    if (Operands.areAllPresent(operands)) {
+                    if (Values.areAllPresent(operands)) {
                         Object sack = applyOperator(update, rows.getSack(index), operands[0]);
                         output.addRow(
                                 rows.getValue(index),
@@ -104,10 +96,20 @@ final class RowActions {
         return result;
     }
 
-    private static void recordWork(QueryContext context, @Nullable Object[] operands) {
+    static @Nullable Object combineOperands(QueryContext context, Combine node, @Nullable Object[] operands) {
+        Object result = node.combiner().combine(operands);
+        if (result instanceof Collection) {
+            // A list step can double its input, so its result must stay within the size limit.
+            context.measureValue(result);
+        }
+        return result;
+    }
+
+    static boolean testOperands(QueryContext context, Where node, @Nullable Object[] operands) {
         for (Object operand : operands) {
             context.recordWork(Values.estimateWork(operand) - 1L);
         }
+        return Values.areAllPresent(operands) && Boolean.TRUE.equals(node.test().combine(operands));
     }
 
     private static void moveIfPresent(TraverserBatch rows, int index, @Nullable Object value, TraverserBatch output) {

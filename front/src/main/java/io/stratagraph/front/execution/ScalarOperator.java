@@ -33,7 +33,7 @@ final class ScalarOperator implements Operator {
     static Operator createOperator(
             Scope scope, List<List<PlanNode>> operandPlans, Operator input, RowOperator.Action action) {
         for (List<PlanNode> plan : operandPlans) {
-            if (!ScalarSteps.mayEvaluate(plan)) {
+            if (!ScalarPlans.mayEvaluate(plan)) {
                 return createWindowed(scope, operandPlans, input, action);
             }
         }
@@ -108,7 +108,7 @@ final class ScalarOperator implements Operator {
 
     private boolean evaluateOperands() {
         for (int index = 0; index < operands.length; index++) {
-            operands[index] = ScalarSteps.evaluatePlan(scope, operandPlans.get(index), batch, position);
+            operands[index] = ScalarPlans.evaluatePlan(scope, operandPlans.get(index), batch, position);
             if (ScalarSteps.needsOperators(operands[index])) {
                 return false;
             }

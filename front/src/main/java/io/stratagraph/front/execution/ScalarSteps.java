@@ -10,12 +10,12 @@ import io.stratagraph.front.plan.PlanNode.ReadLoops;
 import io.stratagraph.front.plan.PlanNode.ReadPath;
 import io.stratagraph.front.plan.PlanNode.ReadProperties;
 import io.stratagraph.front.plan.PlanNode.ReadSack;
-import io.stratagraph.front.plan.PlanNode.Scalar;
 import io.stratagraph.front.plan.PlanNode.Select;
 import io.stratagraph.front.plan.PlanNode.Test;
 import io.stratagraph.front.plan.value.EdgeValue;
 import io.stratagraph.front.plan.value.ElementValue;
 import io.stratagraph.front.plan.value.EvaluationException;
+import io.stratagraph.front.plan.value.ProjectedMap;
 import io.stratagraph.front.plan.value.PropertyView;
 import io.stratagraph.front.plan.value.Values;
 import io.stratagraph.front.plan.value.VertexValue;
@@ -27,39 +27,15 @@ import java.util.Objects;
 import org.apache.tinkerpop.gremlin.process.traversal.Path;
 import org.jspecify.annotations.Nullable;
 
-/** Evaluates a sequence of steps for one row, without creating a batch per step. */
+/** Evaluates a step without children for one row, without creating a batch. */
 final class ScalarSteps {
-    private static final Object NEEDS_OPERATORS = new Object();
+    static final Object NEEDS_OPERATORS = new Object();
 
     private ScalarSteps() {}
 
-    /** Returns whether {@link #evaluatePlan} accepts {@code plan}. Only its first step may read the path, which stays as it is. */
-    static boolean mayEvaluate(List<PlanNode> plan) {
-        for (int index = 0; index < plan.size(); index++) {
-            PlanNode node = plan.get(index);
-            boolean readsOneKey = node instanceof ReadProperties read
-                    && (read.view() == PropertyView.VALUE || read.view() == PropertyView.VALUES)
-                    && read.keys().size() == 1;
-            if (!(node instanceof Scalar || node instanceof Test || readsOneKey)
-                    || (index > 0 && node instanceof ReadPath)) {
-                return false;
-            }
-        }
-        return true;
-    }
-
-    /** Returns whether {@code result} of {@link #evaluatePlan} means that a step needs a read or has several results. */
+    /** Returns whether {@code result} of {@link #evaluateNode} means that a step needs a read or has several results. */
     static boolean needsOperators(@Nullable Object result) {
         return NEEDS_OPERATORS.equals(result);
-    }
-
-    /** Returns the result of {@code plan} for row {@code index} of {@code rows}, which may be absent. */
-    static @Nullable Object evaluatePlan(Scope scope, List<PlanNode> plan, TraverserBatch rows, int index) {
-        Object value = rows.getValue(index);
-        for (int step = 0; step < plan.size() && !Values.isAbsent(value) && !needsOperators(value); step++) {
-            value = evaluateNode(scope, plan.get(step), value, rows, index);
-        }
-        return value;
     }
 
     /** Applies {@code node} to {@code value}, with the path and the sack of row {@code index} of {@code rows}. */
@@ -102,7 +78,14 @@ final class ScalarSteps {
 
     /** As in TinkerPop, a key of the current map takes precedence over a step label. */
     private static @Nullable Object selectValue(Select select, @Nullable Object value, @Nullable PathNode path) {
-        if (!(value instanceof ElementValue) && value instanceof Map<?, ?> map && map.containsKey(select.key())) {
+        if (value instanceof ProjectedMap projection) {
+            Object member = projection.getOrDefault(select.key(), Values.ABSENT);
+            if (!Values.isAbsent(member)) {
+                return member;
+            }
+        } else if (!(value instanceof ElementValue)
+                && value instanceof Map<?, ?> map
+                && map.containsKey(select.key())) {
             return map.get(select.key());
         }
         Object selected = path == null ? Values.ABSENT : path.selectValue(select.key(), select.pop());

@@ -15,31 +15,70 @@ import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Finds one shortest path per row with a breadth-first search from both ends, which always advances the smaller frontier.
+ * Finds one shortest path per row with a breadth-first search from both ends. After every batch it continues the side
+ * whose current level appears cheaper, so it leaves the edges of a supernode unread while the other side can advance.
  *
- * <p>The first arrival at a vertex that the other side has visited gives a shortest path: both sides have completed all
- * their earlier levels, so a shorter path would have caused an earlier arrival.
+ * <p>Invariant: every path has more than {@code forward.depth + backward.depth} hops. A path with one hop more is
+ * therefore a shortest one. A path that joins two incomplete levels has two more, and is a shortest one as soon as either
+ * level is complete.
  */
 final class ShortestPathStep implements WindowOperator.Step {
     private static final int VISIT_BYTES = 512;
 
+    /** Reading the edges of one more vertex costs about as much as this many edges. */
+    private static final int EDGES_PER_LIST = 32;
+
     private final Scope scope;
     private final ShortestPath node;
+
+    /** The first arrival of one side at a vertex, after {@code hopCount} hops. */
+    private record Visit(PathNode path, int hopCount) {}
 
     /** The search from one end. */
     private static final class Side {
         final List<PlanNode> hop;
-        /** The path from this end to each vertex that it has reached. */
-        final Map<Object, PathNode> paths = new HashMap<>();
+        final Map<Object, Visit> visits = new HashMap<>();
 
+        /** The vertices that the next level starts from. */
         ArrayDeque<TraverserBatch> frontier = new ArrayDeque<>();
+
         int frontierSize = 1;
+
+        /** The number of complete levels. */
+        int depth;
+
+        /** The estimated cost of the current or next level, which grows with the edges that it has returned. */
+        long levelCost = EDGES_PER_LIST;
+
+        @Nullable
+        Operator level;
 
         Side(List<PlanNode> hop, VertexValue origin) {
             this.hop = hop;
             PathNode path = PathNode.EMPTY_FULL.moveTo(origin);
-            paths.put(origin, path);
+            visits.put(origin, new Visit(path, 0));
             frontier.add(TraverserBatch.of(new Row(origin, 0, 1, path, null)));
+        }
+
+        /** Returns the next arrivals, an empty batch at the end of a level, or null to suspend. */
+        @Nullable
+        TraverserBatch pollLevel(Scope scope) {
+            if (level == null) {
+                level = Operators.createPipeline(scope, hop, Operator.emitBatches(frontier));
+                frontier = new ArrayDeque<>();
+                frontierSize = 0;
+            }
+            // Any row may be the last that is needed.
+            TraverserBatch rows = level.poll(_ -> 1);
+            if (rows != null && rows.isEmpty()) {
+                level = null;
+                depth++;
+                // Of two equal frontiers, the one that edges led to is more likely to have a supernode.
+                levelCost = (long) EDGES_PER_LIST * frontierSize + depth;
+            } else if (rows != null) {
+                levelCost += rows.size();
+            }
+            return rows;
         }
     }
 
@@ -67,8 +106,11 @@ final class ShortestPathStep implements WindowOperator.Step {
         private final Scope searchScope = scope.openChild(1);
         private final Side forward;
         private final Side backward = new Side(node.backwardHop(), new VertexValue(node.target()));
-        private boolean isForward;
-        private @Nullable Operator level;
+
+        /** The elements of the shortest path so far; empty without one. */
+        private List<@Nullable Object> bestPath = List.of();
+
+        private long bestHopCount = PlanNode.UNBOUNDED;
 
         PathSearch(TraverserBatch input, VertexValue source) {
             this.input = input;
@@ -77,55 +119,57 @@ final class ShortestPathStep implements WindowOperator.Step {
 
         @Override
         public @Nullable TraverserBatch pollBatch() {
-            while (level != null || startLevel()) {
-                // Any row may be the last that is needed.
-                TraverserBatch rows = Objects.requireNonNull(level).poll(_ -> 1);
+            while (forward.depth + backward.depth < Math.min(bestHopCount - 1, node.maxHopCount())) {
+                Side side = forward.levelCost <= backward.levelCost ? forward : backward;
+                TraverserBatch rows = side.pollLevel(searchScope);
                 if (rows == null) {
                     return null;
                 }
-                level = rows.isEmpty() ? null : level;
+                if (rows.isEmpty() && side.frontierSize == 0) {
+                    break;
+                }
                 for (int index = 0; index < rows.size(); index++) {
-                    PathNode path = Objects.requireNonNull(rows.getPath(index));
-                    PathNode opposite = (isForward ? backward : forward).paths.get(rows.getValue(index));
-                    if (opposite != null) {
-                        searchScope.close();
-                        return isForward ? joinPaths(path, opposite) : joinPaths(opposite, path);
-                    }
-                    Side side = isForward ? forward : backward;
-                    if (side.paths.putIfAbsent(rows.getValue(index), path) == null) {
-                        searchScope.changeMemory(VISIT_BYTES);
-                        rows.appendTo(side.frontier, index);
-                        side.frontierSize++;
-                    }
+                    visitVertex(side, rows, index);
                 }
             }
             searchScope.close();
-            return Operator.END;
+            return bestPath.isEmpty() ? Operator.END : createResult();
         }
 
-        /** Returns false if one side has visited all that it can reach. */
-        private boolean startLevel() {
-            isForward = forward.frontierSize <= backward.frontierSize;
-            Side side = isForward ? forward : backward;
-            if (side.frontierSize == 0) {
-                return false;
+        private void visitVertex(Side side, TraverserBatch rows, int index) {
+            Object vertex = rows.getValue(index);
+            Visit visit = new Visit(Objects.requireNonNull(rows.getPath(index)), side.depth + 1);
+            boolean isForward = side.equals(forward);
+            Visit opposite = (isForward ? backward : forward).visits.get(vertex);
+            if (opposite != null) {
+                joinPaths(isForward ? visit : opposite, isForward ? opposite : visit);
             }
-            level = Operators.createPipeline(searchScope, side.hop, Operator.emitBatches(side.frontier));
-            side.frontier = new ArrayDeque<>();
-            side.frontierSize = 0;
-            return true;
+            if (bestPath.isEmpty() && side.visits.putIfAbsent(vertex, visit) == null) {
+                searchScope.changeMemory(VISIT_BYTES);
+                rows.appendTo(side.frontier, index);
+                side.frontierSize++;
+            }
         }
 
-        /** Moves the input along two paths that end at the same vertex. */
-        private TraverserBatch joinPaths(PathNode fromSource, PathNode fromTarget) {
+        /** Records the path through the vertex of both visits, if it is the shortest so far. */
+        private void joinPaths(Visit fromSource, Visit fromTarget) {
+            int hopCount = fromSource.hopCount + fromTarget.hopCount;
+            if (hopCount < bestHopCount && hopCount <= node.maxHopCount()) {
+                bestHopCount = hopCount;
+                bestPath = fromSource.path.getValues();
+                bestPath.removeLast();
+                bestPath.addAll(fromTarget.path.getValues().reversed());
+            }
+        }
+
+        private TraverserBatch createResult() {
             TraverserBatch row = input;
-            for (List<@Nullable Object> half :
-                    List.of(fromSource.getValues(), fromTarget.getValues().reversed())) {
-                for (Object value : half.subList(1, half.size())) {
-                    TraverserBatch moved = new TraverserBatch(1);
-                    moved.addMove(row, 0, value);
-                    row = moved;
-                }
+            List<?> moves =
+                    node.returnsPath() ? List.of(Values.createPath(bestPath)) : bestPath.subList(1, bestPath.size());
+            for (Object value : moves) {
+                TraverserBatch moved = new TraverserBatch(1);
+                moved.addMove(row, 0, value);
+                row = moved;
             }
             return row;
         }

@@ -4,6 +4,7 @@ import io.stratagraph.front.execution.batch.Row;
 import io.stratagraph.front.execution.batch.TraverserBatch;
 import io.stratagraph.front.plan.PlanNode.Sort;
 import io.stratagraph.front.plan.Plans;
+import io.stratagraph.front.plan.value.Values;
 import io.stratagraph.model.value.GremlinValues;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -65,7 +66,7 @@ final class SortOperator extends BarrierOperator {
 
     @Override
     void addRow(TraverserBatch rows, int index, @Nullable Object[] operands) {
-        if (!Operands.areAllPresent(operands)) {
+        if (!Values.areAllPresent(operands)) {
             return;
         }
         @Nullable Object[] keys = isRandom ? new Object[] {scope.context.random.nextLong()} : toKeys(operands);

@@ -62,6 +62,14 @@ final class WindowOperator implements Operator {
 
     private @Nullable Operator output;
 
+    /** Input that waits for further rows to share its reads. */
+    private TraverserBatch pendingRows = END;
+
+    /** Whether {@code pendingRows} is this operator's own batch, to which it may append. */
+    private boolean ownsPendingRows;
+
+    private boolean hasInputEnded;
+
     WindowOperator(Scope scope, Operator input, Step step) {
         this.scope = scope;
         this.input = input;
@@ -72,7 +80,7 @@ final class WindowOperator implements Operator {
     public @Nullable TraverserBatch poll(Demand demand) {
         while (!scope.context.mustYield()) {
             if (output == null && position == batch.size()) {
-                TraverserBatch next = input.poll(demand);
+                TraverserBatch next = pollInput(demand);
                 if (next == null || next.isEmpty()) {
                     return next;
                 }
@@ -95,6 +103,40 @@ final class WindowOperator implements Operator {
             output = null;
         }
         return null;
+    }
+
+    /**
+     * Returns the next input. If all of it will be consumed, this joins the small batches of vertices that a filter
+     * leaves, because a step that reads takes a round trip per batch.
+     */
+    private @Nullable TraverserBatch pollInput(Demand demand) {
+        while (!hasInputEnded && (pendingRows.isEmpty() || needsMoreRows(demand))) {
+            TraverserBatch rows = input.poll(demand);
+            if (rows == null) {
+                return null;
+            }
+            hasInputEnded = rows.isEmpty();
+            if (pendingRows.isEmpty()) {
+                pendingRows = rows;
+                ownsPendingRows = false;
+            } else if (!hasInputEnded) {
+                pendingRows = ownsPendingRows
+                        ? pendingRows
+                        : new TraverserBatch(pendingRows.size() + rows.size()).addCopies(pendingRows);
+                ownsPendingRows = true;
+                pendingRows.addCopies(rows);
+            }
+        }
+        TraverserBatch rows = pendingRows;
+        pendingRows = END;
+        return rows;
+    }
+
+    private boolean needsMoreRows(Demand demand) {
+        return !scope.context.isMutating()
+                && pendingRows.findVertexId(pendingRows.size() - 1) != null
+                && pendingRows.size() < step.getMaxWindowSize(false) / 2
+                && !demand.isBounded(pendingRows.getGroup(pendingRows.size() - 1));
     }
 
     private @Nullable TraverserBatch pollWindow(Demand demand) {

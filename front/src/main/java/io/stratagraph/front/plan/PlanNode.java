@@ -236,8 +236,15 @@ public sealed interface PlanNode {
      * Moves a vertex along one shortest path of at least one hop to {@code target}, searching from both ends.
      *
      * @param allowsCycle whether a row that starts at {@code target} has a result
+     * @param returnsPath whether the row moves to the path as one value, instead of along it
      */
-    record ShortestPath(List<PlanNode> forwardHop, List<PlanNode> backwardHop, ElementId target, boolean allowsCycle)
+    record ShortestPath(
+            List<PlanNode> forwardHop,
+            List<PlanNode> backwardHop,
+            ElementId target,
+            boolean allowsCycle,
+            long maxHopCount,
+            boolean returnsPath)
             implements PlanNode {
         @Override
         public List<List<PlanNode>> children() {

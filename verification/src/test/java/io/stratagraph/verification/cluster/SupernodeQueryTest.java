@@ -67,6 +67,20 @@ class SupernodeQueryTest {
         assertThat(getKeyReadCount() - keyReadCount).isLessThan(50);
     }
 
+    @Test
+    void findsAShortestPathThroughTheHubWithoutAScan() throws IOException {
+        double keyReadCount = getKeyReadCount();
+        assertThat(client.runQuery("g.call('shortestPath', ['from': 7, 'to': 8]).unfold().id()"))
+                .hasToString("[7,\"hub\",8]");
+        assertThat(client.runQuery("g.call('shortestPath', ['from': 'hub', 'to': 'absent'])"))
+                .isEmpty();
+        assertThat(client.runQuery("g.call('shortestPath', ['from': 7, 'to': 8, 'maxDegree': 100])"))
+                .isEmpty();
+        assertThat(client.runQuery("g.V(7).repeat(both().dedup()).until(hasId(8)).path().count(local)"))
+                .hasToString("[3]");
+        assertThat(getKeyReadCount() - keyReadCount).isLessThan(50);
+    }
+
     private static double getKeyReadCount() throws IOException {
         URI uri = URI.create("http://" + cluster.getCluster().getNode("front1").toAdminAddress() + "/metrics");
         try (InputStream metrics = uri.toURL().openStream()) {

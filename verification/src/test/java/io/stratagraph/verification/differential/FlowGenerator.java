@@ -1,6 +1,7 @@
 package io.stratagraph.verification.differential;
 
 import java.util.List;
+import java.util.Map;
 import org.apache.tinkerpop.gremlin.process.traversal.Operator;
 import org.apache.tinkerpop.gremlin.process.traversal.P;
 import org.apache.tinkerpop.gremlin.process.traversal.Pop;
@@ -26,7 +27,8 @@ final class FlowGenerator {
     }
 
     GraphTraversal<?, ?> generateRead(GraphTraversalSource g) {
-        return switch (data.nextInt(9)) {
+        return switch (data.nextInt(10)) {
+            case 9 -> callShortestPath(g);
             case 0, 1 -> compareHops(startOnVertices(g));
             case 2 -> accumulateSack(startOnVertices(g.withSack(0)));
             case 3 -> findShortestPath(g);
@@ -137,6 +139,43 @@ final class FlowGenerator {
                         .path()
                         .union(__.count(Scope.local), __.limit(Scope.local, 1), __.tail(Scope.local, 1));
         };
+    }
+
+    /** The oracle has no such service, and runs a breadth-first loop instead. The result is the length and the ends. */
+    private GraphTraversal callShortestPath(GraphTraversalSource g) {
+        Object from = data.nextVertexId();
+        Object to = data.nextVertexId();
+        String[] labels = data.nextEdgeLabels();
+        Direction direction = data.pickOne(Direction.values());
+        int maxDepth = data.nextChance(50) ? data.nextInt(4) : Integer.MAX_VALUE;
+        int maxDegree = data.nextChance(50) ? data.nextInt(12) : Integer.MAX_VALUE;
+        boolean includesEdges = data.nextChance(30);
+        GraphTraversal paths;
+        if (data.isForOracle()) {
+            GraphTraversal hop = includesEdges ? __.toE(direction, labels).otherV() : __.to(direction, labels);
+            hop.or(__.hasId(to), __.bothE(labels).count().is(P.lte(maxDegree))).dedup();
+            paths = from.equals(to) ? g.V(from) : g.V(from).repeat(hop).until(__.hasId(to));
+            paths.path().filter(__.count(Scope.local).is(P.lte((includesEdges ? 2L : 1L) * maxDepth + 1)));
+        } else {
+            paths = g.call(
+                            "shortestPath",
+                            Map.of(
+                                    "from",
+                                    from,
+                                    "to",
+                                    to,
+                                    "labels",
+                                    List.of(labels),
+                                    "maxDepth",
+                                    maxDepth,
+                                    "maxDegree",
+                                    maxDegree))
+                    .with("includeEdges", includesEdges);
+            if (direction != Direction.BOTH) {
+                paths.with("direction", direction);
+            }
+        }
+        return paths.union(__.count(Scope.local), __.limit(Scope.local, 1), __.tail(Scope.local, 1));
     }
 
     private GraphTraversal runLoop(GraphTraversal traversal) {

@@ -23,7 +23,8 @@ final class ValueGenerator {
 
     GraphTraversal<?, ?> generateRead(GraphTraversalSource g) {
         GraphTraversal vertices = data.nextChance(50) ? g.V() : reads.startOnVertices(g);
-        return switch (data.nextInt(6)) {
+        return switch (data.nextInt(9)) {
+            case 6, 7, 8 -> evaluateExpressions(vertices);
             case 4 -> data.nextChance(50) ? reduceEdges(vertices) : vertices.local(reduceEdges(__.start()));
             case 0 -> computeRatio(vertices);
             case 1 -> data.nextChance(50) ? transformMap(vertices) : vertices.local(transformMap(__.both()));
@@ -33,6 +34,60 @@ final class ValueGenerator {
                 chooseBranch(vertices.order().by(T.id))
                         .range(data.nextInt(3), 3 + data.nextInt(30))
                         .fold();
+        };
+    }
+
+    /** Nests the child traversals that the executor evaluates without operators, unless they meet an unread vertex. */
+    private GraphTraversal evaluateExpressions(GraphTraversal vertices) {
+        GraphTraversal rows = vertices.as("vertex")
+                .project("degree", "edges")
+                .by(__.bothE().count())
+                .by(__.outE(data.nextEdgeLabels()).fold())
+                .as("row");
+        return switch (data.nextInt(4)) {
+            case 0 ->
+                rows.filter(createExpression(2).is(P.gt(1))).select("vertex").id();
+            case 1 ->
+                rows.project("first", "second")
+                        .by(createExpression(1))
+                        .by(createExpression(1))
+                        .dedup();
+            case 2 -> rows.groupCount().by(createExpression(2));
+            default -> rows.project("id", "value").by(__.select("vertex").id()).by(createExpression(3));
+        };
+    }
+
+    /** Returns a traversal from a row of {@link #evaluateExpressions} to at most one number. */
+    private GraphTraversal createExpression(int depth) {
+        return switch (data.nextInt(depth == 0 ? 6 : 13)) {
+            case 0 -> __.select("degree").is(data.nextCountPredicate());
+            case 1 ->
+                __.select("edges")
+                        .unfold()
+                        .values("amount")
+                        .is(P.gt(data.nextInt(3)))
+                        .count();
+            case 2 -> __.select("edges").unfold().values("amount").sum().math("_ + 0.5");
+            case 3 -> __.select("edges").unfold().inV().values("age").max().math("abs(-_) + 1");
+            case 4 -> __.select("vertex").by(__.values("age")).math("_ * 2 + 0.5");
+            case 5 -> __.math(data.pickOne("degree + 1", "sqrt degree", "2 ^ -degree", "(degree + 3) % 2 * 1e1"));
+            case 6 -> __.coalesce(createExpression(depth - 1), createExpression(depth - 1));
+            case 7 ->
+                __.choose(
+                        createExpression(depth - 1).is(P.gt(1)),
+                        createExpression(depth - 1),
+                        createExpression(depth - 1));
+            case 8 -> __.not(createExpression(depth - 1)).constant(7);
+            case 9 -> createExpression(depth - 1).count();
+            // A reduction discards the step labels.
+            case 10 -> createExpression(depth - 1).select("row").select("degree");
+            case 11 ->
+                __.project("low", "high")
+                        .by(createExpression(depth - 1).count())
+                        .by(__.select("degree"))
+                        .where("low", P.lt("high"))
+                        .select("high");
+            default -> createExpression(depth - 1).fold().unfold().max();
         };
     }
 

@@ -249,6 +249,11 @@ class ValueSemanticsTest {
             g.V(1).as('a', 'b').where(within('a', 'b')) | one step label
             g.V(1).values('i').where(gt(0)) | use is()
             g.V(1).subgraph('s') | takes edges
+            g.call('shortestPath', ['from': 1]) | parameter=to
+            g.call('shortestPath', ['from': 1, 'to': 2, 'maxdepth': 3]) | no parameter=maxdepth
+            g.call('shortestPath', ['from': 1, 'to': 2, 'maxDegree': -1]) | parameter=maxDegree
+            g.call('shortestPath', ['from': 1, 'to': 2, 'labels': [1]]) | parameter=labels
+            g.call('shortestPath', ['from': 1, 'to': 2, 'direction': 'up']) | OUT, IN or BOTH
             g.inject('#10').asNumber() | Can't parse
             g.inject('1e999999999').asNumber(GType.BIGINT) | digits
             g.inject(9223372036854775808d).asNumber(GType.LONG) | overflow
@@ -260,6 +265,16 @@ class ValueSemanticsTest {
             assertThatThrownBy(() -> runScript(mode, script), "%s in mode=%s", script, mode)
                     .hasMessageContainingAll("INVALID_REQUEST:", expectedMessage);
         }
+    }
+
+    /** The fallback refuses these queries. */
+    @ParameterizedTest
+    @EnumSource(names = {"DEFAULT", "TRANSACTION"})
+    void executorHasWiderCountersThanFallback(Mode mode) {
+        assertThat(runScript(mode, "g.V('k1').repeat(both()).times(5).both().order().by(id).tail(1)"))
+                .hasToString("[v[k1]]");
+        assertThat(runScript(mode, "g.inject(0).repeat(math('_ + 1')).until(is(33000)).emit(loops().is(lt(0)))"))
+                .containsExactly(33000.0);
     }
 
     @Test

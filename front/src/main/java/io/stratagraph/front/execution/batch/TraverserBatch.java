@@ -114,6 +114,14 @@ public final class TraverserBatch {
         addRow(row.value(), row.group(), row.bulk(), row.path(), row.sack());
     }
 
+    /** Adds all rows of {@code source}, and returns this batch. */
+    public TraverserBatch addCopies(TraverserBatch source) {
+        for (int index = 0; index < source.size; index++) {
+            addCopy(source, index);
+        }
+        return this;
+    }
+
     public void addCopy(TraverserBatch source, int index) {
         addCopy(source, index, source.getGroup(index), source.getBulk(index));
     }

@@ -1,5 +1,7 @@
 package io.stratagraph.front.fallback.structure;
 
+import io.stratagraph.front.execution.ResultCollector;
+import io.stratagraph.front.plan.QueryPlan;
 import io.stratagraph.front.transaction.GraphReader;
 import io.stratagraph.front.transaction.GraphTransaction;
 import io.stratagraph.model.ElementId;
@@ -17,6 +19,7 @@ import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.apache.tinkerpop.gremlin.process.traversal.util.TraversalInterruptedException;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Gives a request's thread blocking access to a transaction that is confined to an event loop.
@@ -100,6 +103,11 @@ public final class TransactionBridge {
                             return operation.apply(transaction.getPrefetchReader());
                         },
                         executor));
+    }
+
+    /** Runs {@code plan} on the executor, which registers what it reads. */
+    List<@Nullable Object> runPlan(QueryPlan plan) {
+        return read(_ -> ResultCollector.collectResults(plan, transaction, loop));
     }
 
     void registerRead(ReadCondition condition) {

@@ -210,6 +210,7 @@ public final class TransactionGraph implements Graph {
         ServiceRegistry registry = new ServiceRegistry();
         registry.registerService(new SearchService(search, Service.Type.Start));
         registry.registerService(new DegreeService(this));
+        registry.registerService(new ShortestPathService(this, Service.Type.Start));
         return registry;
     }
 

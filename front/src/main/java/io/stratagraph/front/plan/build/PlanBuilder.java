@@ -129,6 +129,7 @@ final class PlanBuilder {
         switch (step.getOperator()) {
             case "V" -> addVertices(arguments);
             case "E" -> addEdges(arguments);
+            case "call" -> nodes.add(ShortestPathCall.translateStep(step, steps));
             case "out", "in", "both", "outE", "inE", "bothE" ->
                 addExpansion(
                         step.getOperator(),

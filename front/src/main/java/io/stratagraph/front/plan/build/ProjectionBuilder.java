@@ -16,15 +16,14 @@ import io.stratagraph.front.plan.PlanNode.UpdateSack;
 import io.stratagraph.front.plan.value.Combiner;
 import io.stratagraph.front.plan.value.EvaluationException;
 import io.stratagraph.front.plan.value.ListOperation;
+import io.stratagraph.front.plan.value.ProjectedMap;
 import io.stratagraph.front.plan.value.Values;
 import io.stratagraph.front.query.Reducer;
 import io.stratagraph.model.value.EquivalenceMap;
 import java.util.ArrayList;
 import java.util.Collection;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
-import java.util.Map;
 import java.util.function.BinaryOperator;
 import org.apache.tinkerpop.gremlin.process.traversal.Bytecode;
 import org.apache.tinkerpop.gremlin.process.traversal.Bytecode.Instruction;
@@ -45,7 +44,8 @@ final class ProjectionBuilder {
         switch (step.getOperator()) {
             case "select" -> addSelect(step.getArguments());
             case "project" -> addProject(Arguments.toNonEmptyKeys(step.getArguments()));
-            case "math" -> addMath(new MathExpression(requireType(Arguments.getOnlyArgument(step), String.class)));
+            case "math" ->
+                addMath(MathExpression.parseExpression(requireType(Arguments.getOnlyArgument(step), String.class)));
             case "sack" -> addSack(step);
             case "path", "simplePath", "cyclicPath" -> addPath(step);
             default ->
@@ -72,12 +72,10 @@ final class ProjectionBuilder {
         for (String key : keys) {
             operands.add(modulators.modulateSelection(new Select(key, pop, false), operands.size()));
         }
+        String[] names = keys.toArray(new String[0]);
         Combiner combiner = keys.size() == 1
                 ? values -> values[0]
-                : values -> {
-                    Map<String, @Nullable Object> map = createMap(keys, values);
-                    return map.size() == keys.size() ? map : Values.ABSENT;
-                };
+                : values -> Values.areAllPresent(values) ? ProjectedMap.createMap(names, values) : Values.ABSENT;
         builder.nodes.add(new Combine("select", operands, combiner, false));
     }
 
@@ -87,18 +85,8 @@ final class ProjectionBuilder {
         while (operands.size() < keys.size()) {
             operands.add(modulators.modulateTraverser(operands.size()));
         }
-        builder.nodes.add(new Combine("project", operands, values -> createMap(keys, values), true));
-    }
-
-    /** Leaves out the keys whose value is absent. */
-    private static Map<String, @Nullable Object> createMap(List<String> keys, @Nullable Object[] values) {
-        Map<String, @Nullable Object> map = LinkedHashMap.newLinkedHashMap(values.length);
-        for (int index = 0; index < values.length; index++) {
-            if (!Values.isAbsent(values[index])) {
-                map.put(keys.get(index), values[index]);
-            }
-        }
-        return map;
+        String[] names = keys.toArray(new String[0]);
+        builder.nodes.add(new Combine("project", operands, values -> ProjectedMap.createMap(names, values), true));
     }
 
     private void addMath(MathExpression expression) {

@@ -133,7 +133,7 @@ public final class QueryCompiler {
     private List<PlanNode> buildStatement(List<Instruction> steps, List<PlanNode> suffix, KeyDemand resultKeys) {
         currentStep = steps.getFirst().getOperator();
         switch (currentStep) {
-            case "V", "E", "inject", "addV", "addE", "mergeV", "mergeE" -> {}
+            case "V", "E", "inject", "call", "addV", "addE", "mergeV", "mergeE" -> {}
             default -> throw new UnsupportedStepException("the executor lacks this start step");
         }
         List<PlanNode> plan = new PlanBuilder(this, steps, null).buildNodes();

@@ -43,7 +43,13 @@ final class ShortestPathRule {
                 if (target != null && rule.parseHop(loop.body()) && rule.keepsResult(plan, index, usage)) {
                     plan.set(
                             index,
-                            new ShortestPath(rule.createHop(false), rule.createHop(true), target, !rule.isSimple));
+                            new ShortestPath(
+                                    rule.createHop(false),
+                                    rule.createHop(true),
+                                    target,
+                                    !rule.isSimple,
+                                    PlanNode.UNBOUNDED,
+                                    false));
                 }
             }
         }

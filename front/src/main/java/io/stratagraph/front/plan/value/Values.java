@@ -7,11 +7,15 @@ import io.stratagraph.model.graph.PropertyValue;
 import io.stratagraph.model.graph.VertexRecord;
 import io.stratagraph.model.value.CanonicalValues;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.apache.tinkerpop.gremlin.process.traversal.Path;
 import org.apache.tinkerpop.gremlin.process.traversal.Traverser;
+import org.apache.tinkerpop.gremlin.process.traversal.step.util.MutablePath;
 import org.apache.tinkerpop.gremlin.structure.Element;
 import org.apache.tinkerpop.gremlin.structure.Property;
 import org.apache.tinkerpop.gremlin.util.iterator.IteratorUtils;
@@ -37,6 +41,22 @@ public final class Values {
         return ABSENT.equals(value);
     }
 
+    public static boolean areAllPresent(@Nullable Object[] operands) {
+        for (Object operand : operands) {
+            if (isAbsent(operand)) {
+                return false;
+            }
+        }
+        return true;
+    }
+
+    /** Returns the path of {@code objects}, without step labels. */
+    public static Path createPath(Collection<?> objects) {
+        Path path = MutablePath.make();
+        objects.forEach(object -> path.extend(object, Set.of()));
+        return path;
+    }
+
     /** Returns {@code value} as a {@code type}, or throws an error that names {@code step}. */
     public static <V> V castValue(@Nullable Object value, Class<? extends V> type, String step) {
         if (value == null || !type.isInstance(value)) {
@@ -53,7 +73,9 @@ public final class Values {
 
     /** Returns the form in which {@code dedup}, {@code group} and {@code simplePath} compare {@code value}. */
     public static @Nullable Object canonicalize(@Nullable Object value) {
-        return value instanceof ElementValue ? value : CanonicalValues.canonicalizeNullable(value);
+        return (value instanceof ElementValue || (value instanceof ProjectedMap map && map.isCanonical()))
+                ? value
+                : CanonicalValues.canonicalizeNullable(value);
     }
 
     /** Returns the items that {@code unfold} and the steps with {@code Scope.local} take from {@code value}. */
@@ -86,8 +108,8 @@ public final class Values {
     public static void markCharged(@Nullable Object value) {
         if (value instanceof EdgeValue edge) {
             edge.markCharged();
-        } else if (value instanceof Map<?, ?> map) {
-            map.values().forEach(Values::markCharged);
+        } else if (!(value instanceof Number) && value instanceof Map<?, ?> map) {
+            map.forEach((_, member) -> markCharged(member));
         }
     }
 
@@ -136,6 +158,12 @@ public final class Values {
         }
         if (depth > MAX_NESTING_DEPTH) {
             throw QueryLimits.newLimitError("nesting levels in a result", MAX_NESTING_DEPTH);
+        }
+        if (value instanceof ProjectedMap map) {
+            return sumBytes(Arrays.asList(map.getMembers()), depth + 1) + map.getKeyLength();
+        }
+        if (value instanceof ArrayList<?> items) {
+            return sumBytes(items, depth + 1);
         }
         return switch (value) {
             case Traverser<?> traverser -> estimateBytes(traverser.get(), depth);

@@ -1,0 +1,209 @@
+package io.stratagraph.front.execution;
+
+import static io.stratagraph.front.execution.ScalarSteps.NEEDS_OPERATORS;
+import static io.stratagraph.front.execution.ScalarSteps.needsOperators;
+
+import io.stratagraph.front.execution.batch.TraverserBatch;
+import io.stratagraph.front.plan.PlanNode;
+import io.stratagraph.front.plan.PlanNode.Apply;
+import io.stratagraph.front.plan.PlanNode.Branch;
+import io.stratagraph.front.plan.PlanNode.Combine;
+import io.stratagraph.front.plan.PlanNode.Detach;
+import io.stratagraph.front.plan.PlanNode.Exists;
+import io.stratagraph.front.plan.PlanNode.ReadPath;
+import io.stratagraph.front.plan.PlanNode.ReadProperties;
+import io.stratagraph.front.plan.PlanNode.Reduce;
+import io.stratagraph.front.plan.PlanNode.Scalar;
+import io.stratagraph.front.plan.PlanNode.Selector;
+import io.stratagraph.front.plan.PlanNode.Test;
+import io.stratagraph.front.plan.PlanNode.Unfold;
+import io.stratagraph.front.plan.PlanNode.Where;
+import io.stratagraph.front.plan.value.EvaluationException;
+import io.stratagraph.front.plan.value.PropertyView;
+import io.stratagraph.front.plan.value.Reduction;
+import io.stratagraph.front.plan.value.Values;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Evaluates a child plan that has at most one result and needs no read as an expression, without operators or batches.
+ * Such a plan has {@link ScalarSteps}, steps whose children are such plans, and reductions of the items of a short list.
+ */
+final class ScalarPlans {
+    private ScalarPlans() {}
+
+    /** Returns whether {@link #evaluatePlan} accepts {@code plan}. */
+    static boolean mayEvaluate(List<PlanNode> plan) {
+        return mayEvaluate(plan, true);
+    }
+
+    /**
+     * Returns the result of {@code plan} for row {@code index} of {@code rows}. It may be absent, or say that the row
+     * {@linkplain ScalarSteps#needsOperators needs operators}.
+     */
+    static @Nullable Object evaluatePlan(Scope scope, List<PlanNode> plan, TraverserBatch rows, int index) {
+        try {
+            return evaluateSteps(scope, plan, rows.getValue(index), rows, index);
+        } catch (ArithmeticException | ClassCastException | IllegalArgumentException e) {
+            throw EvaluationException.convert(e);
+        }
+    }
+
+    /** Evaluation does not extend the path, so only a first step may read it, and only if {@code isPathCurrent}. */
+    private static boolean mayEvaluate(List<PlanNode> plan, boolean isPathCurrent) {
+        boolean hasItems = false;
+        for (int step = 0; step < plan.size(); step++) {
+            PlanNode node = plan.get(step);
+            if (node instanceof Reduce) {
+                hasItems = false;
+            } else if (node instanceof Unfold && !hasItems) {
+                hasItems = true;
+            } else if (!isScalarStep(node, isPathCurrent && step == 0)
+                    && (hasItems || !hasScalarChildren(node, isPathCurrent && step == 0))) {
+                return false;
+            }
+        }
+        return !hasItems;
+    }
+
+    private static boolean isScalarStep(PlanNode node, boolean isPathCurrent) {
+        if (node instanceof ReadProperties read) {
+            return (read.view() == PropertyView.VALUE || read.view() == PropertyView.VALUES)
+                    && read.keys().size() == 1;
+        }
+        return node instanceof ReadPath ? isPathCurrent : (node instanceof Test || node instanceof Scalar);
+    }
+
+    private static boolean hasScalarChildren(PlanNode node, boolean isPathCurrent) {
+        if (!(node instanceof Combine
+                || node instanceof Where
+                || node instanceof Exists
+                || node instanceof Apply
+                || node instanceof Detach
+                || (node instanceof Branch branch && branch.selector() != null))) {
+            return false;
+        }
+        for (List<PlanNode> child : node.children()) {
+            if (!mayEvaluate(child, isPathCurrent)) {
+                return false;
+            }
+        }
+        return true;
+    }
+
+    /** Applies {@code plan} to {@code input}, with the path and the sack of row {@code inputIndex} of {@code inputRows}. */
+    private static @Nullable Object evaluateSteps(
+            Scope scope, List<PlanNode> plan, @Nullable Object input, TraverserBatch inputRows, int inputIndex) {
+        Object value = input;
+        TraverserBatch rows = inputRows;
+        int index = inputIndex;
+        for (int step = 0, stepCount = plan.size(); step < stepCount && !needsOperators(value); step++) {
+            PlanNode node = plan.get(step);
+            if (node instanceof Unfold || node instanceof Reduce) {
+                int start = step;
+                while (!(plan.get(step) instanceof Reduce)) {
+                    step++;
+                }
+                value = reduceItems(scope, plan.subList(start, step + 1), value, rows, index);
+            } else if (!(node instanceof Detach)) {
+                value = Values.isAbsent(value) ? value : evaluateNode(scope, node, value, rows, index);
+                continue;
+            }
+            if (step + 1 < stepCount) {
+                // The later steps see a new traverser.
+                rows = TraverserBatch.of(scope.context.createRow(value, 0));
+                index = 0;
+            }
+        }
+        return value;
+    }
+
+    private static @Nullable Object evaluateNode(
+            Scope scope, PlanNode node, @Nullable Object value, TraverserBatch rows, int index) {
+        if (node instanceof Combine || node instanceof Where) {
+            return combineOperands(scope, node, value, rows, index);
+        }
+        if (node instanceof Apply apply) {
+            return findFirstResult(scope, apply.children(), value, rows, index);
+        }
+        if (node instanceof Exists exists) {
+            Object result = findFirstResult(scope, exists.children(), value, rows, index);
+            return needsOperators(result)
+                    ? result
+                    : Values.isAbsent(result) == exists.isNegated() ? value : Values.ABSENT;
+        }
+        if (node instanceof Branch branch) {
+            Selector selector = Objects.requireNonNull(branch.selector());
+            Object choice = evaluateSteps(scope, selector.operand(), value, rows, index);
+            return needsOperators(choice)
+                    ? choice
+                    : evaluateSteps(
+                            scope, branch.options().get(BranchStep.chooseOption(selector, choice)), value, rows, index);
+        }
+        return ScalarSteps.evaluateNode(scope, node, value, rows, index);
+    }
+
+    private static @Nullable Object combineOperands(
+            Scope scope, PlanNode node, @Nullable Object value, TraverserBatch rows, int index) {
+        List<List<PlanNode>> children = node.children();
+        @Nullable Object[] operands = new Object[children.size()];
+        scope.context.recordWork(1);
+        for (int child = 0; child < operands.length; child++) {
+            operands[child] = evaluateSteps(scope, children.get(child), value, rows, index);
+            if (needsOperators(operands[child])) {
+                return NEEDS_OPERATORS;
+            }
+        }
+        if (node instanceof Where where) {
+            return RowActions.testOperands(scope.context, where, operands) ? value : Values.ABSENT;
+        }
+        return RowActions.combineOperands(scope.context, (Combine) node, operands);
+    }
+
+    private static @Nullable Object findFirstResult(
+            Scope scope, List<List<PlanNode>> children, @Nullable Object value, TraverserBatch rows, int index) {
+        Object result = Values.ABSENT;
+        for (int child = 0; child < children.size() && Values.isAbsent(result); child++) {
+            scope.context.recordWork(1);
+            result = evaluateSteps(scope, children.get(child), value, rows, index);
+        }
+        return result;
+    }
+
+    /** Applies {@code steps} to {@code value}, which may be absent. They are a reduction, or lead from an {@link Unfold} to one. */
+    private static @Nullable Object reduceItems(
+            Scope scope, List<PlanNode> steps, @Nullable Object value, TraverserBatch rows, int index) {
+        Collection<?> items = Values.isAbsent(value)
+                ? List.of()
+                : steps.getFirst() instanceof Unfold unfold
+                        ? unfold.function().apply(value)
+                        : Collections.singletonList(value);
+        // An evaluation cannot yield, so its work is limited.
+        if (items.size() > TraverserBatch.MAX_SIZE || (items.size() > 1 && scope.context.isFarPastSlice())) {
+            return NEEDS_OPERATORS;
+        }
+        scope.context.recordWork(items.size());
+        Reduction reduction = ((Reduce) steps.getLast()).reduction();
+        Reduction.Accumulator accumulator = null;
+        for (Object item : items) {
+            Object result = item;
+            for (int step = 1; step < steps.size() - 1 && !Values.isAbsent(result); step++) {
+                result = ScalarSteps.evaluateNode(scope, steps.get(step), result, rows, index);
+                if (needsOperators(result) || scope.context.isFarPastSlice()) {
+                    return NEEDS_OPERATORS;
+                }
+            }
+            if (!Values.isAbsent(result)) {
+                accumulator = accumulator == null ? reduction.createAccumulator() : accumulator;
+                accumulator.addValue(result, 1);
+            }
+        }
+        Object result = ReduceOperator.getResult(reduction, accumulator);
+        // A folded list must stay within the limits of a value.
+        scope.context.measureValue(result);
+        return result;
+    }
+}

@@ -1,0 +1,70 @@
+package io.stratagraph.front.fallback.structure;
+
+import io.stratagraph.front.plan.build.ShortestPathCall;
+import io.stratagraph.front.plan.value.Values;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.apache.tinkerpop.gremlin.process.traversal.Path;
+import org.apache.tinkerpop.gremlin.process.traversal.Traverser;
+import org.apache.tinkerpop.gremlin.structure.Element;
+import org.apache.tinkerpop.gremlin.structure.Vertex;
+import org.apache.tinkerpop.gremlin.structure.service.Service;
+import org.apache.tinkerpop.gremlin.structure.util.CloseableIterator;
+import org.jspecify.annotations.Nullable;
+
+/** {@code call('shortestPath', parameters)} in a query that runs on the fallback. The search runs on the executor. */
+@SuppressWarnings("rawtypes") // TinkerPop's service interfaces take raw maps.
+record ShortestPathService(TransactionGraph graph, Service.Type type)
+        implements Service<Object, Path>, Service.ServiceFactory<Object, Path> {
+    @Override
+    public String getName() {
+        return ShortestPathCall.NAME;
+    }
+
+    @Override
+    public Map describeParams() {
+        return ShortestPathCall.PARAMETER_DESCRIPTIONS;
+    }
+
+    @Override
+    public Set<Type> getSupportedTypes() {
+        return Set.of(Type.Start, Type.Streaming);
+    }
+
+    @Override
+    public Type getType() {
+        return type;
+    }
+
+    @Override
+    public Service<Object, Path> createService(boolean isStart, Map parameters) {
+        return new ShortestPathService(graph, isStart ? Type.Start : Type.Streaming);
+    }
+
+    @Override
+    public CloseableIterator<Path> execute(ServiceCallContext context, Traverser.Admin<Object> input, Map parameters) {
+        return execute(context, parameters);
+    }
+
+    @Override
+    public CloseableIterator<Path> execute(ServiceCallContext context, Map parameters) {
+        List<@Nullable Object> paths = graph.getBridge().runPlan(ShortestPathCall.planCall(parameters));
+        return CloseableIterator.of(paths.stream().map(this::attachPath).iterator());
+    }
+
+    private Path attachPath(@Nullable Object path) {
+        return Values.createPath(Values.getItems(path).stream()
+                .map(item -> attachElement((Element) item))
+                .toList());
+    }
+
+    private Element attachElement(Element element) {
+        return element instanceof Vertex
+                ? graph.vertices(element.id()).next()
+                : graph.edges(element.id()).next();
+    }
+
+    @Override
+    public void close() {}
+}
