@@ -99,6 +99,7 @@ fallback, and the "fast path" is what the executor replaced.
 | [front-server-costs](front-server-costs.md) | The CPU of the Gremlin port |
 | [front-admission](front-admission.md) | Deadlines, memory, admission, draining and warm-up |
 | [fallback-memory](fallback-memory.md) | Counting the memory of the fallback |
+| [saturation](saturation.md) | Pacing and shedding on saturated lanes, and a slow leader |
 | [tail-latency](tail-latency.md) | The causes of p99 on one host |
 
 ## Measurements

@@ -96,4 +96,4 @@ them. Queued by class, the same overload completed 160,000/s instead of 145,000/
 
 The controller chose only 0.5 to 1 ms, because saturated lanes cannot reach the frame budget anyway. A floor of peers divided by budget would give about
 the 5 ms of the last row. It is not kept, because the one-host comparison that included it had a p99 of 156 ms. That build also had the new write-back
-interval of 1 s and other changes, so the cause is not isolated. Time the floor and the write-back interval separately next.
+interval of 1 s and other changes, so the cause is not isolated. [saturation.md](saturation.md) continues this, and keeps the floor.

@@ -19,9 +19,12 @@ import org.slf4j.LoggerFactory;
  */
 final class SlowNodeDetector {
     private static final Logger LOG = LoggerFactory.getLogger(SlowNodeDetector.class);
-    private static final long ROUND_TRIP_MARGIN_MILLIS = 100;
+    /** A traversal crosses a slow leader's link several times, and reads at its followers wait for it too. */
+    private static final long ROUND_TRIP_MARGIN_MILLIS = 25;
+
+    private static final int ROUND_TRIP_MEDIAN_MULTIPLE = 2;
     private static final long SYNC_MARGIN_MILLIS = 30;
-    private static final int MEDIAN_MULTIPLE = 4;
+    private static final int SYNC_MEDIAN_MULTIPLE = 4;
 
     /** Longer than the effect of one pause on the probes. */
     private static final int DETECTION_TICKS = 16;
@@ -45,8 +48,8 @@ final class SlowNodeDetector {
     /** Advances by one tick and returns the slow nodes. {@code latencies} has the storage nodes that are up. */
     List<String> updateSlowNodes(ClusterMap map, Map<String, Latency> latencies) {
         Latency limit = new Latency(
-                computeLimit(latencies, Latency::roundTripMillis, ROUND_TRIP_MARGIN_MILLIS),
-                computeLimit(latencies, Latency::syncMillis, SYNC_MARGIN_MILLIS));
+                ROUND_TRIP_MARGIN_MILLIS + ROUND_TRIP_MEDIAN_MULTIPLE * computeMedian(latencies, Latency::roundTripMillis),
+                SYNC_MARGIN_MILLIS + SYNC_MEDIAN_MULTIPLE * computeMedian(latencies, Latency::syncMillis));
         List<String> names =
                 map.getNodes(NodeRole.STORAGE).stream().map(NodeInfo::name).toList();
         List<String> slowNames = new ArrayList<>(map.slowNodes());
@@ -73,10 +76,6 @@ final class SlowNodeDetector {
         return slowNames.stream().limit(maxSlowCount).toList();
     }
 
-    private static long computeLimit(
-            Map<String, Latency> latencies, ToLongFunction<Latency> metric, long marginMillis) {
-        return marginMillis
-                + MEDIAN_MULTIPLE
-                        * Medians.computeMedian(latencies.values().stream().mapToLong(metric));
+    private static long computeMedian(Map<String, Latency> latencies, ToLongFunction<Latency> metric) { return Medians.computeMedian(latencies.values().stream().mapToLong(metric));
     }
 }

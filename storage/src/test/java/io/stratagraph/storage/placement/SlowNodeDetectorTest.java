@@ -51,7 +51,7 @@ class SlowNodeDetectorTest {
                 .collect(Collectors.toMap(
                         name -> name,
                         name -> new SlowNodeDetector.Latency(
-                                List.of(delayedNames).contains(name) ? 420 : 1, 0)));
+                                List.of(delayedNames).contains(name) ? 70 : 10, 0)));
         for (long tick = Duration.ofSeconds(seconds).dividedBy(PlacementController.TICK); tick > 0; tick--) {
             map = map.withSlowNodes(detector.updateSlowNodes(map, latencies));
         }
