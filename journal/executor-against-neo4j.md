@@ -49,3 +49,8 @@ The search from both ends advanced the smaller frontier by a whole level. For `a
 read the hub's edges. Two options were considered. Counting degrees first adds a round trip per level, and a count visits the list. Instead, a level is now
 interrupted after any batch if its rows make it costlier than the other side's next level, and a tie goes to the shallower side. A meeting of two incomplete levels
 may be one hop too long, so it is returned only when either level ends. `call('shortestPath')` is the same operator.
+
+## A mistake that tests found
+
+An expression kept the step labels after a `choose` whose option had a reduction, which discards them. Two of 101,100 generated queries showed it, and none of
+the first 4,550. Such a step is now an expression only at the end of its plan.

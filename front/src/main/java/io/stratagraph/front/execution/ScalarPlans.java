@@ -18,6 +18,7 @@ import io.stratagraph.front.plan.PlanNode.Selector;
 import io.stratagraph.front.plan.PlanNode.Test;
 import io.stratagraph.front.plan.PlanNode.Unfold;
 import io.stratagraph.front.plan.PlanNode.Where;
+import io.stratagraph.front.plan.Plans;
 import io.stratagraph.front.plan.value.EvaluationException;
 import io.stratagraph.front.plan.value.PropertyView;
 import io.stratagraph.front.plan.value.Reduction;
@@ -57,6 +58,9 @@ final class ScalarPlans {
         boolean hasItems = false;
         for (int step = 0; step < plan.size(); step++) {
             PlanNode node = plan.get(step);
+            if (step + 1 < plan.size() && mayDiscardHistory(node)) {
+                return false;
+            }
             if (node instanceof Reduce) {
                 hasItems = false;
             } else if (node instanceof Unfold && !hasItems) {
@@ -67,6 +71,12 @@ final class ScalarPlans {
             }
         }
         return !hasItems;
+    }
+
+    /** Returns whether a child of {@code node} may pass a new traverser on. Evaluation returns only its value. */
+    private static boolean mayDiscardHistory(PlanNode node) {
+        return (node instanceof Branch || (node instanceof Apply apply && apply.keepsHistory()))
+                && Plans.containsNode(node, nested -> nested instanceof Reduce);
     }
 
     private static boolean isScalarStep(PlanNode node, boolean isPathCurrent) {

@@ -196,6 +196,8 @@ class ValueSemanticsTest {
             g.inject(1e20f).asNumber(GType.BIGINT) | [100000000000000000000]
             g.withSack(1).inject(NaN).sack(sum).sack() | [NaN]
             g.inject({date, east}).count(local) | [1]
+            g.inject(1, 2).as('a').map(choose(is(1), count(), identity()).select('a')) | [2]
+            g.inject(1, 2).as('a').map(local(count()).select('a')) | []
             g.V(1).union(constant(16777217), constant(1f)).max() | [16777217]
             g.V(1).union(constant(1.0d), constant(-9007199254740993L)).fold().min(local) | [-9007199254740993]
             g.inject('a😀b', '', null).split('') | [[a, 😀, b], [], null]
