@@ -48,7 +48,8 @@ final class SlowNodeDetector {
     /** Advances by one tick and returns the slow nodes. {@code latencies} has the storage nodes that are up. */
     List<String> updateSlowNodes(ClusterMap map, Map<String, Latency> latencies) {
         Latency limit = new Latency(
-                ROUND_TRIP_MARGIN_MILLIS + ROUND_TRIP_MEDIAN_MULTIPLE * computeMedian(latencies, Latency::roundTripMillis),
+                ROUND_TRIP_MARGIN_MILLIS
+                        + ROUND_TRIP_MEDIAN_MULTIPLE * computeMedian(latencies, Latency::roundTripMillis),
                 SYNC_MARGIN_MILLIS + SYNC_MEDIAN_MULTIPLE * computeMedian(latencies, Latency::syncMillis));
         List<String> names =
                 map.getNodes(NodeRole.STORAGE).stream().map(NodeInfo::name).toList();
@@ -76,6 +77,7 @@ final class SlowNodeDetector {
         return slowNames.stream().limit(maxSlowCount).toList();
     }
 
-    private static long computeMedian(Map<String, Latency> latencies, ToLongFunction<Latency> metric) { return Medians.computeMedian(latencies.values().stream().mapToLong(metric));
+    private static long computeMedian(Map<String, Latency> latencies, ToLongFunction<Latency> metric) {
+        return Medians.computeMedian(latencies.values().stream().mapToLong(metric));
     }
 }
