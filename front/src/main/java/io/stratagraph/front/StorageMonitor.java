@@ -35,8 +35,12 @@ final class StorageMonitor {
         }
         // The loss of a few partitions affects every front server alike, and most requests still succeed.
         List<Integer> unavailable = view.getRouter().listUnavailablePartitions();
-        return 2 * unavailable.size() > view.getMap().getPartitionCount()
-                ? Optional.of("no replica serves partitions=%s; run `cluster status`".formatted(unavailable))
-                : Optional.empty();
+        if (2 * unavailable.size() <= view.getMap().getPartitionCount()) {
+            return Optional.empty();
+        }
+        return Optional.of("%sno replica serves partitions=%s; run `cluster status`"
+                .formatted(
+                        view.hasLastTimestampRoundFailed() ? "no snapshot from the storage nodes, and " : "",
+                        unavailable));
     }
 }

@@ -198,6 +198,10 @@ public final class ClusterView implements AutoCloseable {
         return timestamps.getTimestampAbove(0);
     }
 
+    public boolean hasLastTimestampRoundFailed() {
+        return timestamps.hasLastRoundFailed();
+    }
+
     /**
      * Like {@link #getTimestamp}, for a client's snapshot. It waits a few seconds for the check after a restart, and fails
      * as retryable during a repair, so no client has a snapshot of an epoch that is not serving yet.

@@ -99,6 +99,10 @@ final class TimestampClient {
                 : rpc.call(Objects.requireNonNull(view.findAddress(name)), method, request, timeoutNanos);
     }
 
+    boolean hasLastRoundFailed() {
+        return hasLastRoundFailed;
+    }
+
     long getLatestTimestamp() {
         return latestTimestamp;
     }
