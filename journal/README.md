@@ -37,6 +37,7 @@ fallback, and the "fast path" is what the executor replaced.
 | [front-transactions](front-transactions.md) | Snapshot reads and buffered writes on the front server |
 | [hot-keys](hot-keys.md) | Blind writes and counters on one vertex |
 | [check-then-write](check-then-write.md) | Edge ranges and snapshot isolation |
+| [expiry-units](expiry-units.md) | Epoch seconds and milliseconds in expiry rules |
 | [upserts](upserts.md) | Concurrent upserts without a unique index |
 | [write-admission](write-admission.md) | Admitting a write by the cost of applying it |
 | [write-path-cpu](write-path-cpu.md) | The CPU of commits and lock checks |

@@ -10,14 +10,19 @@ import org.jspecify.annotations.Nullable;
 
 /** Tests values and vertices against an {@link ExpiryRule}. */
 public final class ExpiryPredicates {
+    /** The year 2286 as seconds, and April 1970 as milliseconds. Reading a number as seconds can only delay its expiry. */
+    private static final double MAX_EPOCH_SECONDS = 1e10;
+
     private ExpiryPredicates() {}
 
-    /** Returns whether {@code value} is a date or finite epoch milliseconds, and is old enough at {@code nowMillis}. */
+    /** Returns whether {@code value} is a date or finite epoch seconds or milliseconds, and is old enough at {@code nowMillis}. */
     public static boolean isExpiredValue(ExpiryRule rule, @Nullable Object value, long nowMillis) {
         long cutoffMillis = nowMillis - TimeUnit.SECONDS.toMillis(rule.afterSeconds());
-        if (value instanceof Number millis) {
+        if (value instanceof Number number) {
             // Times within 285,000 years of 1970 are exact as doubles.
-            return Double.isFinite(millis.doubleValue()) && millis.doubleValue() < (double) cutoffMillis;
+            double time = number.doubleValue();
+            double millis = time > 0 && time < MAX_EPOCH_SECONDS ? time * 1000 : time;
+            return Double.isFinite(millis) && millis < (double) cutoffMillis;
         }
         return value != null && Dates.isDate(value) && Dates.toSaturatedEpochMillis(value) < cutoffMillis;
     }
