@@ -66,6 +66,11 @@ public final class Query {
     /** Makes the query return the metrics of its run in place of its results. */
     public Query appendProfile() {
         return rewriteOnlyStatement(statement -> {
+            if (isMutating() && !statement.returnsAllResults()) {
+                throw StratagraphException.invalidRequest(
+                        "profile would run all of a write that ends with terminal=%s; remove the terminal method"
+                                .formatted(statement.terminal()));
+            }
             Bytecode profiled = statement.bytecode().clone();
             profiled.addStep("profile");
             return new Statement(profiled);
@@ -116,6 +121,13 @@ public final class Query {
 
     public boolean hasStatements() {
         return !statements.isEmpty();
+    }
+
+    /** Returns whether the query returns a plan and runs no traversal. */
+    public boolean isExplanation() {
+        return !hasArgumentStatements
+                && statements.size() == 1
+                && statements.getFirst().terminal() == Statement.Terminal.EXPLAIN;
     }
 
     public boolean isScript() {

@@ -72,7 +72,7 @@ final class QueryExecutor {
     private CompletableFuture<Void> runWrite(
             QueryRequest request, BiFunction<GraphTransaction, ResultStream, CompletableFuture<ResultStream>> body) {
         String idempotencyKey = request.options().idempotencyKey();
-        if (idempotencyKey == null) {
+        if (idempotencyKey == null || request.query().isExplanation()) {
             return transactions
                     .runWrite(
                             request.context(),

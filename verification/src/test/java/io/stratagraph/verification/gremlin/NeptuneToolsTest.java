@@ -136,6 +136,22 @@ class NeptuneToolsTest {
         assertThat(http.query("g.V().hasLabel('stray')")).isEmpty();
     }
 
+    @Test
+    void explainDoesNotConsumeAnIdempotencyKey() throws Exception {
+        String script = "g.with('idempotencyKey', 'explained').addV('explained').count()";
+        assertThat(requestReport("explain", script).statusCode()).isEqualTo(200);
+        http.query(script);
+        assertThat(http.query("g.V().hasLabel('explained').id()")).hasSize(1);
+        http.query("g.V().hasLabel('explained').drop()");
+    }
+
+    @Test
+    void profileRefusesAWriteThatTheScriptOnlyExplains() throws Exception {
+        assertThat(requestReport("profile", "g.addV('stray').explain()").statusCode())
+                .isEqualTo(400);
+        assertThat(http.query("g.V().hasLabel('stray')")).isEmpty();
+    }
+
     private static HttpResponse<String> postLikeGraphExplorer(String script, String queryId) throws Exception {
         String body =
                 JSON.writeValueAsString(Map.of("gremlin", script, "language", "gremlin-lang", "queryId", queryId));
