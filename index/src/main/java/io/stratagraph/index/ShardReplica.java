@@ -85,7 +85,7 @@ final class ShardReplica implements IntentPuller.Listener {
                     partitionId,
                     new PartitionFollower(partitionId, store.getStoredPosition(partitionId, epoch), this::applyRecord));
         }
-        this.storeReads = new StoreReadQueue(keyValueStore);
+        this.storeReads = new StoreReadQueue(runtime.getLoop()::getNanos, keyValueStore);
         this.puller = new IntentPuller(runtime, view, store, followers.values(), this, metrics);
         this.audits = new AuditTable(runtime.getLoop(), store, this::getAppliedPositions);
     }

@@ -1,5 +1,7 @@
 package io.stratagraph.index;
 
+import java.util.function.LongSupplier;
+import java.util.concurrent.TimeUnit;
 import io.stratagraph.model.StratagraphException;
 import io.stratagraph.runtime.Futures;
 import io.stratagraph.runtime.KeyValueReader;
@@ -16,17 +18,27 @@ final class StoreReadQueue {
     /** At 1 ms per disk read, this is less than a tenth of a second of work. */
     static final int MAX_QUEUED_COUNT = 4096;
 
+    /**
+     * A search costs the loop more the older its snapshot is, so a longer wait would lower the throughput and sustain itself; see
+     * journal/data-larger-than-memory.md.
+     */
+    static final long MAX_WAIT_MILLIS = 100;
+
+    private record QueuedRead<T>(Function<KeyValueReader, T> read, long queuedNanos, CompletableFuture<T> result) {}
+
+    private final LongSupplier clockNanos;
     private final KeyValueStore store;
-    private final Deque<Runnable> queuedReads = new ArrayDeque<>();
+    private final Deque<QueuedRead<?>> queuedReads = new ArrayDeque<>();
 
     /** {@code runningCount <= MAX_RUNNING_COUNT}, with equality while a read is queued. */
     private int runningCount;
 
-    StoreReadQueue(KeyValueStore store) {
+    StoreReadQueue(LongSupplier clockNanos, KeyValueStore store) {
+        this.clockNanos = clockNanos;
         this.store = store;
     }
 
-    /** The result completes on the loop. Throws {@code RETRYABLE} if the queue is full. */
+    /** The result completes on the loop. Throws {@code RETRYABLE} if the queue is full, and fails so after too long a wait. */
     <T> CompletableFuture<T> addRead(Function<KeyValueReader, T> read) {
         if (runningCount < MAX_RUNNING_COUNT) {
             return startRead(read);
@@ -36,16 +48,25 @@ final class StoreReadQueue {
                     "maxQueuedCount=%d searches are waiting for the disk".formatted(MAX_QUEUED_COUNT));
         }
         CompletableFuture<T> result = new CompletableFuture<>();
-        queuedReads.add(() -> Futures.forward(startRead(read), result));
+        queuedReads.add(new QueuedRead<>(read, clockNanos.getAsLong(), result));
         return result;
+    }
+
+    private <T> void startUnlessExpired(QueuedRead<T> queued) {
+        if (clockNanos.getAsLong() - queued.queuedNanos > TimeUnit.MILLISECONDS.toNanos(MAX_WAIT_MILLIS)) {
+            queued.result.completeExceptionally(StratagraphException.retryable(
+                    "the search waited for the disk longer than maxWaitMillis=" + MAX_WAIT_MILLIS));
+        } else {
+            Futures.forward(startRead(queued.read), queued.result);
+        }
     }
 
     private <T> CompletableFuture<T> startRead(Function<KeyValueReader, T> read) {
         runningCount++;
         return store.readAsync(() -> read.apply(store)).whenComplete((_, _) -> {
             runningCount--;
-            if (!queuedReads.isEmpty()) {
-                queuedReads.remove().run();
+            while (runningCount < MAX_RUNNING_COUNT && !queuedReads.isEmpty()) {
+                startUnlessExpired(queuedReads.remove());
             }
         });
     }

@@ -3,6 +3,7 @@ package io.stratagraph.index;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.util.concurrent.atomic.AtomicLong;
 import io.stratagraph.model.ElementId;
 import io.stratagraph.model.graph.IntentRecord;
 import io.stratagraph.model.schema.IndexKeys;
@@ -41,7 +42,7 @@ class IndexPostingsTest {
         final NodeRuntime runtime = simulation.addNode("index1").start();
         final KeyValueStore store = runtime.openStore("index");
         final ControlledStore controlledStore = new ControlledStore(store);
-        final StoreReadQueue storeReads = new StoreReadQueue(controlledStore);
+        final StoreReadQueue storeReads = new StoreReadQueue(() -> 0, controlledStore);
         final IndexPostings index;
 
         Fixture(long maxRetiredBytes) {
@@ -197,7 +198,7 @@ class IndexPostingsTest {
     void refusesSearchesBeyondTheQueueAndServesTheOthers() {
         Fixture fixture = new Fixture(Long.MAX_VALUE);
         fixture.storePostings(3);
-        StoreReadQueue storeReads = new StoreReadQueue(fixture.store);
+        StoreReadQueue storeReads = new StoreReadQueue(() -> 0, fixture.store);
         SearchRequest request = new SearchRequest(0, 0, 0, LATEST, KeyRanges.ALL_VALUES, null, false, 10);
 
         List<CompletableFuture<SearchPage>> pages = IntStream.range(
@@ -210,6 +211,22 @@ class IndexPostingsTest {
         assertThat(pages)
                 .allSatisfy(page ->
                         assertThat(fixture.simulation.await(page).postings()).hasSize(3));
+    }
+
+    @Test
+    void failsQueuedReadsThatWaitedTooLongAndStartsLaterOnes() {
+        Fixture fixture = new Fixture(Long.MAX_VALUE);
+        AtomicLong clockNanos = new AtomicLong();
+        StoreReadQueue storeReads = new StoreReadQueue(clockNanos::get, fixture.store);
+        IntStream.range(0, StoreReadQueue.MAX_RUNNING_COUNT).forEach(_ -> storeReads.addRead(_ -> "running"));
+
+        CompletableFuture<String> expired = storeReads.addRead(_ -> "expired");
+        clockNanos.set(Duration.ofMillis(StoreReadQueue.MAX_WAIT_MILLIS + 1).toNanos());
+
+        String result = fixture.simulation.await(storeReads.addRead(_ -> "recent"));
+
+        assertThat(result).isEqualTo("recent");
+        assertThatThrownBy(() -> expired.getNow("pending")).hasMessageContainingAll("RETRYABLE", "maxWaitMillis");
     }
 
     @Test

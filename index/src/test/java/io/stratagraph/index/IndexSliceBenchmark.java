@@ -78,7 +78,7 @@ final class IndexSliceBenchmark {
 
     private IndexSliceBenchmark(ShardStore shard, boolean isUniform) {
         this.shard = shard;
-        this.storeReads = new StoreReadQueue(shard.getKeyValueStore());
+        this.storeReads = new StoreReadQueue(System::nanoTime, shard.getKeyValueStore());
         this.isUniform = isUniform;
     }
 
@@ -170,7 +170,7 @@ final class IndexSliceBenchmark {
             postings.search(storeReads, request, List.of()).thenAccept(page -> {
                 latencyNanos.add(System.nanoTime() - sendNanos);
                 incompleteCount += page.postings().size() < index.resultCount ? 1 : 0;
-            });
+            }).whenComplete((_, refusal) -> refusedCount += refusal == null ? 0 : 1);
         } catch (StratagraphException refusal) {
             refusedCount++;
         }

@@ -53,7 +53,7 @@ class ResidencyManagerTest {
     private void searchIndex(IndexPostings index) {
         KeyRanges ranges = KeyRanges.of(new KeyRange(IndexKeys.encodeLong(0), IndexKeys.encodeLong(1)));
         index.search(
-                new StoreReadQueue(store.getKeyValueStore()),
+                new StoreReadQueue(() -> 0, store.getKeyValueStore()),
                 new SearchRequest(0, index.getId(), 0, Long.MAX_VALUE, ranges, null, false, 1),
                 List.of());
     }
