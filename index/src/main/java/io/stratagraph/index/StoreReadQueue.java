@@ -1,7 +1,5 @@
 package io.stratagraph.index;
 
-import java.util.function.LongSupplier;
-import java.util.concurrent.TimeUnit;
 import io.stratagraph.model.StratagraphException;
 import io.stratagraph.runtime.Futures;
 import io.stratagraph.runtime.KeyValueReader;
@@ -9,7 +7,9 @@ import io.stratagraph.runtime.KeyValueStore;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
+import java.util.function.LongSupplier;
 
 /** Runs the state store reads of one replica's searches on a bounded number of other threads. Used only on the loop. */
 final class StoreReadQueue {

@@ -167,10 +167,12 @@ final class IndexSliceBenchmark {
                 KeyRanges.of(new KeyRange(index.encodeKey(first), index.encodeKey(first + index.resultCount)));
         SearchRequest request = new SearchRequest(0, index.ordinal(), 0, timestamp, ranges, null, false, 50);
         try {
-            postings.search(storeReads, request, List.of()).thenAccept(page -> {
-                latencyNanos.add(System.nanoTime() - sendNanos);
-                incompleteCount += page.postings().size() < index.resultCount ? 1 : 0;
-            }).whenComplete((_, refusal) -> refusedCount += refusal == null ? 0 : 1);
+            postings.search(storeReads, request, List.of())
+                    .thenAccept(page -> {
+                        latencyNanos.add(System.nanoTime() - sendNanos);
+                        incompleteCount += page.postings().size() < index.resultCount ? 1 : 0;
+                    })
+                    .whenComplete((_, refusal) -> refusedCount += refusal == null ? 0 : 1);
         } catch (StratagraphException refusal) {
             refusedCount++;
         }

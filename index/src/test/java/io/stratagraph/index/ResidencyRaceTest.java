@@ -33,7 +33,8 @@ class ResidencyRaceTest {
     private final ShardStore store = new ShardStore(runtime, runtime.openStore("index"), 0, 1 << 20, Map::of);
     private final ResidencyManager manager =
             new ResidencyManager(runtime.getLoop(), store.getKeyValueStore(), BUDGET_BYTES);
-    private final StoreReadQueue storeReads = new StoreReadQueue(() -> 0, new ControlledStore(store.getKeyValueStore()));
+    private final StoreReadQueue storeReads =
+            new StoreReadQueue(() -> 0, new ControlledStore(store.getKeyValueStore()));
     private final BitSet liveVertices = new BitSet();
     private IndexPostings index = buildIndex(VERTEX_COUNT);
 

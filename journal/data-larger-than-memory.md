@@ -1,0 +1,80 @@
+# Data larger than memory
+
+## Problem
+
+The [miss path](miss-path.md) had never run on a graph that exceeds the cache. The first comparison, on 40 million edges with a
+third cached, gave 1,586 operations/s per core against 6,354: a ratio of 0.25, where release 0.1.0 had 0.31 to 0.42 and the goal
+is 0.70. Index searches read the disk on their loop, and copies of indexes were limited to 18% of the heap.
+
+Unless stated, figures are single runs on a shared 32-core host with a load average of 20 to 50. Counts repeat; CPU times are rough.
+
+## The allocator
+
+The storage slice is one node that leads 250 million edges (13.1 GB) with a heap of 7.2 GiB, at 9,833 operations/s.
+
+| `MALLOC_ARENA_MAX` | Keys | Completed/s | Storage cores | Disk threads' CPU per miss, us | Traversal p99, ms |
+| --- | --- | --- | --- | --- | --- |
+| 2 | Zipf | 8,097 | 13.1 | 248 | Timeouts |
+| | Uniform | 6,212 | 8.8 | 130 | Timeouts |
+| 8 per core | Zipf | All | 4.3, 5.0 | 91, 99 | 14, 12 |
+| | Uniform | All | 7.4, of which 2.4 compacted | 66 | 22 |
+
+Local clusters set two arenas, which suited the 8 loading threads of 0.1.0. With 176 threads, the arenas' locks took 27% of the profile. Nodes
+started by `node run` were not affected. The first two rows were still warming their cache, so they overstate this change's own gain.
+The disk threads' time includes log syncs, about a seventh of it.
+
+**Wrong guess.** I first tuned RocksDB on one thread and profiled a node at a low rate. Neither can show contention.
+
+## The order of warming
+
+Admission on the third miss changes a full cache slowly: 30,000 misses a second are about 3 MB. So what the warmer loads decides the
+misses for many minutes. It loaded rows, then claims, then edges with their payment lists. Now the space whose misses cost most comes
+first, and sorted lists come last. With 13 million edges on one node and 512 MiB of heap, 25 s after a start, in alternating runs:
+
+| Order | Misses per operation | Storage cores at 5,000/s |
+| --- | --- | --- |
+| Fixed | 3.41, 3.42, 3.43 | 1.73, 1.49, 1.63 |
+| By cost | 2.18, 2.41, 2.18 | 1.56, 1.49, 1.59 |
+
+The gain in CPU is within the noise at this rate, where waking threads and syncing dominate.
+
+## Table options that were not taken
+
+CPU us per key on one thread: one base file, 7 files in level 0, a block cache of 24 MiB; medians of 9 alternating rounds.
+
+| Variant | `get` | `multiGet` of 8 | Seek, new iterator | Seek, 8 per iterator |
+| --- | --- | --- | --- | --- |
+| Partitions of 16 KiB (kept) | 31.2 | 26.1 | 44.6 | 33.4 |
+| Partitions of 128 KiB | 29.5 | 23.7 | 44.4 | 30.1 |
+| Whole filters | 24.5 | 19.2 | 39.5 | 27.6 |
+| Whole filters and indexes | 24.4 | 20.7 | 31.2 | 25.2 |
+| Memory-mapped files | 42.0 | 35.5 | 58.8 | 48.5 |
+
+Whole filters save about a fifth, but once they exceed the block cache, each miss reads megabytes. In the slice, seeks are 31% of the node's
+CPU, their filters 9% and `pread` 3%: the cost is in visiting about ten sorted runs, so fewer files in level 0 are the next thing to try.
+
+## A slow disk
+
+The slice with 3 GiB of heap, uniform keys, no retries, and a preloaded library that adds 1 ms to each `pread`.
+
+| Offered/s | Completed/s | Misses/s | Storage cores | Traversal p99, ms |
+| --- | --- | --- | --- | --- |
+| 500, Zipf | All | 4,500 | 1.8 | 22 |
+| 3,500 | All | 43,000 | 6.5 | 43 |
+| 5,000 | All | 61,900 | 8.8 | 57 |
+| 15,000 | 9,498 | 98,200 | 10.6 | Failures |
+| 3,500, right afterwards | All | 43,000 | 7.6 | 50 |
+
+## Searches off the loop
+
+Recent changes are mutable, so another thread cannot read them, and copying them would cost the loop more than the seek. A thread
+therefore reads one page of the store alone, and the loop merges it with the layers that existed when the search began. No snapshot is
+needed, because a posting leaves those only by becoming retired. The property test caught my first version, which packed a descending
+page in that order.
+
+**Failure.** With only a bound of 4,096 on the queue, an index slice without copies or page cache fell from 10,500 to 2,400 searches a second
+and stayed there. A search scans the postings retired since its snapshot, so I concluded that waiting makes it dearer. A search now
+fails after 100 ms in the queue.
+
+Copies are now segments of 512 KiB, of which one write-back merges at most 32 MiB, so they need no reserve for a second copy. The three
+searched indexes of a node take 3.6 GB of a 7.2 GiB heap, and load in 90 s, during which p99 is up to 131 ms.
