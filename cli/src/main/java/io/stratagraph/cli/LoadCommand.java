@@ -26,7 +26,7 @@ import picocli.CommandLine.Spec;
 /** The {@code load} command. */
 @Command(
         name = "load",
-        description = "Load CSV files in Amazon Neptune's Gremlin format. After an interruption, run it again.")
+        description = "Load CSV files, plain or in Amazon Neptune's Gremlin format. After an interruption, run it again.")
 @SuppressWarnings("NullAway.Init")
 final class LoadCommand implements Callable<Integer> {
     @Parameters(
@@ -79,6 +79,9 @@ final class LoadCommand implements Callable<Integer> {
     private int concurrency;
 
     @Mixin
+private PlainCsvOptions plainCsv;
+
+@Mixin
     private EndpointOptions endpoint;
 
     @Mixin
@@ -95,7 +98,7 @@ final class LoadCommand implements Callable<Integer> {
         }
         CsvLoader files = new CsvLoader(
                 paths,
-                new CsvOptions(charset, keepsEmptyStrings, defaultCardinality, roundsNumbers),
+                new CsvOptions(charset, keepsEmptyStrings, defaultCardinality, roundsNumbers, plainCsv.toColumnNames(command.commandLine())),
                 batchRowCount,
                 output::printProgress);
         BatchSender sender = BatchSender.discoverServers(endpoint.createClient(), output::printProgress);

@@ -26,6 +26,8 @@ import picocli.CommandLine.Command;
             QueryCommand.class,
             QueriesCommand.class,
             LoadCommand.class,
+ExportCommand.class,
+ComponentsCommand.class,
             UserCommand.class,
             SchemaCommand.class,
             IndexCommand.class,

@@ -1,5 +1,6 @@
 package io.stratagraph.cli;
 
+import java.util.Map;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.sun.net.httpserver.HttpServer;
@@ -21,17 +22,14 @@ class GraphCommandTest {
     @ParameterizedTest
     @CsvSource({"verify, 1, Found 1", "repair, 0, Repaired 1"})
     void reportsDifference(String subcommand, int expectedExitStatus, String expectedSummary) throws IOException {
-        HttpServer server = HttpServer.create(
-                new InetSocketAddress(InetAddress.ofLiteral("127.0.0.1"), 0),
-                0,
-                "/admin/graph/" + subcommand,
-                exchange -> {
-                    try (exchange) {
-                        exchange.sendResponseHeaders(200, 0);
-                        exchange.getResponseBody().write(REPORT.getBytes(StandardCharsets.UTF_8));
-                    }
-                });
-        server.start();
+        HttpServer server = HttpServer.create(new InetSocketAddress(InetAddress.ofLiteral("127.0.0.1"), 0), 0);
+Map.of("graph/" + subcommand, REPORT, "cluster/id", "0123456789abcdef", "status", "{\"nodes\": []}").forEach((operation, response) -> server.createContext("/admin/" + operation, exchange -> {
+try (exchange) {
+exchange.sendResponseHeaders(200, 0);
+exchange.getResponseBody().write(response.getBytes(StandardCharsets.UTF_8));
+}
+}));
+server.start();
         try {
             StringWriter output = new StringWriter();
 

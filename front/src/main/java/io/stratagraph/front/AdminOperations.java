@@ -1,5 +1,6 @@
 package io.stratagraph.front;
 
+import io.stratagraph.front.load.PropertyOperation;
 import io.stratagraph.front.admin.BackupOperations;
 import io.stratagraph.front.admin.ClusterOperations;
 import io.stratagraph.front.admin.GraphOperations;
@@ -37,6 +38,7 @@ final class AdminOperations {
         operations.add(LoadOperation.create(transactions));
         operations.addAll(BackupOperations.create(runtime, view));
         operations.addAll(RestoreOperations.create(transactions));
+operations.add(PropertyOperation.create(transactions));
         operations.add(new AdminOperation(
                 AdminProtocol.CLUSTER_ID_OPERATION,
                 Role.READ,

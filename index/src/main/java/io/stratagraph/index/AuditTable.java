@@ -1,5 +1,6 @@
 package io.stratagraph.index;
 
+import io.stratagraph.protocol.index.PostingScanRequest;
 import io.stratagraph.model.StratagraphException;
 import io.stratagraph.model.graph.IntentRecord;
 import io.stratagraph.protocol.index.AuditMethods;
@@ -16,8 +17,8 @@ import java.util.function.Supplier;
 /** Serves {@link AuditMethods} for one shard replica. */
 final class AuditTable {
     private static final int MAX_AUDIT_COUNT = 4;
-    /** Releases the snapshot of an audit whose front server is gone. */
-    private static final long AUDIT_TIMEOUT_NANOS = TimeUnit.HOURS.toNanos(2);
+    /** Releases the snapshot of an audit whose front server is gone. Every call restarts it. */
+    private static final long IDLE_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(PostingScanRequest.SNAPSHOT_TIMEOUT_SECONDS);
 
     private static final long ALIGNMENT_TIMEOUT_NANOS = 3 * IntentPuller.MAX_POLL_INTERVAL_NANOS;
     private static final long ALIGNMENT_CHECK_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
@@ -49,7 +50,7 @@ final class AuditTable {
             audit.setSnapshot(store.getKeyValueStore().createSnapshot());
             return new AuditMethods.Opened(builtIndexIds, positionsSupplier.get());
         });
-        entries.put(key, new Entry(audit, opened, loop.schedule(AUDIT_TIMEOUT_NANOS, () -> close(key))));
+        putEntry(key, audit, opened);
         return opened;
     }
 
@@ -64,7 +65,7 @@ final class AuditTable {
     }
 
     CompletableFuture<AuditMethods.DigestPage> digestPage(AuditMethods.DigestRequest request) {
-        return getAudit(request.audit()).digestPage(request);
+        return renewAudit(request.audit()).digestPage(request);
     }
 
     void close(AuditKey key) {
@@ -80,7 +81,7 @@ final class AuditTable {
     }
 
     private CompletableFuture<Long> alignWhenApplied(AuditMethods.Alignment alignment, long deadlineNanos) {
-        Audit audit = getAudit(alignment.audit());
+        Audit audit = renewAudit(alignment.audit());
         Map<Integer, Long> positions = positionsSupplier.get();
         long missingCount = alignment.logEnds().entrySet().stream()
                 .mapToLong(logEnd -> Math.max(0, logEnd.getValue() - positions.getOrDefault(logEnd.getKey(), 0L)))
@@ -92,11 +93,17 @@ final class AuditTable {
         return CompletableFuture.completedFuture(missingCount);
     }
 
-    private Audit getAudit(AuditKey key) {
+    private Audit renewAudit(AuditKey key) {
         Entry entry = entries.get(key);
         if (entry == null) {
             throw StratagraphException.retryable("The audit of index shard=%d has ended".formatted(key.shardId()));
         }
-        return entry.audit();
+        entry.expiry().cancel();
+putEntry(key, entry.audit(), entry.opened());
+return entry.audit();
     }
+
+private void putEntry(AuditKey key, Audit audit, CompletableFuture<AuditMethods.Opened> opened) {
+entries.put(key, new Entry(audit, opened, loop.schedule(IDLE_TIMEOUT_NANOS, () -> close(key))));
+}
 }

@@ -3,8 +3,8 @@ package io.stratagraph.bench.data;
 /** The parameters that determine a generated graph. */
 public record DatasetSpec(long edgeCount, long seed, IdFormat idFormat) {
     public static final long MIN_EDGE_COUNT = 1_000;
-    /** The checker indexes the links, 30% of the edges, in one array. */
-    public static final long MAX_EDGE_COUNT = 6_000_000_000L;
+    /** Vertex numbers are ints, and this many edges have 2.06 billion vertices. */
+public static final long MAX_EDGE_COUNT = 15_500_000_000L;
 
     public DatasetSpec {
         if (edgeCount < MIN_EDGE_COUNT || edgeCount > MAX_EDGE_COUNT) {

@@ -1,11 +1,14 @@
 package io.stratagraph.cli.backup;
 
+import io.stratagraph.protocol.backup.BackupMethods;
+import io.stratagraph.client.snapshot.ClusterSnapshot;
+import io.stratagraph.client.FrontServers;
 import io.stratagraph.cli.options.EndpointOptions;
 import io.stratagraph.cli.options.OutputOptions;
 import io.stratagraph.client.AdminClient;
 import io.stratagraph.client.backup.BackupDirectory;
 import io.stratagraph.client.backup.BackupManifest;
-import io.stratagraph.client.backup.SnapshotExporter;
+
 import io.stratagraph.client.backup.SnapshotImporter;
 import io.stratagraph.client.load.BatchSender;
 import io.stratagraph.client.load.BulkLoader;
@@ -77,7 +80,7 @@ final class BackupRestoreCommand implements Callable<Integer> {
             new SnapshotImporter(directory, manifest, loader).importElements();
         }
         if (isResumed) {
-            checkElementCounts(client, manifest);
+            checkElementCounts(new FrontServers(servers), manifest);
         }
         client.callWithRetries(RestoreBatch.END_OPERATION, digest.getBytes(StandardCharsets.UTF_8));
         BackupSummary.print(output, "Restored", directory, manifest, startNanos);
@@ -102,15 +105,18 @@ final class BackupRestoreCommand implements Callable<Integer> {
     }
 
     /** Each element of the backup has been added or compared, so equal counts mean that the cluster has no other. */
-    private void checkElementCounts(AdminClient client, BackupManifest expected) throws InterruptedException {
-        BackupManifest actual =
-                new SnapshotExporter(client, (_, _) -> OutputStream.nullOutputStream(), output::printProgress).export();
-        if (actual.vertexCount() != expected.vertexCount() || actual.edgeCount() != expected.edgeCount()) {
+    private void checkElementCounts(FrontServers servers, BackupManifest expected) throws IOException, InterruptedException {
+long vertexCount;
+long edgeCount;
+try (ClusterSnapshot snapshot = ClusterSnapshot.pinSnapshot(new ClusterSnapshot.Connection(servers, 0, output::printProgress))) {
+vertexCount = snapshot.countRecords("Counting vertices", new BackupMethods.Vertices(List.of(), List.of()));
+edgeCount = snapshot.countRecords("Counting edges", new BackupMethods.EdgeEndpoints(List.of()));
+}
+if (vertexCount != expected.vertexCount() || edgeCount != expected.edgeCount()) {
             throw new CommandException(
                     "The cluster has vertexCount=%d and edgeCount=%d, but the backup has %d and %d, so clients have written since the restore began; drop what they added and resume, or restore into an empty cluster"
                             .formatted(
-                                    actual.vertexCount(),
-                                    actual.edgeCount(),
+                                    vertexCount, edgeCount,
                                     expected.vertexCount(),
                                     expected.edgeCount()));
         }

@@ -1,5 +1,7 @@
 package io.stratagraph.cli.index;
 
+import java.io.IOException;
+import io.stratagraph.client.VerificationClient;
 import io.stratagraph.cli.options.EndpointOptions;
 import io.stratagraph.cli.options.OutputOptions;
 import io.stratagraph.protocol.admin.AdminProtocol;
@@ -22,8 +24,8 @@ final class IndexVerifyCommand implements Callable<Integer> {
     private OutputOptions output;
 
     @Override
-    public Integer call() {
-        VerificationReport report = endpoint.createClient().callWithoutTimeout(AdminProtocol.VERIFY_INDEX);
+    public Integer call() throws IOException, InterruptedException {
+        VerificationReport report = new VerificationClient(endpoint.discoverServers(output), output::printProgress).verifyIndex();
         output.printResult(report, ReportFormatter.format(report));
         return report.clean() ? ExitCode.OK : ExitCode.SOFTWARE;
     }

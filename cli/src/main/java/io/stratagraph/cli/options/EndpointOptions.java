@@ -1,5 +1,7 @@
 package io.stratagraph.cli.options;
 
+import io.stratagraph.client.FrontServers;
+import io.stratagraph.client.load.ServerDiscovery;
 import io.stratagraph.client.AdminClient;
 import io.stratagraph.runtime.NodeAddress;
 import picocli.CommandLine.Mixin;
@@ -20,4 +22,9 @@ public final class EndpointOptions {
     public AdminClient createClient() {
         return credentials.createClient(endpoint);
     }
+
+/** Returns the endpoint and the other front servers of its cluster that can be reached. */
+public FrontServers discoverServers(OutputOptions output) {
+return new FrontServers(ServerDiscovery.discoverServers(createClient(), output::printProgress));
+}
 }

@@ -33,41 +33,19 @@ public record BackupDirectory(Path path) {
     private static final String MANIFEST_NAME = "manifest.json";
     private static final String CHECKSUMS_NAME = "SHA256SUMS";
 
-    /** Creates the directory, readable only by its owner, or accepts an existing empty one. */
-    public void createEmpty() throws IOException {
-        if (!Files.exists(path)) {
-            Files.createDirectories(path);
-            if (path.getFileSystem().supportedFileAttributeViews().contains("posix")) {
-                Files.setPosixFilePermissions(path, PosixFilePermissions.fromString("rwx------"));
-            }
-        }
-        if (!Files.isDirectory(path)) {
-            throw new CommandException("directory=%s is a file".formatted(path));
-        }
-        try (Stream<Path> entries = Files.list(path)) {
-            if (entries.findAny().isPresent()) {
-                throw new CommandException("directory=%s is not empty; name a new one".formatted(path));
-            }
-        }
-    }
-
     Path getDataFile(ElementKind kind, int partition) {
-        return path.resolve(String.format(Locale.ROOT, "%s-%05d.gz", kind.name().toLowerCase(Locale.ROOT), partition));
+        return path.resolve(kind.getFileStem(partition) + ".gz");
     }
 
-    public OutputStream createDataFile(ElementKind kind, int partition) throws IOException {
-        return Files.newOutputStream(getDataFile(kind, partition), StandardOpenOption.CREATE_NEW);
-    }
+    
 
-    /** Makes the data files durable, and writes the manifest and the checksums. */
-    public void complete(BackupManifest manifest) throws IOException {
+    /** Writes the manifest and the checksums. The data files must be durable. */
+void complete(BackupManifest manifest) throws IOException {
         Path manifestFile = path.resolve(MANIFEST_NAME);
         Files.write(manifestFile, Json.MAPPER.writerWithDefaultPrettyPrinter().writeValueAsBytes(manifest));
         List<Path> files = getDataFiles(manifest);
         files.add(manifestFile);
-        for (Path file : files) {
-            DurableFiles.syncPath(file);
-        }
+        DurableFiles.syncPath(manifestFile);
         String checksums = files.parallelStream()
                 .map(file -> computeChecksumLine(file) + "\n")
                 .collect(Collectors.joining());

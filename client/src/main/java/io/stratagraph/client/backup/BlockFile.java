@@ -1,5 +1,6 @@
 package io.stratagraph.client.backup;
 
+import io.stratagraph.client.snapshot.GzipFileStream;
 import java.io.BufferedInputStream;
 import java.io.DataInputStream;
 import java.io.DataOutputStream;
@@ -22,8 +23,8 @@ final class BlockFile {
     static final class Writer implements AutoCloseable {
         private final DataOutputStream output;
 
-        Writer(OutputStream file) throws IOException {
-            output = new DataOutputStream(new FastGzipStream(file));
+        Writer(Path file) throws IOException {
+            output = new DataOutputStream(new GzipFileStream(file));
         }
 
         void writeBlock(byte[] block) throws IOException {
@@ -62,10 +63,5 @@ final class BlockFile {
         }
     }
 
-    private static final class FastGzipStream extends GZIPOutputStream {
-        FastGzipStream(OutputStream output) throws IOException {
-            super(output, BUFFER_BYTES);
-            def.setLevel(Deflater.BEST_SPEED);
-        }
-    }
+    
 }

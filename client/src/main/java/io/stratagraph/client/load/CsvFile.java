@@ -1,5 +1,6 @@
 package io.stratagraph.client.load;
 
+import java.util.regex.Pattern;
 import de.siegmar.fastcsv.reader.CsvParseException;
 import de.siegmar.fastcsv.reader.CsvReader;
 import de.siegmar.fastcsv.reader.FieldMismatchStrategy;
@@ -51,7 +52,7 @@ final class CsvFile implements AutoCloseable {
         this.channel = FileChannel.open(path);
         try {
             BufferedReader reader = openReader();
-            char separator = skipToHeader(reader);
+            char separator = skipToHeader(reader, options.columnNames());
             this.handler = new CsvRow.Handler(titleLineCount);
             this.rows = CsvReader.builder()
                     .fieldSeparator(separator)
@@ -103,10 +104,11 @@ final class CsvFile implements AutoCloseable {
     }
 
     /** Leaves {@code reader} at the start of the header, and returns the separator. */
-    private char skipToHeader(BufferedReader reader) throws IOException {
+    private char skipToHeader(BufferedReader reader, ColumnNames columnNames) throws IOException {
+Pattern headerPattern = columnNames.createHeaderPattern();
         for (; titleLineCount <= MAX_TITLE_LINE_COUNT; titleLineCount++) {
             reader.mark(BUFFER_SIZE);
-            Matcher matcher = CsvRow.SYSTEM_COLUMN.matcher(Objects.requireNonNullElse(reader.readLine(), ""));
+            Matcher matcher = headerPattern.matcher(Objects.requireNonNullElse(reader.readLine(), ""));
             if (matcher.find()) {
                 reader.reset();
                 String before = Objects.requireNonNullElse(matcher.group("before"), ",");
@@ -116,8 +118,8 @@ final class CsvFile implements AutoCloseable {
         }
         titleLineCount = 0;
         throw StratagraphException.invalidRequest(
-                "no header with an ~id column, separated by commas, semicolons, tabs or bars, in the first %d lines (read as %s)"
-                        .formatted(MAX_TITLE_LINE_COUNT, charset));
+                "no header with an %s column, separated by commas, semicolons, tabs or bars, in the first %d lines (read as %s); --id-column names the id column of plain CSV"
+.formatted(columnNames.namesBySystemColumn().getOrDefault(CsvHeader.ID, CsvHeader.ID), MAX_TITLE_LINE_COUNT, charset));
     }
 
     CsvHeader getHeader() {
@@ -140,12 +142,13 @@ final class CsvFile implements AutoCloseable {
         try {
             while (rows.hasNext()) {
                 CsvRow row = rows.next();
-                if (row.isHeader() && !header.isRepeatedIn(row)) {
+                boolean isHeader = row.isHeader() || header.isPlainHeader(row);
+if (isHeader && !header.isRepeatedIn(row)) {
                     throw new CommandException(
                             "%s:%d: the row is a header that differs from the one in line %d, so the load stops here; give each header its own file. If the row is data, quote only the field that names a system column"
                                     .formatted(path, row.line(), titleLineCount + 1));
                 }
-                if (!row.isHeader() && !row.isEmpty()) {
+                if (!isHeader && !row.isEmpty()) {
                     return row;
                 }
             }

@@ -1,5 +1,6 @@
 package io.stratagraph.client.load;
 
+import java.util.Set;
 import static io.stratagraph.model.StratagraphException.invalidRequest;
 
 import io.stratagraph.model.ElementId;
@@ -19,12 +20,21 @@ import org.jspecify.annotations.Nullable;
 
 /** The columns of a vertex file or an edge file, and the conversion of its rows. Immutable. */
 final class CsvHeader {
-    private static final String ID = "~id";
-    private static final String LABEL = "~label";
-    private static final String FROM = "~from";
-    private static final String TO = "~to";
+    static final String ID = "~id";
+static final String LABEL = "~label";
+static final String FROM = "~from";
+static final String TO = "~to";
+
+/** The {@link IdType} of each id column. Only an export has these, and {@link #PROPERTIES}. */
+static final String ID_TYPE = "~idType";
+
+static final String FROM_TYPE = "~fromType";
+static final String TO_TYPE = "~toType";
+
+/** The properties that no other column can hold, as {@link TypedJson}. */
+static final String PROPERTIES = "~properties";
     /** neptune-export can add the labels of an edge's vertices. They are ignored, since the vertex files have them too. */
-    private static final List<String> SYSTEM_COLUMNS = List.of(ID, LABEL, FROM, TO, "~fromLabels", "~toLabels");
+    private static final List<String> SYSTEM_COLUMNS = List.of(ID, LABEL, FROM, TO, "~fromLabels", "~toLabels", ID_TYPE, FROM_TYPE, TO_TYPE, PROPERTIES);
 
     private static final String DEFAULT_EDGE_LABEL = "edge";
     private static final Pattern TOTALS_ROW_ID = Pattern.compile("(?i)(?:(?:grand |sub)?totals?|sum):?");
@@ -48,17 +58,17 @@ final class CsvHeader {
         // A writer that quotes every field writes an absent value as "".
         this.readsEmptyStringAsBlank = header.isFullyQuoted() && !options.keepsEmptyStrings();
         List<String> names = header.fields().stream()
-                .map(name -> Objects.requireNonNullElse(name, "").strip())
+                .map(name -> Objects.requireNonNullElse(name, "").strip()).map(options.columnNames()::resolveName)
                 .toList();
         for (int position = 0; position < names.size(); position++) {
             if (names.get(position).startsWith("~")) {
                 addSystemColumn(names.get(position), position);
             }
         }
-        this.isEdgeFile = !List.of(ID, LABEL).containsAll(systemPositions.keySet());
+        this.isEdgeFile = !List.of(ID, LABEL, ID_TYPE, PROPERTIES).containsAll(systemPositions.keySet());
         for (String name : isEdgeFile() ? List.of(ID, FROM, TO) : List.of(ID)) {
             if (!systemPositions.containsKey(name)) {
-                throw invalidRequest("the header has no %s column".formatted(name));
+                throw invalidRequest("the header has no %s column; --%s-column names it in plain CSV".formatted(name, name.substring(1)));
             }
         }
         for (int position = 0; position < names.size(); position++) {
@@ -94,7 +104,21 @@ final class CsvHeader {
         return isEdgeFile;
     }
 
-    /** Describes each way in which the file may be read differently from what its author intended. */
+    Set<String> getSystemColumns() {
+return systemPositions.keySet();
+}
+
+/** Returns whether {@code row} has the plain name of the id column, and most other names of this header. */
+boolean isPlainHeader(CsvRow row) {
+String idName = options.columnNames().namesBySystemColumn().get(ID);
+if (idName == null || row.fields().stream().noneMatch(idName::equalsIgnoreCase)) {
+return false;
+}
+Set<String> names = header.getNormalizedFields();
+return 2 * row.getNormalizedFields().stream().filter(names::contains).count() > names.size();
+}
+
+/** Describes each way in which the file may be read differently from what its author intended. */
     List<String> getNotices() {
         List<String> notices = new ArrayList<>();
         if (readsEmptyStringAsBlank) {
@@ -102,7 +126,7 @@ final class CsvHeader {
         }
         String idName = Objects.requireNonNull(header.fields().get(Objects.requireNonNull(systemPositions.get(ID))))
                 .strip();
-        if (!idName.equals(ID) && !propertyColumns.isEmpty()) {
+        if (idName.equalsIgnoreCase(ID) && !idName.equals(ID) && !propertyColumns.isEmpty()) {
             notices.add("%s is read as %s, but property names keep their letter case: %s"
                     .formatted(
                             idName,
@@ -165,17 +189,18 @@ final class CsvHeader {
                 properties.add(new LoadRow.Property(column.key(), values, column.isSingle()));
             }
         }
-        ElementId id = getId(row, ID);
+        ElementId id = getId(row, ID, ID_TYPE);
         String label = getLabel(row);
         if (label == null
-                && systemPositions.containsKey(LABEL)
+                && (systemPositions.containsKey(LABEL) || options.columnNames().namesBySystemColumn().containsKey(ID))
                 && TOTALS_ROW_ID
                         .matcher(Objects.requireNonNull(getSystemField(row, ID)))
                         .matches()) {
             throw invalidRequest(
                     "the row looks like a spreadsheet's totals; delete it, or fill in its ~label if it is a vertex");
         }
-        return new LoadRow.VertexRow(id, label, properties);
+        String json = getSystemField(row, PROPERTIES);
+return new LoadRow.VertexRow(id, label == null ? options.columnNames().defaultLabel() : label, properties, json == null ? Map.of() : TypedJson.parseVertexProperties(json));
     }
 
     private LoadRow convertEdge(CsvRow row) {
@@ -183,29 +208,42 @@ final class CsvHeader {
         for (PropertyColumn column : propertyColumns) {
             getValues(row, column).forEach(value -> properties.put(column.key(), value));
         }
-        String label = Objects.requireNonNullElse(getLabel(row), DEFAULT_EDGE_LABEL);
-        EdgeKey key = new EdgeKey(getId(row, FROM), label, getId(row, TO), getId(row, ID), true);
-        return new LoadRow.EdgeRow(new EdgeRecord(key, properties));
-    }
+        String json = getSystemField(row, PROPERTIES);
+if (json != null) {
+properties.putAll(TypedJson.parseEdgeProperties(json));
+}
+String label = Objects.requireNonNullElse(getLabel(row), Objects.requireNonNullElse(options.columnNames().defaultLabel(), DEFAULT_EDGE_LABEL));
+ElementId source = getId(row, FROM, FROM_TYPE);
+ElementId target = getId(row, TO, TO_TYPE);
+if (IdType.parseName(getSystemField(row, ID_TYPE)) != IdType.GENERATED) {
+return new LoadRow.EdgeRow(new EdgeRecord(new EdgeKey(source, label, target, getId(row, ID, ID_TYPE), true), properties));
+}
+EdgeKey key = EdgeKey.tryParseGeneratedId(Objects.requireNonNullElse(getSystemField(row, ID), ""));
+if (key == null || !key.equals(new EdgeKey(source, label, target, key.localId(), false))) {
+throw invalidRequest("the ~id field is not a generated id of an edge with this ~from, ~to and ~label");
+}
+return new LoadRow.ExportedEdgeRow(new EdgeRecord(key, properties));
+}
 
     private List<Object> getValues(CsvRow row, PropertyColumn column) {
         String field = getField(row, column.position());
         return field == null ? List.of() : column.parseValues(field);
     }
 
-    private ElementId getId(CsvRow row, String columnName) {
+    private ElementId getId(CsvRow row, String columnName, String typeColumnName) {
         String id = getSystemField(row, columnName);
         if (id == null) {
             throw invalidRequest("the %s field is blank".formatted(columnName));
         }
-        if (id.indexOf('+') >= 0
+        String typeName = getSystemField(row, typeColumnName);
+if (typeName == null && id.indexOf('+') >= 0
                 && !row.isFullyQuoted()
                 && ROUNDED_ID.matcher(id).matches()) {
             throw invalidRequest(
                     "the %s field \"%s\" looks like a number that a spreadsheet rounded; export the column as text, or quote every field of the row to keep this id"
                             .formatted(columnName, id));
         }
-        return ElementId.of(id);
+        return IdType.parseName(typeName).parseId(columnName, id);
     }
 
     private @Nullable String getLabel(CsvRow row) {
@@ -217,7 +255,7 @@ final class CsvHeader {
             return label;
         }
         // An edge's label is no array, so neptune-export does not escape its semicolons.
-        return isEdgeFile ? label.replace("\\;", ";") : getOnlyLabel(label);
+        return isEdgeFile || !PropertyColumn.ARRAY_SEPARATOR.matcher(label).find() ? label.replace("\\;", ";") : getOnlyLabel(label);
     }
 
     private static String getOnlyLabel(String field) {

@@ -1,5 +1,8 @@
 package io.stratagraph.client.load;
 
+import java.util.HashSet;
+import io.stratagraph.client.snapshot.ResumableOutput;
+import java.util.Set;
 import io.stratagraph.model.CommandException;
 import io.stratagraph.protocol.load.LoadRow;
 import java.io.IOException;
@@ -45,7 +48,8 @@ public final class CsvLoader {
     private final int batchRowCount;
     private final List<Path> vertexFiles = new ArrayList<>();
     private final List<Path> edgeFiles = new ArrayList<>();
-    private long totalBytes;
+    private final Set<String> systemColumns = new HashSet<>();
+private long totalBytes;
     private long finishedBytes;
 
     /** Reads the headers of {@code paths}. A directory stands for the files below it that are not hidden. */
@@ -64,11 +68,20 @@ public final class CsvLoader {
                 throw new CommandException(path + ": no such regular file or directory");
             }
         }
+options.columnNames().namesBySystemColumn().forEach((systemColumn, name) -> {
+if (!systemColumns.contains(systemColumn)) {
+throw new CommandException("No file has the column \"%s\" that --%s-column names".formatted(name, systemColumn.substring(1)));
+}
+});
     }
 
     /** Returns the number of files added. As in Neptune, a file may have any name. */
     private int addDirectory(Path directory, Consumer<String> notices) throws IOException {
-        int fileCount = 0;
+        ResumableOutput export = new ResumableOutput(directory);
+if (export.isUnfinished()) {
+throw new CommandException(export.describeUnfinishedJob());
+}
+int fileCount = 0;
         try (Stream<Path> entries = Files.list(directory)) {
             for (Path path : entries.sorted().toList()) {
                 if (Files.isHidden(path)) {
@@ -102,6 +115,7 @@ public final class CsvLoader {
         try (CsvFile file = new CsvFile(path, options)) {
             (file.getHeader().isEdgeFile() ? edgeFiles : vertexFiles).add(path);
             totalBytes += Files.size(path);
+systemColumns.addAll(file.getHeader().getSystemColumns());
             if (file.getTitleLineCount() > 0) {
                 notices.accept("%s: skipping %d lines above the header".formatted(path, file.getTitleLineCount()));
             }

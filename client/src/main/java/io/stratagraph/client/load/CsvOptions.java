@@ -1,5 +1,6 @@
 package io.stratagraph.client.load;
 
+import java.nio.charset.StandardCharsets;
 import java.nio.charset.Charset;
 import java.util.Locale;
 
@@ -10,9 +11,12 @@ import java.util.Locale;
  * @param keepsEmptyStrings whether {@code ""} is the empty string even in a file whose whole header is quoted
  * @param defaultCardinality of a vertex property column that names none and is no array
  * @param roundsNumbers whether a number may have more digits than the type of its column holds
+ * @param columnNames the system columns of a plain CSV file
  */
 public record CsvOptions(
-        Charset defaultCharset, boolean keepsEmptyStrings, Cardinality defaultCardinality, boolean roundsNumbers) {
+        Charset defaultCharset, boolean keepsEmptyStrings, Cardinality defaultCardinality, boolean roundsNumbers, ColumnNames columnNames) {
+public static final CsvOptions DEFAULT = new CsvOptions(StandardCharsets.UTF_8, false, Cardinality.SET, false, ColumnNames.NONE);
+
     public enum Cardinality {
         SET,
         SINGLE;

@@ -1,5 +1,9 @@
 package io.stratagraph.client.load;
 
+import java.util.stream.Collectors;
+import java.util.Locale;
+import java.util.Objects;
+import java.util.Set;
 import de.siegmar.fastcsv.reader.AbstractBaseCsvCallbackHandler;
 import java.util.ArrayList;
 import java.util.List;
@@ -12,11 +16,21 @@ import org.jspecify.annotations.Nullable;
  * @param isHeader whether a field names a system column. Quotes make it a value, unless all values have them
  */
 record CsvRow(long line, List<@Nullable String> fields, boolean isFullyQuoted, boolean isHeader, int characterCount) {
-    /** The name of a system column, and the field separators around it. */
-    static final Pattern SYSTEM_COLUMN =
-            Pattern.compile("(?i)(?:^|(?<before>[,;\\t|]))[ \"]*~(?:id|from|to|label)[ \"]*(?:(?<after>[,;\\t|])|$)");
+    static final String SYSTEM_NAMES = "~(?:id|from|to|label)";
 
-    boolean isEmpty() {
+/** The name of a system column, and the field separators around it. */
+static final Pattern SYSTEM_COLUMN = createFieldPattern(SYSTEM_NAMES);
+
+static Pattern createFieldPattern(String namePattern) {
+return Pattern.compile("(?iu)(?:^|(?<before>[,;\\t|]))[ \"]*(?:" + namePattern + ")[ \"]*(?:(?<after>[,;\\t|])|$)");
+}
+
+/** Returns the fields that are not blank, in lower case. */
+Set<String> getNormalizedFields() {
+return fields.stream().filter(Objects::nonNull).map(field -> field.strip().toLowerCase(Locale.ROOT)).collect(Collectors.toSet());
+}
+
+boolean isEmpty() {
         return fields.stream().allMatch(field -> field == null || field.isEmpty());
     }
 

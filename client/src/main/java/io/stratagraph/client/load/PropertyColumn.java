@@ -27,7 +27,7 @@ record PropertyColumn(
     private static final Pattern UNKNOWN_SYNTAX = Pattern.compile(
             "(?i)[\\[\\]{}<>;|,\"]|\\S\\(|\\((?:bool|boolean|byte|short|int|integer|long|float|double|string|date|datetime)\\)");
 
-    private static final Pattern ARRAY_SEPARATOR = Pattern.compile("(?<!\\\\);");
+    static final Pattern ARRAY_SEPARATOR = Pattern.compile("(?<!\\\\);");
     private static final int MAX_HEADER_LENGTH = 4_096;
     private static final int MAX_QUOTED_LENGTH = 60;
 

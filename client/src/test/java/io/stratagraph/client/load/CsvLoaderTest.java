@@ -1,5 +1,6 @@
 package io.stratagraph.client.load;
 
+import java.util.TreeMap;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_16;
 import static java.nio.charset.StandardCharsets.UTF_8;
@@ -53,7 +54,7 @@ class CsvLoaderTest {
     private final List<LoadRow> loadedRows = new ArrayList<>();
     private final List<String> notices = new ArrayList<>();
     private final StringWriter errorOutput = new StringWriter();
-    private CsvOptions options = new CsvOptions(UTF_8, false, Cardinality.SET, false);
+    private CsvOptions options = CsvOptions.DEFAULT;
     private Consumer<LoadBatch> validator = _ -> {};
 
     @ParameterizedTest
@@ -110,7 +111,7 @@ class CsvLoaderTest {
 
     @Test
     void keepsEmptyStringsUnderAQuotedHeaderOnRequest() throws Exception {
-        options = new CsvOptions(UTF_8, true, Cardinality.SET, false);
+        options = new CsvOptions(UTF_8, true, Cardinality.SET, false, ColumnNames.NONE);
         loadFiles("\"~id\",\"a\",\"b\"\n\"v\",\"\",\n".getBytes(UTF_8));
         assertThat(((VertexRow) loadedRows.getFirst()).properties()).containsExactly(createSet("a", ""));
     }
@@ -291,7 +292,7 @@ class CsvLoaderTest {
 
     @Test
     void appliesTheDefaultCardinalityAndRoundsOnRequest() throws Exception {
-        options = new CsvOptions(UTF_8, false, Cardinality.SINGLE, true);
+        options = new CsvOptions(UTF_8, false, Cardinality.SINGLE, true, ColumnNames.NONE);
         loadFiles("~id,a:Float,b[],c(set)\nv,16777217,x;y,z\n".getBytes(UTF_8));
         assertThat(((VertexRow) loadedRows.getFirst()).properties())
                 .containsExactly(
@@ -328,7 +329,28 @@ class CsvLoaderTest {
         assertThat(loadedRows).hasSize(198).doesNotHaveDuplicates();
     }
 
-    @Test
+    @ParameterizedTest
+@ValueSource(strings = {
+"key,kind,name,age:Int\nv1,person,Zoë,29\nv2,,,3\n",
+"People by key\n\"KEY\";Kind;name;age:Int\nv1;person;Zoë;29\nkey;kind;name;age:Int\nv2;person;;3\n",
+PLAIN})
+void readsPlainColumnNames(String text) throws Exception {
+useColumnNames(Map.of("~id", "key", "~label", "kind"));
+assertThat(loadFiles(text.getBytes(UTF_8)).badRows()).isEmpty();
+assertThat(loadedRows).isEqualTo(PLAIN_ROWS);
+}
+
+@Test
+void refusesAPlainColumnThatNoFileHas() {
+useColumnNames(Map.of("~id", "key", "~from", "source", "~to", "target"));
+assertThatThrownBy(() -> loadFiles("key,buyer,seller\np1,a,b\n".getBytes(UTF_8))).hasMessage("No file has the column \"source\" that --from-column names");
+}
+
+private void useColumnNames(Map<String, String> names) {
+options = new CsvOptions(UTF_8, false, Cardinality.SET, false, new ColumnNames(new TreeMap<>(names), "person"));
+}
+
+@Test
     void stopsAfterTooManyBadRows() throws Exception {
         validator = _ -> {
             throw StratagraphException.invalidRequest("No vertex has this id");

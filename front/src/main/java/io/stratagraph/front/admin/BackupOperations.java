@@ -43,20 +43,23 @@ public final class BackupOperations {
                         Role.ADMIN,
                         body -> operations.readPage(
                                 AdminOperation.decodeRequest(BackupMethods.READ_PAGE.requestCodec(), body))),
-                new AdminOperation(BackupMethods.END_OPERATION, Role.ADMIN, body -> {
-                    PinnedSnapshot.unpinAllPartitions(
-                            runtime,
-                            view,
-                            AdminOperation.decodeRequest(BackupMethods.SESSION_CODEC, body)
-                                    .backupId());
+                new AdminOperation(BackupMethods.RENEW_OPERATION, Role.ADMIN, body -> {
+decodeSnapshot(body).renewPins(runtime, view);
+return CompletableFuture.completedFuture(new byte[0]);
+}),
+new AdminOperation(BackupMethods.END_OPERATION, Role.ADMIN, body -> {
+PinnedSnapshot.unpinAllPartitions(runtime, view, decodeSnapshot(body).id());
                     return CompletableFuture.completedFuture(new byte[0]);
                 }));
     }
 
-    private CompletableFuture<Session> pinAllPartitions(long timestamp) {
+    private static PinnedSnapshot decodeSnapshot(byte[] body) {
+return AdminOperation.decodeRequest(BackupMethods.SESSION_CODEC, body).snapshot();
+}
+
+private CompletableFuture<Session> pinAllPartitions(long timestamp) {
         SchemaSpec schema = getReadySchema(view.getMap().schema(), timestamp);
-        return PinnedSnapshot.pinAllPartitions(runtime, view, timestamp)
-                .thenApply(pinned -> new Session(pinned.id(), timestamp, schema, pinned.nodeNames()));
+        return PinnedSnapshot.pinAllReplicas(runtime, view, timestamp).thenApply(pinned -> new Session(pinned, schema));
     }
 
     /** The data may still violate an index that is being built. */

@@ -18,7 +18,8 @@ record RowGroups(
             switch (row) {
                 case LoadRow.VertexRow vertex -> groups.vertices.add(vertex);
                 case LoadRow.WholeVertexRow(VertexRecord vertex) -> groups.wholeVertices.add(vertex);
-                case LoadRow.EdgeRow(EdgeRecord edge) ->
+                case LoadRow.ExportedEdgeRow(EdgeRecord edge) -> groups.suppliedEdges.add(edge);
+case LoadRow.EdgeRow(EdgeRecord edge) ->
                     (edge.key().supplied() ? groups.suppliedEdges : groups.generatedEdges).add(edge);
             }
         }

@@ -1,5 +1,6 @@
 package io.stratagraph.protocol.admin;
 
+import java.util.stream.Stream;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -70,4 +71,9 @@ public record VerificationReport(
                         .filter(replica -> replica.state() == State.REBUILDING)
                         .toList());
     }
+
+/** Combines the reports of distinct shards. */
+public static VerificationReport mergeReports(List<VerificationReport> reports) {
+return of(reports.stream().mapToLong(VerificationReport::postingCount).sum(), reports.stream().flatMap(report -> Stream.concat(report.replicas.stream(), report.rebuilding.stream())).toList());
+}
 }

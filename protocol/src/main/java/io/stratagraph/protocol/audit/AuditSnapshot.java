@@ -1,5 +1,6 @@
 package io.stratagraph.protocol.audit;
 
+import io.stratagraph.runtime.Cancellable;
 import io.stratagraph.model.ElementId;
 import io.stratagraph.model.graph.ClaimKey;
 import io.stratagraph.model.graph.Direction;
@@ -57,9 +58,13 @@ final class AuditSnapshot {
             NodeRuntime runtime, ClusterView view, long timestamp, Function<AuditSnapshot, CompletableFuture<T>> body) {
         ClusterMap map = view.getMap();
         return PinnedSnapshot.pinAllPartitions(runtime, view, timestamp)
-                .thenCompose(pinned -> Futures.callSafely(
-                                () -> body.apply(new AuditSnapshot(runtime.getRpc(), view, map, pinned)))
-                        .whenComplete((_, _) -> PinnedSnapshot.unpinAllPartitions(runtime, view, pinned.id())));
+                .thenCompose(pinned -> {
+Cancellable renewal = runtime.getLoop().scheduleRepeating(PinnedSnapshot.RENEWAL_PERIOD.toNanos(), () -> pinned.renewPins(runtime, view));
+return Futures.callSafely(() -> body.apply(new AuditSnapshot(runtime.getRpc(), view, map, pinned))).whenComplete((_, _) -> {
+renewal.cancel();
+PinnedSnapshot.unpinAllPartitions(runtime, view, pinned.id());
+});
+});
     }
 
     long getTimestamp() {
@@ -152,13 +157,13 @@ final class AuditSnapshot {
         return sendRequest(
                         new GraphAuditMethods.Request(pinned.id(), partition, read, cursor), FIRST_READ_TIMEOUT_NANOS)
                 .exceptionallyCompose(error ->
-                        PinnedSnapshot.convertFailure(pinned.nodeNames().get(partition), error));
+                        PinnedSnapshot.convertFailure(pinned.getLeaderName(partition), error));
     }
 
     /** A recovery serves no client until its audit ends, so only a node that responds to a probe gets a longer timeout. */
     @SuppressWarnings("NullAway") // null is the only value of Void.
     private CompletableFuture<Records> sendRequest(GraphAuditMethods.Request request, long timeoutNanos) {
-        NodeAddress address = view.getRouter().getAddress(pinned.nodeNames().get(request.partition()));
+        NodeAddress address = view.getRouter().getAddress(pinned.getLeaderName(request.partition()));
         return rpc.call(address, GraphAuditMethods.READ, request, timeoutNanos)
                 .exceptionallyCompose(error ->
                         ReplicaMonitor.isTimeout(Futures.unwrap(error)) && timeoutNanos < MAX_READ_TIMEOUT_NANOS

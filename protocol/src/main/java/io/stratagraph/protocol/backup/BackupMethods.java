@@ -1,5 +1,7 @@
 package io.stratagraph.protocol.backup;
 
+import java.util.Locale;
+import java.time.Duration;
 import io.stratagraph.model.codec.Codec;
 import io.stratagraph.model.codec.typed.Codecs;
 import io.stratagraph.model.graph.EdgeRecord;
@@ -12,11 +14,12 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A backup pins every partition at one timestamp, and then reads pages from the nodes that hold the pins. A pin outlives
- * the history window and a change of leader, but not its node's process. All calls are idempotent.
+ * A job that reads the whole graph, such as a backup, pins every partition at one timestamp, and then reads pages from the
+ * nodes that hold the pins. A pin outlives the history window and a change of leader, but not its node's process, so a job pins
+ * the followers too. All calls are idempotent.
  */
 public final class BackupMethods {
-    /** A read of the whole partition: the leader waits for its pending writes, then keeps the snapshot. */
+    /** A read of the whole partition: the replica waits for its pending writes, then keeps the snapshot. */
     public static final RpcMethod<PinRequest, PinResponse> PIN = RpcMethod.of(
                     50, "backup.pin", PinRequest.class, PinResponse.class)
             .withWorkClass(WorkClass.BACKGROUND)
@@ -27,7 +30,10 @@ public final class BackupMethods {
             .withWorkClass(WorkClass.BACKGROUND)
             .withPartition(PageRequest::partition);
 
-    /** One-way. Takes a backup id. A pin is also released after five minutes without a read. */
+    /** One-way. Restarts the idle timeout of a pin. */
+public static final RpcMethod<PinKey, Void> RENEW_PIN = RpcMethod.of(49, "backup.renewPin", PinKey.class, Void.class).withWorkClass(WorkClass.BACKGROUND).withPartition(PinKey::partition);
+
+/** One-way. Takes a backup id. A pin is also released after {@link #PIN_IDLE_TIMEOUT}. */
     public static final RpcMethod<Long, Void> UNPIN =
             RpcMethod.of(52, "backup.unpin", Long.class, Void.class).withWorkClass(WorkClass.BACKGROUND);
 
@@ -40,20 +46,46 @@ public final class BackupMethods {
     /** The operator command that takes a {@link Session} and releases its pins. */
     public static final String END_OPERATION = "backup/end";
 
+/** The operator command that takes a {@link Session} and renews its pins. */
+public static final String RENEW_OPERATION = "backup/renew";
+
+/** How long a pin lasts without a read or a renewal. An interrupted job can be resumed within this time. */
+public static final Duration PIN_IDLE_TIMEOUT = Duration.ofMinutes(15);
+
     public static final Codec<Session> SESSION_CODEC = Codecs.forType(Session.class);
     public static final Codec<List<VertexRecord>> VERTICES_CODEC = Codecs.forList(VertexRecord.CODEC);
     public static final Codec<List<EdgeRecord>> EDGES_CODEC = Codecs.forList(EdgeRecord.CODEC);
 
     private BackupMethods() {}
 
-    /** What a page holds. An edge belongs to the partition of its source. */
+    /** What a data file holds. An edge belongs to the partition of its source. */
     public enum ElementKind {
         VERTICES,
-        EDGES
+EDGES;
+
+/** Returns how the names of the files of {@code partition} start. */
+public String getFileStem(int partition) {
+return String.format(Locale.ROOT, "%s-%05d", name().toLowerCase(Locale.ROOT), partition);
+}
     }
 
-    /** Asks for the snapshot at {@code timestamp} to be kept under {@code backupId}, which is random. */
-    public record PinRequest(long backupId, int partition, long epoch, long timestamp) {}
+    /** The elements that a scan returns, and their encoding. An empty list of labels stands for all labels. */
+public sealed interface Selection permits Vertices, Edges, EdgeEndpoints {}
+
+/** Vertices in {@link #VERTICES_CODEC}, with the properties of {@code propertyKeys}, or all if that is null. */
+public record Vertices(List<String> labels, @Nullable List<String> propertyKeys) implements Selection {}
+
+/** Whole edges in {@link #EDGES_CODEC}. */
+public record Edges(List<String> labels) implements Selection {}
+
+/** The encoded ids of each edge's source and target, concatenated. */
+public record EdgeEndpoints(List<String> labels) implements Selection {}
+
+/** Asks for the snapshot at {@code timestamp} to be kept under {@code backupId}, which is random. */
+public record PinRequest(long backupId, int partition, long epoch, long timestamp, boolean acceptsFollower) {}
+
+/** Names the pin of one partition. */
+public record PinKey(long backupId, int partition) {}
 
     /** If {@code isPinned}, {@code nodeName} holds the snapshot; otherwise it is a hint at the leader. */
     public record PinResponse(boolean isPinned, @Nullable String nodeName) {
@@ -62,14 +94,14 @@ public final class BackupMethods {
         }
     }
 
-    /** {@code cursor} is null for the first page of each kind. */
+    /** {@code cursor} is null for the first page, and valid only on the node that returned it. */
     public record PageRequest(
-            long backupId, int partition, String nodeName, ElementKind kind, byte @Nullable [] cursor) {}
+            long backupId, int partition, String nodeName, Selection selection, byte @Nullable [] cursor) {}
 
     /**
      * About a megabyte of elements.
      *
-     * @param records in {@link #VERTICES_CODEC} or {@link #EDGES_CODEC}
+     * @param records in the encoding of the {@link Selection}
      * @param cursor null after the last page
      */
     public record Page(int recordCount, byte[] records, byte @Nullable [] cursor) {}
@@ -78,7 +110,6 @@ public final class BackupMethods {
      * A pinned snapshot of the cluster.
      *
      * @param schema the edge orders, and the indexes that were ready
-     * @param nodeNames the holder of each partition's pin
      */
-    public record Session(long backupId, long timestamp, SchemaSpec schema, List<String> nodeNames) {}
+public record Session(PinnedSnapshot snapshot, SchemaSpec schema) {}
 }

@@ -1,5 +1,6 @@
 package io.stratagraph.storage.graph;
 
+import io.stratagraph.protocol.backup.BackupMethods;
 import io.stratagraph.model.graph.IntentRecord;
 import io.stratagraph.model.schema.IndexDefinition;
 import io.stratagraph.protocol.audit.GraphAuditMethods;
@@ -23,6 +24,7 @@ public final class GraphSnapshot implements AutoCloseable {
     private final NavigableMap<byte[], byte @Nullable []> overlay;
     private final GraphScanner scanner;
     private final AuditReader auditReader;
+private final SelectionReader selectionReader;
 
     GraphSnapshot(
             KeyValueSnapshot disk,
@@ -37,7 +39,8 @@ public final class GraphSnapshot implements AutoCloseable {
                 (range, vertexLabels) -> Overlay.merge(
                         new LabelKeys(disk, layout).scanStored(range, vertexLabels), overlay, range, false),
                 MAX_PAGE_ENTRIES);
-        this.auditReader = new AuditReader(this, scanner, layout, names);
+        this.selectionReader = new SelectionReader(scanner, layout, names);
+this.auditReader = new AuditReader(this, scanner, layout, names);
     }
 
     /** Returns one page of a vertex or edge scan. Cursors are valid only for this snapshot. */
@@ -62,7 +65,12 @@ public final class GraphSnapshot implements AutoCloseable {
         return scanner.scanPostings(indexes, cursor, maxExamined, postings);
     }
 
-    /** {@code cursor} is null unless it continues a scan. */
+    /** Returns one page of {@code selection}. {@code cursor} is null for the first. */
+public BackupMethods.Page readPage(BackupMethods.Selection selection, byte @Nullable [] cursor) {
+return selectionReader.readPage(selection, cursor);
+}
+
+/** {@code cursor} is null unless it continues a scan. */
     public GraphAuditMethods.Records readForAudit(GraphAuditMethods.Read read, byte @Nullable [] cursor) {
         return auditReader.readRecords(read, cursor);
     }

@@ -1,5 +1,8 @@
 package io.stratagraph.storage.partition;
 
+import org.jspecify.annotations.Nullable;
+import io.stratagraph.storage.partition.state.PartitionState;
+import io.stratagraph.storage.partition.read.ReadService;
 import io.stratagraph.model.StratagraphException;
 import io.stratagraph.model.query.VertexQuery;
 import io.stratagraph.protocol.audit.GraphAuditMethods;
@@ -19,7 +22,7 @@ import java.util.concurrent.CompletableFuture;
 
 /** Serves {@link BackupMethods} and {@link GraphAuditMethods}. Pages are read and encoded off the event loop. */
 final class BackupServer {
-    private static final int MAX_PAGE_RECORD_COUNT = 16_000;
+    
 
     private final String nodeName;
     private final PartitionHost host;
@@ -34,34 +37,45 @@ final class BackupServer {
     void registerHandlers(Rpc rpc) {
         rpc.register(BackupMethods.PIN, (_, request) -> pin(request));
         rpc.register(BackupMethods.READ_PAGE, (_, request) -> readPage(request));
-        rpc.register(GraphAuditMethods.READ, (_, request) -> readForAudit(request));
+        rpc.registerOneWay(BackupMethods.RENEW_PIN, (_, pin) -> scans.renewScan(pin.backupId(), pin.partition()));
+rpc.register(GraphAuditMethods.READ, (_, request) -> readForAudit(request));
     }
 
     private CompletableFuture<PinResponse> pin(PinRequest request) {
-        PartitionLeader leader = host.findServingLeader(request.partition(), request.epoch());
-        if (leader == null) {
+        PartitionReplica replica = host.findReplica(request.partition());
+PartitionState state = replica == null ? null : replica.getState();
+ReadService reads = replica == null || state == null ? null : findReadService(replica, state, request);
+if (state == null || reads == null) {
             return CompletableFuture.completedFuture(new PinResponse(false, host.getLeaderHint(request.partition())));
         }
-        return leader.reads.waitForAllWrites(request.timestamp()).thenApply(refusal -> {
+        return reads.waitForAllWrites(request.timestamp()).thenApply(refusal -> {
             if (refusal instanceof ReadResult.Refused refused) {
                 throw new StratagraphException(refused.code(), refused.detail());
             }
             if (refusal != null) {
                 return new PinResponse(false, host.getLeaderHint(request.partition()));
             }
-            scans.open(request.backupId(), leader.term.state, graph -> graph.pin(request.timestamp()));
+            scans.open(request.backupId(), state, BackupMethods.PIN_IDLE_TIMEOUT, graph -> graph.pin(request.timestamp()));
             return new PinResponse(true, nodeName);
         });
     }
 
-    private CompletableFuture<Page> readPage(PageRequest request) {
+    private @Nullable ReadService findReadService(PartitionReplica replica, PartitionState state, PinRequest request) {
+PartitionLeader leader = host.findServingLeader(request.partition(), request.epoch());
+if (leader != null) {
+return leader.reads;
+}
+return request.acceptsFollower() && state.getEpochState().servesEpoch(request.epoch()) ? replica.findReadService() : null;
+}
+
+private CompletableFuture<Page> readPage(PageRequest request) {
         SnapshotScans.Scan scan = scans.find(request.backupId(), request.partition());
         if (scan == null) {
             throw StratagraphException.invalidRequest(
-                    "Node=%s no longer has the snapshot of partition=%d: it restarted, or the backup was idle too long"
+                    "Node=%s no longer has the snapshot of partition=%d: it restarted, or the job was idle too long"
                             .formatted(nodeName, request.partition()));
         }
-        return scans.readPage(scan, () -> encodePage(scan.snapshot, request));
+        return scans.readPage(scan, () -> scan.snapshot.readPage(request.selection(), request.cursor()));
     }
 
     private CompletableFuture<GraphAuditMethods.Records> readForAudit(GraphAuditMethods.Request request) {
@@ -73,15 +87,5 @@ final class BackupServer {
         return scans.readPage(scan, () -> scan.snapshot.readForAudit(request.read(), request.cursor()));
     }
 
-    private static Page encodePage(GraphSnapshot snapshot, PageRequest request) {
-        if (request.kind() == ElementKind.VERTICES) {
-            ReadResult.VertexScan page = (ReadResult.VertexScan) snapshot.scan(
-                    new ReadOperation.VertexScan(VertexQuery.WHOLE, MAX_PAGE_RECORD_COUNT, request.cursor()));
-            return new Page(
-                    page.vertices().size(), BackupMethods.VERTICES_CODEC.toBytes(page.vertices()), page.cursor());
-        }
-        ReadResult.EdgeScan page = (ReadResult.EdgeScan) snapshot.scan(
-                new ReadOperation.EdgeScan(List.of(), List.of(), MAX_PAGE_RECORD_COUNT, request.cursor()));
-        return new Page(page.edges().size(), BackupMethods.EDGES_CODEC.toBytes(page.edges()), page.cursor());
-    }
+    
 }

@@ -34,7 +34,7 @@ import java.util.function.Function;
 
 /** Dispatches the requests of front servers, index nodes and other storage nodes to this node's replicas. */
 final class PartitionServer {
-    private static final int MAX_SCAN_PAGE_VERTEX_COUNT = 20_000;
+    
 
     private final PartitionHost host;
     private final SnapshotScans scans;
@@ -70,7 +70,7 @@ final class PartitionServer {
         rpc.register(StorageMethods.GET_LABEL_COUNTS, (_, partition) -> readLabelCounts(partition));
         rpc.register(RecoveryMethods.ADVANCE, (_, request) -> completedFuture(advanceRecovery(request)));
         rpc.register(IndexMethods.PULL, (_, request) -> pull(request));
-        rpc.register(IndexMethods.SCAN_POSTINGS, (_, request) -> scanPostings(request));
+        new PostingScanServer(host, scans).registerHandlers(rpc);
     }
 
     private RecoveryMethods.StepResponse advanceRecovery(RecoveryMethods.StepRequest request) {
@@ -132,37 +132,5 @@ final class PartitionServer {
         return Futures.collectAll(results).thenApply(PullResponse::new);
     }
 
-    private CompletableFuture<PostingScanResponse> scanPostings(PostingScanRequest request) {
-        SnapshotScans.Scan scan = scans.find(request.scanId(), request.partitionId());
-        if (scan != null) {
-            return readPostings(scan, request);
-        }
-        PartitionLeader leader = host.findLeader(request.partitionId());
-        if (leader == null) {
-            return completedFuture(new PostingScanResponse.NotLeader(host.getLeaderHint(request.partitionId())));
-        }
-        if (!leader.term.state.hasSettledSchema(request.schemaVersion())) {
-            throw StratagraphException.retryable("Partition=%d has not finished the change to schemaVersion=%d"
-                    .formatted(request.partitionId(), request.schemaVersion()));
-        }
-        if (leader.term.state.hasPartialCommit()) {
-            return leader.term.state.waitForPartialCommit().thenCompose(_ -> scanPostings(request));
-        }
-        return readPostings(scans.open(request.scanId(), leader.term.state, GraphStore::pinNewestVertices), request);
-    }
-
-    private CompletableFuture<PostingScanResponse> readPostings(SnapshotScans.Scan scan, PostingScanRequest request) {
-        List<IndexDefinition> indexes = scan.schema.indexes().stream()
-                .filter(index -> request.indexIds().contains(index.id()))
-                .toList();
-        return scans.readPage(scan, () -> {
-            List<IntentRecord> postings = new ArrayList<>();
-            byte[] nextCursor = scan.snapshot.scanPostings(
-                    indexes,
-                    request.cursor().length == 0 ? null : request.cursor(),
-                    Math.min(request.maxVertexCount(), MAX_SCAN_PAGE_VERTEX_COUNT),
-                    postings::add);
-            return new PostingScanResponse.Page(scan.intentLogEnd, postings, nextCursor);
-        });
-    }
+    
 }

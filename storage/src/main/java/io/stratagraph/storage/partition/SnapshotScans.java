@@ -1,5 +1,6 @@
 package io.stratagraph.storage.partition;
 
+import java.time.Duration;
 import io.stratagraph.model.StratagraphException;
 import io.stratagraph.model.schema.Schema;
 import io.stratagraph.protocol.index.PostingScanRequest;
@@ -28,8 +29,7 @@ import org.jspecify.annotations.Nullable;
 final class SnapshotScans {
     private static final int MAX_SCAN_COUNT = 256;
     private static final int MAX_QUEUED_PAGE_COUNT = 256;
-    private static final long IDLE_TIMEOUT_NANOS =
-            TimeUnit.SECONDS.toNanos(PostingScanRequest.SNAPSHOT_TIMEOUT_SECONDS);
+    private static final Duration DEFAULT_IDLE_TIMEOUT = Duration.ofSeconds(PostingScanRequest.SNAPSHOT_TIMEOUT_SECONDS);
 
     private record ScanKey(long scanId, int partition) {}
 
@@ -38,11 +38,13 @@ final class SnapshotScans {
         final GraphSnapshot snapshot;
         final Schema schema;
         final long intentLogEnd;
-        private long lastUsedNanos;
+        private final long idleTimeoutNanos;
+private long lastUsedNanos;
         private int queuedPageCount;
         private boolean isClosed;
 
-        private Scan(PartitionState state, GraphSnapshot snapshot) {
+        private Scan(PartitionState state, GraphSnapshot snapshot, Duration idleTimeout) {
+idleTimeoutNanos = idleTimeout.toNanos();
             this.snapshot = snapshot;
             schema = state.getSchema();
             intentLogEnd = state.getIntentLog().getEnd();
@@ -72,17 +74,29 @@ final class SnapshotScans {
 
     /** Applies {@code pinGraph} to the graph of {@code state}, unless the scan has a snapshot already. */
     Scan open(long scanId, PartitionState state, Function<GraphStore, GraphSnapshot> pinGraph) {
+return open(scanId, state, DEFAULT_IDLE_TIMEOUT, pinGraph);
+}
+
+Scan open(long scanId, PartitionState state, Duration idleTimeout, Function<GraphStore, GraphSnapshot> pinGraph) {
         return scans.computeIfAbsent(new ScanKey(scanId, state.getPartition()), _ -> {
             if (scans.size() >= MAX_SCAN_COUNT) {
                 throw StratagraphException.retryable("The node has maxOpenScans=" + MAX_SCAN_COUNT);
             }
-            Scan scan = new Scan(state, pinGraph.apply(state.getGraph()));
+            Scan scan = new Scan(state, pinGraph.apply(state.getGraph()), idleTimeout);
             scan.lastUsedNanos = loop.getNanos();
             return scan;
         });
     }
 
-    /** Queues {@code pageReader}, which reads from the snapshot of {@code scan} on another thread. */
+    /** Restarts the idle timeout of a scan, if it is open. */
+void renewScan(long scanId, int partition) {
+Scan scan = find(scanId, partition);
+if (scan != null) {
+scan.lastUsedNanos = loop.getNanos();
+}
+}
+
+/** Queues {@code pageReader}, which reads from the snapshot of {@code scan} on another thread. */
     <T> CompletableFuture<T> readPage(Scan scan, Callable<T> pageReader) {
         if (pages.size() >= MAX_QUEUED_PAGE_COUNT) {
             throw StratagraphException.retryable("The node has maxQueuedScanPages=" + MAX_QUEUED_PAGE_COUNT);
@@ -113,7 +127,7 @@ final class SnapshotScans {
     void closeIdleScans() {
         long nowNanos = loop.getNanos();
         for (Map.Entry<ScanKey, Scan> entry : List.copyOf(scans.entrySet())) {
-            if (nowNanos - entry.getValue().lastUsedNanos > IDLE_TIMEOUT_NANOS) {
+            if (nowNanos - entry.getValue().lastUsedNanos > entry.getValue().idleTimeoutNanos) {
                 close(entry.getKey());
             }
         }

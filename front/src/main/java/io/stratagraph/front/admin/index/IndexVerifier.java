@@ -1,5 +1,6 @@
 package io.stratagraph.front.admin.index;
 
+import io.stratagraph.protocol.admin.AdminProtocol;
 import io.stratagraph.model.StratagraphException;
 import io.stratagraph.protocol.admin.VerificationReport;
 import io.stratagraph.protocol.cluster.ClusterView;
@@ -29,18 +30,19 @@ public final class IndexVerifier {
     public CompletableFuture<VerificationReport> verify() {
         return view.getTimestamp()
                 .thenCompose(timestamp -> Futures.collectAll(view.getMap().shards().stream()
-                        .map(shard -> verifyShard(shard, 1))
-                        .toList()))
-                .thenApply(results -> VerificationReport.of(
-                        results.stream()
-                                .mapToLong(ShardVerifier.Result::postingCount)
-                                .sum(),
-                        results.stream()
-                                .flatMap(result -> result.replicas().stream())
-                                .toList()));
-    }
+                        .map(this::createReport).toList())).thenApply(VerificationReport::mergeReports);
+}
 
-    private CompletableFuture<ShardVerifier.Result> verifyShard(ShardPlacement shard, int attempt) {
+/** Like {@link #verify}, for one shard. */
+CompletableFuture<VerificationReport> verifyOneShard(AdminProtocol.ShardRequest request) {
+return view.getTimestamp().thenCompose(_ -> createReport(view.getMap().shards().stream().filter(shard -> shard.id() == request.shard()).findAny().orElseThrow(() -> StratagraphException.invalidRequest("The cluster no longer has index shard=%d; run the command again".formatted(request.shard())))));
+}
+
+private CompletableFuture<VerificationReport> createReport(ShardPlacement shard) {
+return verifyShard(shard, 1).thenApply(result -> VerificationReport.of(result.postingCount(), result.replicas()));
+}
+
+private CompletableFuture<ShardVerifier.Result> verifyShard(ShardPlacement shard, int attempt) {
         boolean lastAttempt = attempt == MAX_ATTEMPT_COUNT;
         return new ShardVerifier(runtime, view, shard)
                 .verify(lastAttempt)

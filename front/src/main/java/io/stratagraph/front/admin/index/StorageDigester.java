@@ -1,5 +1,6 @@
 package io.stratagraph.front.admin.index;
 
+import io.stratagraph.protocol.index.AuditMethods;
 import io.stratagraph.model.StratagraphException;
 import io.stratagraph.model.graph.IntentRecord;
 import io.stratagraph.protocol.cluster.ClusterView;
@@ -16,9 +17,10 @@ import java.util.Objects;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 
-/** Streams the postings of one shard's partitions into digests, any number of times from the same snapshots. */
+/** Collects the digests of one shard's partitions, any number of times from the same snapshots. */
 final class StorageDigester implements AutoCloseable {
-    private static final int CONCURRENT_PAGE_COUNT = 3;
+    private static final int CONCURRENT_PAGE_COUNT = 16;
+private static final int PAGE_VERTEX_COUNT = 8192;
 
     private final List<PostingScan> scans;
     private final Map<Integer, Long> logEnds = new TreeMap<>();
@@ -43,7 +45,12 @@ final class StorageDigester implements AutoCloseable {
                 .thenApply(ignored -> logEnds);
     }
 
-    /** Adds every posting to the digest of its index, if {@code digests} has one. */
+    /** Restarts the idle timeouts of the snapshots. A failure shows in the next page. */
+void renewSnapshots() {
+scans.forEach(scan -> scan.readPage(1));
+}
+
+/** Adds every posting to the digest of its index, if {@code digests} has one. */
     CompletableFuture<Void> readInto(Map<Integer, PostingDigest> digests) {
         scans.forEach(PostingScan::rewind);
         Pass pass = new Pass(digests);
@@ -58,14 +65,16 @@ final class StorageDigester implements AutoCloseable {
         scans.forEach(PostingScan::close);
     }
 
-    /** The partitions take turns, which keeps each snapshot from expiring. */
+    /** One scan of all partitions, which take turns. */
     private final class Pass {
         private final Map<Integer, PostingDigest> digests;
-        private final ArrayDeque<PostingScan> idleScans = new ArrayDeque<>(scans);
+        private final Map<Integer, long[]> selectedBuckets = new TreeMap<>();
+private final ArrayDeque<PostingScan> idleScans = new ArrayDeque<>(scans);
         private final CompletableFuture<Void> result = new CompletableFuture<>();
 
         Pass(Map<Integer, PostingDigest> digests) {
             this.digests = digests;
+digests.forEach((indexId, digest) -> selectedBuckets.put(indexId, digest.getSelectedBuckets().toLongArray()));
         }
 
         void readNextPage() {
@@ -74,7 +83,7 @@ final class StorageDigester implements AutoCloseable {
             }
             PostingScan scan = idleScans.poll();
             if (scan != null && !result.isDone()) {
-                scan.readPage(PostingScan.PAGE_VERTEX_COUNT)
+                scan.digestPage(PAGE_VERTEX_COUNT, selectedBuckets)
                         .thenAccept(page -> {
                             addPage(scan, page);
                             readNextPage();
@@ -86,18 +95,14 @@ final class StorageDigester implements AutoCloseable {
             }
         }
 
-        private void addPage(PostingScan scan, PostingScanResponse.Page page) {
+        private void addPage(PostingScan scan, AuditMethods.StorageDigests pageDigests) {
+PostingScanResponse.Page page = (PostingScanResponse.Page) pageDigests.response();
             if (!Objects.equals(logEnds.get(scan.getPartitionId()), page.logEnd())) {
                 throw StratagraphException.retryable(
                         "The snapshot of partition=%d was lost with its leader".formatted(scan.getPartitionId()));
             }
-            for (IntentRecord posting : page.postings()) {
-                PostingDigest digest = digests.get(posting.indexId());
-                if (digest != null) {
-                    digest.add(Postings.encode(posting));
-                }
-            }
-            scan.advance(page);
+            pageDigests.digests().forEach((indexId, part) -> Objects.requireNonNull(digests.get(indexId)).add(part));
+scan.advance(page);
             if (!scan.isFinished()) {
                 idleScans.add(scan);
             }

@@ -1,0 +1,2 @@
+/** Writes a snapshot as CSV files. */
+package io.stratagraph.client.export;
