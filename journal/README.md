@@ -81,6 +81,7 @@ fallback, and the "fast path" is what the executor replaced.
 
 | Entry | Subject |
 | --- | --- |
+| [whole-graph-jobs](whole-graph-jobs.md) | Components, export, backup and verification without a time limit |
 | [driver-sessions](driver-sessions.md) | Transactions from every stock driver |
 | [driver-values](driver-values.md) | Values that a client cannot read |
 | [unauthenticated-input](unauthenticated-input.md) | Limits before authentication |

@@ -1,93 +1,127 @@
 package io.stratagraph.cli;
 
-import java.util.concurrent.Callable;
-import io.stratagraph.client.snapshot.ClusterSnapshot;
-import io.stratagraph.model.CommandException;
+import io.stratagraph.cli.options.JobOptions;
+import io.stratagraph.cli.options.OutputOptions;
 import io.stratagraph.client.components.ComponentFinder;
 import io.stratagraph.client.components.ComponentPrinter;
 import io.stratagraph.client.components.ComponentWriter;
 import io.stratagraph.client.components.Components;
+import io.stratagraph.client.snapshot.ClusterSnapshot;
+import io.stratagraph.model.CommandException;
 import java.io.IOException;
-import io.stratagraph.cli.options.JobOptions;
+import java.io.PrintWriter;
 import java.util.List;
 import java.util.Locale;
+import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
-import io.stratagraph.cli.options.OutputOptions;
-import java.io.PrintWriter;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
-import picocli.CommandLine.Option;
-import picocli.CommandLine.Spec;
 import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
 import picocli.CommandLine.ParameterException;
+import picocli.CommandLine.Spec;
 
 /** The {@code components} command. */
-@Command(name = "components", description = "Find all connected components at one snapshot, and print their vertices as CSV.")
+@Command(
+        name = "components",
+        description = "Find all connected components at one snapshot, and print their vertices as CSV.")
 @SuppressWarnings("NullAway.Init")
 final class ComponentsCommand implements Callable<Integer> {
-@Option(names = "--edge-labels", required = true, split = ",", paramLabel = "LABEL", description = "The edges that connect vertices, in either direction.")
-private List<String> edgeLabels;
+    @Option(
+            names = "--edge-labels",
+            required = true,
+            split = ",",
+            paramLabel = "LABEL",
+            description = "The edges that connect vertices, in either direction.")
+    private List<String> edgeLabels;
 
-@Option(names = "--max-degree", paramLabel = "N", description = "Leave out the vertices with more than N of those edges (default: no limit).")
-private int maxDegree = Integer.MAX_VALUE;
+    @Option(
+            names = "--max-degree",
+            paramLabel = "N",
+            description = "Leave out the vertices with more than N of those edges (default: no limit).")
+    private int maxDegree = Integer.MAX_VALUE;
 
-@Option(names = "--min-size", paramLabel = "N", description = "Leave out the components with fewer than N vertices (default: ${DEFAULT-VALUE}).")
-private int minSize = 2;
+    @Option(
+            names = "--min-size",
+            paramLabel = "N",
+            description = "Leave out the components with fewer than N vertices (default: ${DEFAULT-VALUE}).")
+    private int minSize = 2;
 
-@Option(names = "--write-property", paramLabel = "KEY", description = "Store each printed vertex's component in this property, and remove it from all other vertices.")
-private @Nullable String propertyKey;
+    @Option(
+            names = "--write-property",
+            paramLabel = "KEY",
+            description =
+                    "Store each printed vertex's component in this property, and remove it from all other vertices.")
+    private @Nullable String propertyKey;
 
-@Mixin
-private JobOptions job;
+    @Mixin
+    private JobOptions job;
 
-@Mixin
-private OutputOptions output;
+    @Mixin
+    private OutputOptions output;
 
-@Spec
-private CommandSpec command;
+    @Spec
+    private CommandSpec command;
 
-@Override
-public Integer call() throws IOException, InterruptedException {
-checkOptions();
-ClusterSnapshot.Connection connection = job.openConnection(output);
-Components components;
-try (ClusterSnapshot snapshot = ClusterSnapshot.pinSnapshot(connection)) {
-components = ComponentFinder.findComponents(snapshot, new ComponentFinder.Options(edgeLabels, maxDegree, minSize, propertyKey), output::printProgress);
-}
-Components.Summary summary = components.getSummary();
-output.printProgress(summary.edgeCount() == 0 ? "No edge has one of the labels " + edgeLabels : formatSummary(summary));
-printComponents(components);
-if (propertyKey != null) {
-int removedCount = new ComponentWriter(components, propertyKey).writeProperty(connection);
-output.printProgress(String.format(Locale.ROOT, "Set property=%s on %,d vertices and removed it from %,d.", propertyKey, summary.vertexCount(), removedCount));
-}
-return 0;
-}
+    @Override
+    public Integer call() throws IOException, InterruptedException {
+        checkOptions();
+        ClusterSnapshot.Connection connection = job.openConnection(output);
+        Components components;
+        try (ClusterSnapshot snapshot = ClusterSnapshot.pinSnapshot(connection)) {
+            components = ComponentFinder.findComponents(
+                    snapshot,
+                    new ComponentFinder.Options(edgeLabels, maxDegree, minSize, propertyKey),
+                    output::printProgress);
+        }
+        Components.Summary summary = components.getSummary();
+        output.printProgress(
+                summary.edgeCount() == 0 ? "No edge has one of the labels " + edgeLabels : formatSummary(summary));
+        printComponents(components);
+        if (propertyKey != null) {
+            int removedCount = new ComponentWriter(components, propertyKey).writeProperty(connection);
+            output.printProgress(String.format(
+                    Locale.ROOT,
+                    "Set property=%s on %,d vertices and removed it from %,d.",
+                    propertyKey,
+                    summary.vertexCount(),
+                    removedCount));
+        }
+        return 0;
+    }
 
-private void checkOptions() {
-if (maxDegree < 0 || minSize < 1) {
-throw new ParameterException(command.commandLine(), "--max-degree must be at least 0, and --min-size at least 1");
-}
-job.checkLabels("--edge-labels");
-if (propertyKey != null && (propertyKey.isEmpty() || propertyKey.startsWith("~"))) {
-throw new ParameterException(command.commandLine(), "--write-property must not be empty or start with ~");
-}
-}
+    private void checkOptions() {
+        if (maxDegree < 0 || minSize < 1) {
+            throw new ParameterException(
+                    command.commandLine(), "--max-degree must be at least 0, and --min-size at least 1");
+        }
+        job.checkLabels("--edge-labels");
+        if (propertyKey != null && (propertyKey.isEmpty() || propertyKey.startsWith("~"))) {
+            throw new ParameterException(command.commandLine(), "--write-property must not be empty or start with ~");
+        }
+    }
 
-private void printComponents(Components components) throws IOException {
-PrintWriter standardOutput = command.commandLine().getOut();
-ComponentPrinter printer = new ComponentPrinter(components);
-if (output.isJson()) {
-printer.printJson(standardOutput);
-} else {
-printer.printCsv(standardOutput);
-}
-if (standardOutput.checkError() || System.out.checkError()) {
-throw new CommandException("Cannot write to standard output, so the list of components is incomplete");
-}
-}
+    private void printComponents(Components components) throws IOException {
+        PrintWriter standardOutput = command.commandLine().getOut();
+        ComponentPrinter printer = new ComponentPrinter(components);
+        if (output.isJson()) {
+            printer.printJson(standardOutput);
+        } else {
+            printer.printCsv(standardOutput);
+        }
+        if (standardOutput.checkError() || System.out.checkError()) {
+            throw new CommandException("Cannot write to standard output, so the list of components is incomplete");
+        }
+    }
 
-private static String formatSummary(Components.Summary summary) {
-return String.format(Locale.ROOT, "Found %,d components with %,d vertices over %,d edges; the largest has %,d. Left out %,d hubs.", summary.componentCount(), summary.vertexCount(), summary.edgeCount(), summary.largestSize(), summary.hubCount());
-}
+    private static String formatSummary(Components.Summary summary) {
+        return String.format(
+                Locale.ROOT,
+                "Found %,d components with %,d vertices over %,d edges; the largest has %,d. Left out %,d hubs.",
+                summary.componentCount(),
+                summary.vertexCount(),
+                summary.edgeCount(),
+                summary.largestSize(),
+                summary.hubCount());
+    }
 }

@@ -1,15 +1,15 @@
 package io.stratagraph.cli;
 
-import java.util.ArrayList;
-import java.util.concurrent.Callable;
-import io.stratagraph.client.export.GraphExporter;
-import java.io.IOException;
 import io.stratagraph.cli.options.JobOptions;
+import io.stratagraph.cli.options.OutputOptions;
+import io.stratagraph.client.export.GraphExporter;
+import io.stratagraph.client.snapshot.ResumableOutput;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
-import io.stratagraph.cli.options.OutputOptions;
-import java.nio.file.Path;
-import io.stratagraph.client.snapshot.ResumableOutput;
+import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -19,31 +19,52 @@ import picocli.CommandLine.Parameters;
 @Command(name = "export", description = "Write one snapshot as gzipped CSV files that `load` reads back.")
 @SuppressWarnings("NullAway.Init")
 final class ExportCommand implements Callable<Integer> {
-@Parameters(paramLabel = "DIRECTORY", description = "A new or empty directory on this machine.")
-private Path directory;
+    @Parameters(paramLabel = "DIRECTORY", description = "A new or empty directory on this machine.")
+    private Path directory;
 
-@Option(names = "--vertex-labels", split = ",", paramLabel = "LABEL", description = "Write only these vertices, and the edges between them (default: all).")
-private List<String> vertexLabels = new ArrayList<>();
+    @Option(
+            names = "--vertex-labels",
+            split = ",",
+            paramLabel = "LABEL",
+            description = "Write only these vertices, and the edges between them (default: all).")
+    private List<String> vertexLabels = new ArrayList<>();
 
-@Option(names = "--edge-labels", split = ",", paramLabel = "LABEL", description = "Write only these edges (default: all).")
-private List<String> edgeLabels = new ArrayList<>();
+    @Option(
+            names = "--edge-labels",
+            split = ",",
+            paramLabel = "LABEL",
+            description = "Write only these edges (default: all).")
+    private List<String> edgeLabels = new ArrayList<>();
 
-@Option(names = "--resume", description = "Continue the interrupted export in DIRECTORY, at its snapshot.")
-private boolean resumes;
+    @Option(names = "--resume", description = "Continue the interrupted export in DIRECTORY, at its snapshot.")
+    private boolean resumes;
 
-@Mixin
-private JobOptions job;
+    @Mixin
+    private JobOptions job;
 
-@Mixin
-private OutputOptions output;
+    @Mixin
+    private OutputOptions output;
 
-@Override
-public Integer call() throws IOException, InterruptedException {
-job.checkLabels("--vertex-labels");
-job.checkLabels("--edge-labels");
-long startNanos = System.nanoTime();
-GraphExporter.Summary summary = new ResumableOutput(directory).runJob(job.openConnection(output), "export --vertex-labels %s --edge-labels %s".formatted(vertexLabels, edgeLabels), resumes, new GraphExporter(vertexLabels, edgeLabels)::writeFiles);
-output.printResult(summary, String.format(Locale.ROOT, "Exported %,d vertices and %,d edges to %s in %.1f s.", summary.vertexCount(), summary.edgeCount(), directory, (System.nanoTime() - startNanos) / 1e9));
-return 0;
-}
+    @Override
+    public Integer call() throws IOException, InterruptedException {
+        job.checkLabels("--vertex-labels");
+        job.checkLabels("--edge-labels");
+        long startNanos = System.nanoTime();
+        GraphExporter.Summary summary = new ResumableOutput(directory)
+                .runJob(
+                        job.openConnection(output),
+                        "export --vertex-labels %s --edge-labels %s".formatted(vertexLabels, edgeLabels),
+                        resumes,
+                        new GraphExporter(vertexLabels, edgeLabels)::writeFiles);
+        output.printResult(
+                summary,
+                String.format(
+                        Locale.ROOT,
+                        "Exported %,d vertices and %,d edges to %s in %.1f s.",
+                        summary.vertexCount(),
+                        summary.edgeCount(),
+                        directory,
+                        (System.nanoTime() - startNanos) / 1e9));
+        return 0;
+    }
 }

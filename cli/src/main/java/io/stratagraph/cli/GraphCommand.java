@@ -1,11 +1,11 @@
 package io.stratagraph.cli;
 
-import java.io.IOException;
-import io.stratagraph.client.VerificationClient;
 import io.stratagraph.cli.options.EndpointOptions;
 import io.stratagraph.cli.options.OutputOptions;
+import io.stratagraph.client.VerificationClient;
 import io.stratagraph.protocol.admin.AdminProtocol;
 import io.stratagraph.protocol.audit.AuditReport;
+import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import picocli.CommandLine.Command;
@@ -21,8 +21,10 @@ final class GraphCommand {
             name = "verify",
             description =
                     "Compare both halves of every edge, and every unique value and edge id with its claim. Exits with 1 on a difference.")
-    int verifyGraph(@Mixin EndpointOptions endpoint, @Mixin OutputOptions output) throws IOException, InterruptedException {
-AuditReport report = new VerificationClient(endpoint.discoverServers(output), output::printProgress).verifyGraph();
+    int verifyGraph(@Mixin EndpointOptions endpoint, @Mixin OutputOptions output)
+            throws IOException, InterruptedException {
+        AuditReport report =
+                new VerificationClient(endpoint.discoverServers(output), output::printProgress).verifyGraph();
         output.printResult(report, formatReport(report, "Found %d differences; `graph repair` removes them."));
         return report.countDifferences() == 0 ? ExitCode.OK : ExitCode.SOFTWARE;
     }

@@ -26,7 +26,8 @@ import picocli.CommandLine.Spec;
 /** The {@code load} command. */
 @Command(
         name = "load",
-        description = "Load CSV files, plain or in Amazon Neptune's Gremlin format. After an interruption, run it again.")
+        description =
+                "Load CSV files, plain or in Amazon Neptune's Gremlin format. After an interruption, run it again.")
 @SuppressWarnings("NullAway.Init")
 final class LoadCommand implements Callable<Integer> {
     @Parameters(
@@ -79,9 +80,9 @@ final class LoadCommand implements Callable<Integer> {
     private int concurrency;
 
     @Mixin
-private PlainCsvOptions plainCsv;
+    private PlainCsvOptions plainCsv;
 
-@Mixin
+    @Mixin
     private EndpointOptions endpoint;
 
     @Mixin
@@ -98,7 +99,12 @@ private PlainCsvOptions plainCsv;
         }
         CsvLoader files = new CsvLoader(
                 paths,
-                new CsvOptions(charset, keepsEmptyStrings, defaultCardinality, roundsNumbers, plainCsv.toColumnNames(command.commandLine())),
+                new CsvOptions(
+                        charset,
+                        keepsEmptyStrings,
+                        defaultCardinality,
+                        roundsNumbers,
+                        plainCsv.toColumnNames(command.commandLine())),
                 batchRowCount,
                 output::printProgress);
         BatchSender sender = BatchSender.discoverServers(endpoint.createClient(), output::printProgress);

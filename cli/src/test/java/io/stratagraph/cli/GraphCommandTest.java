@@ -1,6 +1,5 @@
 package io.stratagraph.cli;
 
-import java.util.Map;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.sun.net.httpserver.HttpServer;
@@ -10,6 +9,7 @@ import java.io.StringWriter;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.nio.charset.StandardCharsets;
+import java.util.Map;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -23,13 +23,14 @@ class GraphCommandTest {
     @CsvSource({"verify, 1, Found 1", "repair, 0, Repaired 1"})
     void reportsDifference(String subcommand, int expectedExitStatus, String expectedSummary) throws IOException {
         HttpServer server = HttpServer.create(new InetSocketAddress(InetAddress.ofLiteral("127.0.0.1"), 0), 0);
-Map.of("graph/" + subcommand, REPORT, "cluster/id", "0123456789abcdef", "status", "{\"nodes\": []}").forEach((operation, response) -> server.createContext("/admin/" + operation, exchange -> {
-try (exchange) {
-exchange.sendResponseHeaders(200, 0);
-exchange.getResponseBody().write(response.getBytes(StandardCharsets.UTF_8));
-}
-}));
-server.start();
+        Map.of("graph/" + subcommand, REPORT, "cluster/id", "0123456789abcdef", "status", "{\"nodes\": []}")
+                .forEach((operation, response) -> server.createContext("/admin/" + operation, exchange -> {
+                    try (exchange) {
+                        exchange.sendResponseHeaders(200, 0);
+                        exchange.getResponseBody().write(response.getBytes(StandardCharsets.UTF_8));
+                    }
+                }));
+        server.start();
         try {
             StringWriter output = new StringWriter();
 

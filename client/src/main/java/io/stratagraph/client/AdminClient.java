@@ -137,16 +137,17 @@ public final class AdminClient {
 
     /** For an operation whose duration grows with the graph. The server times out each step. */
     public <R> R callWithoutTimeout(AdminMethod<Void, R> method) {
-return postWithoutTimeout(method, new byte[0]);
-}
+        return postWithoutTimeout(method, new byte[0]);
+    }
 
-public <Q, R> R callWithoutTimeout(AdminMethod<Q, R> method, Q request) {
-return postWithoutTimeout(method, Json.toBytes(request));
-}
+    public <Q, R> R callWithoutTimeout(AdminMethod<Q, R> method, Q request) {
+        return postWithoutTimeout(method, Json.toBytes(request));
+    }
 
-private <R> R postWithoutTimeout(AdminMethod<?, R> method, byte[] body) {
-return parseResponse(postRequest("/admin/" + method.name(), "application/octet-stream", body, null), method.responseType());
-}
+    private <R> R postWithoutTimeout(AdminMethod<?, R> method, byte[] body) {
+        return parseResponse(
+                postRequest("/admin/" + method.name(), "application/octet-stream", body, null), method.responseType());
+    }
 
     /** Runs a gremlin-lang script and returns the array of its results as plain JSON. */
     public JsonNode runQuery(String script) {

@@ -1,45 +1,60 @@
 package io.stratagraph.client;
 
+import io.stratagraph.model.StratagraphException;
 import io.stratagraph.protocol.admin.AdminProtocol;
+import io.stratagraph.protocol.admin.VerificationReport;
 import io.stratagraph.protocol.audit.AuditReport;
-import java.util.function.Consumer;
-import java.util.function.Function;
+import io.stratagraph.protocol.cluster.ShardPlacement;
 import java.io.IOException;
 import java.util.List;
-import io.stratagraph.protocol.cluster.ShardPlacement;
-import io.stratagraph.model.StratagraphException;
 import java.util.concurrent.TimeUnit;
-import io.stratagraph.protocol.admin.VerificationReport;
+import java.util.function.Consumer;
+import java.util.function.Function;
+
 /** Runs {@code index verify} and {@code graph verify}. A part that fails with a node is repeated, on another front server. */
 public record VerificationClient(FrontServers servers, Consumer<String> progressListener) {
-private static final int MAX_CONCURRENT_SHARD_COUNT = 16;
-private static final int MAX_ATTEMPT_COUNT = 4;
+    private static final int MAX_CONCURRENT_SHARD_COUNT = 16;
+    private static final int MAX_ATTEMPT_COUNT = 4;
 
-/** Verifies the shards in parallel, spread over the front servers. */
-public VerificationReport verifyIndex() throws IOException, InterruptedException {
-List<ShardPlacement> shards = callWithFailover(0, server -> server.call(AdminProtocol.GET_STATUS)).shards();
-return VerificationReport.mergeReports(ParallelTasks.runTasks(shards.size(), MAX_CONCURRENT_SHARD_COUNT,
-index -> callWithFailover(index, server -> server.callWithoutTimeout(AdminProtocol.VERIFY_SHARD, new AdminProtocol.ShardRequest(shards.get(index).id()))),
-finishedCount -> progressListener.accept("Verifying: %d of %d shards finished".formatted(finishedCount, shards.size()))));
-}
+    /** Verifies the shards in parallel, spread over the front servers. */
+    public VerificationReport verifyIndex() throws IOException, InterruptedException {
+        List<ShardPlacement> shards = callWithFailover(0, server -> server.call(AdminProtocol.GET_STATUS))
+                .shards();
+        return VerificationReport.mergeReports(ParallelTasks.runTasks(
+                shards.size(),
+                MAX_CONCURRENT_SHARD_COUNT,
+                index -> callWithFailover(
+                        index,
+                        server -> server.callWithoutTimeout(
+                                AdminProtocol.VERIFY_SHARD,
+                                new AdminProtocol.ShardRequest(shards.get(index).id()))),
+                finishedCount -> progressListener.accept(
+                        "Verifying: %d of %d shards finished".formatted(finishedCount, shards.size()))));
+    }
 
-public AuditReport verifyGraph() throws IOException, InterruptedException {
-long startNanos = System.nanoTime();
-return ParallelTasks.runTasks(1, 1, index -> callWithFailover(index, server -> server.callWithoutTimeout(AdminProtocol.VERIFY_GRAPH)),
-_ -> progressListener.accept("Verifying: %d s so far".formatted(TimeUnit.NANOSECONDS.toSeconds(System.nanoTime() - startNanos)))).getFirst();
-}
+    public AuditReport verifyGraph() throws IOException, InterruptedException {
+        long startNanos = System.nanoTime();
+        return ParallelTasks.runTasks(
+                        1,
+                        1,
+                        index -> callWithFailover(
+                                index, server -> server.callWithoutTimeout(AdminProtocol.VERIFY_GRAPH)),
+                        _ -> progressListener.accept("Verifying: %d s so far"
+                                .formatted(TimeUnit.NANOSECONDS.toSeconds(System.nanoTime() - startNanos))))
+                .getFirst();
+    }
 
-/** An attempt can take hours, so the limit is a count and not a time. */
-private <R> R callWithFailover(int affinity, Function<AdminClient, R> call) {
-for (int attempt = 1; ; attempt++) {
-try {
-return servers.callServer(affinity, call);
-} catch (StratagraphException e) {
-if (!e.getCode().isTransient() || attempt == MAX_ATTEMPT_COUNT) {
-throw e;
-}
-progressListener.accept("Starting again after a failure: " + e.getDetail());
-}
-}
-}
+    /** An attempt can take hours, so the limit is a count and not a time. */
+    private <R> R callWithFailover(int affinity, Function<AdminClient, R> call) {
+        for (int attempt = 1; ; attempt++) {
+            try {
+                return servers.callServer(affinity, call);
+            } catch (StratagraphException e) {
+                if (!e.getCode().isTransient() || attempt == MAX_ATTEMPT_COUNT) {
+                    throw e;
+                }
+                progressListener.accept("Starting again after a failure: " + e.getDetail());
+            }
+        }
+    }
 }

@@ -1,6 +1,5 @@
 package io.stratagraph.front;
 
-import io.stratagraph.front.load.PropertyOperation;
 import io.stratagraph.front.admin.BackupOperations;
 import io.stratagraph.front.admin.ClusterOperations;
 import io.stratagraph.front.admin.GraphOperations;
@@ -9,6 +8,7 @@ import io.stratagraph.front.admin.index.IndexOperations;
 import io.stratagraph.front.admin.schema.IndexNotices;
 import io.stratagraph.front.admin.schema.SchemaOperations;
 import io.stratagraph.front.load.LoadOperation;
+import io.stratagraph.front.load.PropertyOperation;
 import io.stratagraph.front.load.RestoreOperations;
 import io.stratagraph.front.server.AdminOperation;
 import io.stratagraph.front.server.access.Role;
@@ -38,7 +38,7 @@ final class AdminOperations {
         operations.add(LoadOperation.create(transactions));
         operations.addAll(BackupOperations.create(runtime, view));
         operations.addAll(RestoreOperations.create(transactions));
-operations.add(PropertyOperation.create(transactions));
+        operations.add(PropertyOperation.create(transactions));
         operations.add(new AdminOperation(
                 AdminProtocol.CLUSTER_ID_OPERATION,
                 Role.READ,

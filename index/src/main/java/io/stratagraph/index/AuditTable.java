@@ -1,10 +1,10 @@
 package io.stratagraph.index;
 
-import io.stratagraph.protocol.index.PostingScanRequest;
 import io.stratagraph.model.StratagraphException;
 import io.stratagraph.model.graph.IntentRecord;
 import io.stratagraph.protocol.index.AuditMethods;
 import io.stratagraph.protocol.index.AuditMethods.AuditKey;
+import io.stratagraph.protocol.index.PostingScanRequest;
 import io.stratagraph.runtime.Cancellable;
 import io.stratagraph.runtime.EventLoop;
 import java.util.LinkedHashMap;
@@ -18,7 +18,8 @@ import java.util.function.Supplier;
 final class AuditTable {
     private static final int MAX_AUDIT_COUNT = 4;
     /** Releases the snapshot of an audit whose front server is gone. Every call restarts it. */
-    private static final long IDLE_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(PostingScanRequest.SNAPSHOT_TIMEOUT_SECONDS);
+    private static final long IDLE_TIMEOUT_NANOS =
+            TimeUnit.SECONDS.toNanos(PostingScanRequest.SNAPSHOT_TIMEOUT_SECONDS);
 
     private static final long ALIGNMENT_TIMEOUT_NANOS = 3 * IntentPuller.MAX_POLL_INTERVAL_NANOS;
     private static final long ALIGNMENT_CHECK_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
@@ -99,11 +100,11 @@ final class AuditTable {
             throw StratagraphException.retryable("The audit of index shard=%d has ended".formatted(key.shardId()));
         }
         entry.expiry().cancel();
-putEntry(key, entry.audit(), entry.opened());
-return entry.audit();
+        putEntry(key, entry.audit(), entry.opened());
+        return entry.audit();
     }
 
-private void putEntry(AuditKey key, Audit audit, CompletableFuture<AuditMethods.Opened> opened) {
-entries.put(key, new Entry(audit, opened, loop.schedule(IDLE_TIMEOUT_NANOS, () -> close(key))));
-}
+    private void putEntry(AuditKey key, Audit audit, CompletableFuture<AuditMethods.Opened> opened) {
+        entries.put(key, new Entry(audit, opened, loop.schedule(IDLE_TIMEOUT_NANOS, () -> close(key))));
+    }
 }

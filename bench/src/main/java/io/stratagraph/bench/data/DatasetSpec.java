@@ -4,7 +4,7 @@ package io.stratagraph.bench.data;
 public record DatasetSpec(long edgeCount, long seed, IdFormat idFormat) {
     public static final long MIN_EDGE_COUNT = 1_000;
     /** Vertex numbers are ints, and this many edges have 2.06 billion vertices. */
-public static final long MAX_EDGE_COUNT = 15_500_000_000L;
+    public static final long MAX_EDGE_COUNT = 15_500_000_000L;
 
     public DatasetSpec {
         if (edgeCount < MIN_EDGE_COUNT || edgeCount > MAX_EDGE_COUNT) {

@@ -24,7 +24,8 @@ public final class GremlinBatches {
                     switch (row) {
                         case LoadRow.VertexRow vertex -> buildVertex(vertex);
                         case LoadRow.WholeVertexRow _, LoadRow.ExportedEdgeRow _ ->
-                            throw new IllegalArgumentException("A generated data set has no row of a backup or an export");
+                            throw new IllegalArgumentException(
+                                    "A generated data set has no row of a backup or an export");
                         case LoadRow.EdgeRow(EdgeRecord edge) -> buildEdge(edge);
                     });
         }

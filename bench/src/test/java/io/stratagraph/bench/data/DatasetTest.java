@@ -37,20 +37,28 @@ class DatasetTest {
     }
 
     @Test
-void generatesTheLargestGraphWithoutOverflow() {
-Dataset dataset = new Dataset(new DatasetSpec(DatasetSpec.MAX_EDGE_COUNT, 1, IdFormat.INTEGER));
-GeneratedPayments payments = dataset.getPayments();
-int accountCount = dataset.getCount(VertexKind.ACCOUNT);
-assertThat(dataset.getLinks().getLinkCount() + payments.getFirstSlot(accountCount)).isEqualTo(DatasetSpec.MAX_EDGE_COUNT).isGreaterThan(15_000_000_000L);
-for (int account = accountCount - 1; account >= 0; account -= 100_003) {
-assertThat(getIdentifiers(dataset, account)).allMatch(identifier -> identifier >= accountCount && identifier < dataset.getVertexCount());
-assertThat(payments.getFirstSlot(account + 1) - payments.getFirstSlot(account)).isBetween(0L, 31L);
-assertThat(payments.getPaymentInSlot(payments.getFirstSlot(account & ~1)).seller()).isBetween(0, accountCount - 1);
-}
-assertThat(payments.getNewestPayments(0, 100)).extracting(Payment::createdAtMillis).doesNotHaveDuplicates();
-}
+    void generatesTheLargestGraphWithoutOverflow() {
+        Dataset dataset = new Dataset(new DatasetSpec(DatasetSpec.MAX_EDGE_COUNT, 1, IdFormat.INTEGER));
+        GeneratedPayments payments = dataset.getPayments();
+        int accountCount = dataset.getCount(VertexKind.ACCOUNT);
+        assertThat(dataset.getLinks().getLinkCount() + payments.getFirstSlot(accountCount))
+                .isEqualTo(DatasetSpec.MAX_EDGE_COUNT)
+                .isGreaterThan(15_000_000_000L);
+        for (int account = accountCount - 1; account >= 0; account -= 100_003) {
+            assertThat(getIdentifiers(dataset, account))
+                    .allMatch(identifier -> identifier >= accountCount && identifier < dataset.getVertexCount());
+            assertThat(payments.getFirstSlot(account + 1) - payments.getFirstSlot(account))
+                    .isBetween(0L, 31L);
+            assertThat(payments.getPaymentInSlot(payments.getFirstSlot(account & ~1))
+                            .seller())
+                    .isBetween(0, accountCount - 1);
+        }
+        assertThat(payments.getNewestPayments(0, 100))
+                .extracting(Payment::createdAtMillis)
+                .doesNotHaveDuplicates();
+    }
 
-@Test
+    @Test
     void paymentsAreTheSameFromBothEnds() {
         Dataset dataset = new Dataset(new DatasetSpec(200_000, 7, IdFormat.INTEGER));
         GeneratedPayments payments = dataset.getPayments();

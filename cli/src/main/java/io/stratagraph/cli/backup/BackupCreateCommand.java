@@ -1,14 +1,11 @@
 package io.stratagraph.cli.backup;
 
-import io.stratagraph.client.backup.BackupWriter;
 import io.stratagraph.cli.options.JobOptions;
-import io.stratagraph.client.snapshot.ResumableOutput;
-import io.stratagraph.cli.options.EndpointOptions;
 import io.stratagraph.cli.options.OutputOptions;
 import io.stratagraph.client.backup.BackupDirectory;
 import io.stratagraph.client.backup.BackupManifest;
-
-import io.stratagraph.model.CommandException;
+import io.stratagraph.client.backup.BackupWriter;
+import io.stratagraph.client.snapshot.ResumableOutput;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.concurrent.Callable;
@@ -26,10 +23,10 @@ final class BackupCreateCommand implements Callable<Integer> {
     private Path path;
 
     @Option(names = "--resume", description = "Continue the interrupted backup in DIRECTORY, at its snapshot.")
-private boolean resumes;
+    private boolean resumes;
 
-@Mixin
-private JobOptions job;
+    @Mixin
+    private JobOptions job;
 
     @Mixin
     private OutputOptions output;
@@ -37,8 +34,9 @@ private JobOptions job;
     @Override
     public Integer call() throws IOException, InterruptedException {
         long startNanos = System.nanoTime();
-        BackupManifest manifest = new ResumableOutput(path).runJob(job.openConnection(output), "backup create", resumes, BackupWriter::writeBackup);
-BackupSummary.print(output, "Saved", new BackupDirectory(path), manifest, startNanos);
+        BackupManifest manifest = new ResumableOutput(path)
+                .runJob(job.openConnection(output), "backup create", resumes, BackupWriter::writeBackup);
+        BackupSummary.print(output, "Saved", new BackupDirectory(path), manifest, startNanos);
         return 0;
     }
 }

@@ -1,25 +1,23 @@
 package io.stratagraph.cli.backup;
 
-import io.stratagraph.protocol.backup.BackupMethods;
-import io.stratagraph.client.snapshot.ClusterSnapshot;
-import io.stratagraph.client.FrontServers;
 import io.stratagraph.cli.options.EndpointOptions;
 import io.stratagraph.cli.options.OutputOptions;
 import io.stratagraph.client.AdminClient;
+import io.stratagraph.client.FrontServers;
 import io.stratagraph.client.backup.BackupDirectory;
 import io.stratagraph.client.backup.BackupManifest;
-
 import io.stratagraph.client.backup.SnapshotImporter;
 import io.stratagraph.client.load.BatchSender;
 import io.stratagraph.client.load.BulkLoader;
 import io.stratagraph.client.load.ProgressBar;
 import io.stratagraph.client.load.ServerDiscovery;
 import io.stratagraph.client.schema.SchemaClient;
+import io.stratagraph.client.snapshot.ClusterSnapshot;
 import io.stratagraph.model.CommandException;
 import io.stratagraph.protocol.admin.ApplyOptions;
+import io.stratagraph.protocol.backup.BackupMethods;
 import io.stratagraph.protocol.backup.RestoreBatch;
 import java.io.IOException;
-import java.io.OutputStream;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.util.List;
@@ -105,20 +103,19 @@ final class BackupRestoreCommand implements Callable<Integer> {
     }
 
     /** Each element of the backup has been added or compared, so equal counts mean that the cluster has no other. */
-    private void checkElementCounts(FrontServers servers, BackupManifest expected) throws IOException, InterruptedException {
-long vertexCount;
-long edgeCount;
-try (ClusterSnapshot snapshot = ClusterSnapshot.pinSnapshot(new ClusterSnapshot.Connection(servers, 0, output::printProgress))) {
-vertexCount = snapshot.countRecords("Counting vertices", new BackupMethods.Vertices(List.of(), List.of()));
-edgeCount = snapshot.countRecords("Counting edges", new BackupMethods.EdgeEndpoints(List.of()));
-}
-if (vertexCount != expected.vertexCount() || edgeCount != expected.edgeCount()) {
+    private void checkElementCounts(FrontServers servers, BackupManifest expected)
+            throws IOException, InterruptedException {
+        long vertexCount;
+        long edgeCount;
+        try (ClusterSnapshot snapshot =
+                ClusterSnapshot.pinSnapshot(new ClusterSnapshot.Connection(servers, 0, output::printProgress))) {
+            vertexCount = snapshot.countRecords("Counting vertices", new BackupMethods.Vertices(List.of(), List.of()));
+            edgeCount = snapshot.countRecords("Counting edges", new BackupMethods.EdgeEndpoints(List.of()));
+        }
+        if (vertexCount != expected.vertexCount() || edgeCount != expected.edgeCount()) {
             throw new CommandException(
                     "The cluster has vertexCount=%d and edgeCount=%d, but the backup has %d and %d, so clients have written since the restore began; drop what they added and resume, or restore into an empty cluster"
-                            .formatted(
-                                    vertexCount, edgeCount,
-                                    expected.vertexCount(),
-                                    expected.edgeCount()));
+                            .formatted(vertexCount, edgeCount, expected.vertexCount(), expected.edgeCount()));
         }
     }
 }

@@ -1,11 +1,10 @@
 package io.stratagraph.cli.index;
 
-import java.io.IOException;
-import io.stratagraph.client.VerificationClient;
 import io.stratagraph.cli.options.EndpointOptions;
 import io.stratagraph.cli.options.OutputOptions;
-import io.stratagraph.protocol.admin.AdminProtocol;
+import io.stratagraph.client.VerificationClient;
 import io.stratagraph.protocol.admin.VerificationReport;
+import java.io.IOException;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
@@ -25,7 +24,8 @@ final class IndexVerifyCommand implements Callable<Integer> {
 
     @Override
     public Integer call() throws IOException, InterruptedException {
-        VerificationReport report = new VerificationClient(endpoint.discoverServers(output), output::printProgress).verifyIndex();
+        VerificationReport report =
+                new VerificationClient(endpoint.discoverServers(output), output::printProgress).verifyIndex();
         output.printResult(report, ReportFormatter.format(report));
         return report.clean() ? ExitCode.OK : ExitCode.SOFTWARE;
     }

@@ -1,8 +1,8 @@
 package io.stratagraph.cli.options;
 
+import io.stratagraph.client.AdminClient;
 import io.stratagraph.client.FrontServers;
 import io.stratagraph.client.load.ServerDiscovery;
-import io.stratagraph.client.AdminClient;
 import io.stratagraph.runtime.NodeAddress;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -23,8 +23,8 @@ public final class EndpointOptions {
         return credentials.createClient(endpoint);
     }
 
-/** Returns the endpoint and the other front servers of its cluster that can be reached. */
-public FrontServers discoverServers(OutputOptions output) {
-return new FrontServers(ServerDiscovery.discoverServers(createClient(), output::printProgress));
-}
+    /** Returns the endpoint and the other front servers of its cluster that can be reached. */
+    public FrontServers discoverServers(OutputOptions output) {
+        return new FrontServers(ServerDiscovery.discoverServers(createClient(), output::printProgress));
+    }
 }

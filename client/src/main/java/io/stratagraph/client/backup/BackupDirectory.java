@@ -11,18 +11,14 @@ import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardOpenOption;
-import java.nio.file.attribute.PosixFilePermissions;
 import java.security.DigestInputStream;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
 import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
-import java.util.Locale;
 import java.util.Set;
 import java.util.stream.Collectors;
-import java.util.stream.Stream;
 
 /**
  * The files of one backup: {@link BlockFile}s, a {@link BackupManifest}, and their checksums in the format of {@code
@@ -37,10 +33,8 @@ public record BackupDirectory(Path path) {
         return path.resolve(kind.getFileStem(partition) + ".gz");
     }
 
-    
-
     /** Writes the manifest and the checksums. The data files must be durable. */
-void complete(BackupManifest manifest) throws IOException {
+    void complete(BackupManifest manifest) throws IOException {
         Path manifestFile = path.resolve(MANIFEST_NAME);
         Files.write(manifestFile, Json.MAPPER.writerWithDefaultPrettyPrinter().writeValueAsBytes(manifest));
         List<Path> files = getDataFiles(manifest);

@@ -5,12 +5,9 @@ import java.io.BufferedInputStream;
 import java.io.DataInputStream;
 import java.io.DataOutputStream;
 import java.io.IOException;
-import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.zip.Deflater;
 import java.util.zip.GZIPInputStream;
-import java.util.zip.GZIPOutputStream;
 import org.jspecify.annotations.Nullable;
 
 /** A data file of a backup: a gzip stream of blocks, each after its 4-byte length, and then a length of 0. */
@@ -62,6 +59,4 @@ final class BlockFile {
             input.close();
         }
     }
-
-    
 }

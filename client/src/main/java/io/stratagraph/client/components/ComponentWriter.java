@@ -1,42 +1,63 @@
 package io.stratagraph.client.components;
 
-import java.util.Arrays;
-import io.stratagraph.client.snapshot.ClusterSnapshot;
-import java.time.Duration;
-import io.stratagraph.model.ElementId;
-import java.io.IOException;
-import java.util.stream.IntStream;
 import io.stratagraph.client.ParallelTasks;
-import io.stratagraph.protocol.load.PropertyBatch;
 import io.stratagraph.client.Retries;
+import io.stratagraph.client.snapshot.ClusterSnapshot;
 import io.stratagraph.client.snapshot.VertexNumbering;
+import io.stratagraph.model.ElementId;
+import io.stratagraph.protocol.load.PropertyBatch;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.stream.IntStream;
+
 /**
  * Stores the name of each listed vertex's component in a property, and removes that property from the snapshot's other vertices,
  * where it would name a component of an earlier run.
  */
 public record ComponentWriter(Components components, String propertyKey) {
-private static final int BATCH_VERTEX_COUNT = 1_000;
-private static final int DEFAULT_PARALLELISM = 4;
-private static final Duration RETRY_TIMEOUT = Duration.ofMinutes(2);
+    private static final int BATCH_VERTEX_COUNT = 1_000;
+    private static final int DEFAULT_PARALLELISM = 4;
+    private static final Duration RETRY_TIMEOUT = Duration.ofMinutes(2);
 
-/** Returns the number of vertices from which the property was removed. */
-public int writeProperty(ClusterSnapshot.Connection connection) throws IOException, InterruptedException {
-VertexNumbering vertices = components.getVertices();
-int[] targets = IntStream.range(0, vertices.getVertexCount()).filter(vertex -> components.findComponent(vertex) != null || vertices.hasProperties(vertex)).toArray();
-int batchCount = Math.ceilDiv(targets.length, BATCH_VERTEX_COUNT);
-ParallelTasks.runTasks(batchCount, connection.parallelism() > 0 ? connection.parallelism() : DEFAULT_PARALLELISM, batchIndex -> {
-byte[] request = PropertyBatch.CODEC.toBytes(createBatch(targets, batchIndex * BATCH_VERTEX_COUNT));
-return Retries.callWithRetries(RETRY_TIMEOUT, _ -> {}, () -> connection.servers().callServer(batchIndex, server -> server.call(PropertyBatch.OPERATION, request)));
-}, finishedCount -> connection.progressListener().accept("Writing the property: %d of %d batches finished".formatted(finishedCount, batchCount)));
-return targets.length - components.getSummary().vertexCount();
-}
+    /** Returns the number of vertices from which the property was removed. */
+    public int writeProperty(ClusterSnapshot.Connection connection) throws IOException, InterruptedException {
+        VertexNumbering vertices = components.getVertices();
+        int[] targets = IntStream.range(0, vertices.getVertexCount())
+                .filter(vertex -> components.findComponent(vertex) != null || vertices.hasProperties(vertex))
+                .toArray();
+        int batchCount = Math.ceilDiv(targets.length, BATCH_VERTEX_COUNT);
+        ParallelTasks.runTasks(
+                batchCount,
+                connection.parallelism() > 0 ? connection.parallelism() : DEFAULT_PARALLELISM,
+                batchIndex -> {
+                    byte[] request = PropertyBatch.CODEC.toBytes(createBatch(targets, batchIndex * BATCH_VERTEX_COUNT));
+                    return Retries.callWithRetries(
+                            RETRY_TIMEOUT,
+                            _ -> {},
+                            () -> connection
+                                    .servers()
+                                    .callServer(batchIndex, server -> server.call(PropertyBatch.OPERATION, request)));
+                },
+                finishedCount -> connection
+                        .progressListener()
+                        .accept("Writing the property: %d of %d batches finished"
+                                .formatted(finishedCount, batchCount)));
+        return targets.length - components.getSummary().vertexCount();
+    }
 
-private PropertyBatch createBatch(int[] targets, int start) {
-return new PropertyBatch(propertyKey, Arrays.stream(targets, start, targets.length).limit(BATCH_VERTEX_COUNT).mapToObj(this::createAssignment).toList());
-}
+    private PropertyBatch createBatch(int[] targets, int start) {
+        return new PropertyBatch(
+                propertyKey,
+                Arrays.stream(targets, start, targets.length)
+                        .limit(BATCH_VERTEX_COUNT)
+                        .mapToObj(this::createAssignment)
+                        .toList());
+    }
 
-private PropertyBatch.Assignment createAssignment(int vertex) {
-ElementId component = components.findComponent(vertex);
-return new PropertyBatch.Assignment(components.getVertices().getId(vertex), component == null ? null : component.toValue());
-}
+    private PropertyBatch.Assignment createAssignment(int vertex) {
+        ElementId component = components.findComponent(vertex);
+        return new PropertyBatch.Assignment(
+                components.getVertices().getId(vertex), component == null ? null : component.toValue());
+    }
 }

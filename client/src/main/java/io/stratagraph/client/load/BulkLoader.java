@@ -154,7 +154,8 @@ public final class BulkLoader implements AutoCloseable {
     private synchronized void countRows(BatchSource source, List<IndexedRow> rows, LoadResult result) {
         result.multiValuedCounts()
                 .forEach(count -> multiValuedCountsByKey.merge(count.key(), count.vertexCount(), Long::sum));
-        if (rows.getFirst().row() instanceof LoadRow.EdgeRow || rows.getFirst().row() instanceof LoadRow.ExportedEdgeRow) {
+        if (rows.getFirst().row() instanceof LoadRow.EdgeRow
+                || rows.getFirst().row() instanceof LoadRow.ExportedEdgeRow) {
             edgeRowCount += rows.size();
         } else {
             vertexRowCount += rows.size();

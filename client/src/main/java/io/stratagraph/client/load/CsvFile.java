@@ -1,6 +1,5 @@
 package io.stratagraph.client.load;
 
-import java.util.regex.Pattern;
 import de.siegmar.fastcsv.reader.CsvParseException;
 import de.siegmar.fastcsv.reader.CsvReader;
 import de.siegmar.fastcsv.reader.FieldMismatchStrategy;
@@ -20,6 +19,7 @@ import java.nio.file.Path;
 import java.util.Iterator;
 import java.util.Objects;
 import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import java.util.zip.GZIPInputStream;
 import org.apache.commons.compress.archivers.zip.ZipArchiveInputStream;
 import org.apache.commons.compress.compressors.bzip2.BZip2CompressorInputStream;
@@ -105,7 +105,7 @@ final class CsvFile implements AutoCloseable {
 
     /** Leaves {@code reader} at the start of the header, and returns the separator. */
     private char skipToHeader(BufferedReader reader, ColumnNames columnNames) throws IOException {
-Pattern headerPattern = columnNames.createHeaderPattern();
+        Pattern headerPattern = columnNames.createHeaderPattern();
         for (; titleLineCount <= MAX_TITLE_LINE_COUNT; titleLineCount++) {
             reader.mark(BUFFER_SIZE);
             Matcher matcher = headerPattern.matcher(Objects.requireNonNullElse(reader.readLine(), ""));
@@ -119,7 +119,10 @@ Pattern headerPattern = columnNames.createHeaderPattern();
         titleLineCount = 0;
         throw StratagraphException.invalidRequest(
                 "no header with an %s column, separated by commas, semicolons, tabs or bars, in the first %d lines (read as %s); --id-column names the id column of plain CSV"
-.formatted(columnNames.namesBySystemColumn().getOrDefault(CsvHeader.ID, CsvHeader.ID), MAX_TITLE_LINE_COUNT, charset));
+                        .formatted(
+                                columnNames.namesBySystemColumn().getOrDefault(CsvHeader.ID, CsvHeader.ID),
+                                MAX_TITLE_LINE_COUNT,
+                                charset));
     }
 
     CsvHeader getHeader() {
@@ -143,7 +146,7 @@ Pattern headerPattern = columnNames.createHeaderPattern();
             while (rows.hasNext()) {
                 CsvRow row = rows.next();
                 boolean isHeader = row.isHeader() || header.isPlainHeader(row);
-if (isHeader && !header.isRepeatedIn(row)) {
+                if (isHeader && !header.isRepeatedIn(row)) {
                     throw new CommandException(
                             "%s:%d: the row is a header that differs from the one in line %d, so the load stops here; give each header its own file. If the row is data, quote only the field that names a system column"
                                     .formatted(path, row.line(), titleLineCount + 1));

@@ -1,6 +1,5 @@
 package io.stratagraph.client.load;
 
-import java.util.Set;
 import static io.stratagraph.model.StratagraphException.invalidRequest;
 
 import io.stratagraph.model.ElementId;
@@ -15,26 +14,28 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** The columns of a vertex file or an edge file, and the conversion of its rows. Immutable. */
 final class CsvHeader {
     static final String ID = "~id";
-static final String LABEL = "~label";
-static final String FROM = "~from";
-static final String TO = "~to";
+    static final String LABEL = "~label";
+    static final String FROM = "~from";
+    static final String TO = "~to";
 
-/** The {@link IdType} of each id column. Only an export has these, and {@link #PROPERTIES}. */
-static final String ID_TYPE = "~idType";
+    /** The {@link IdType} of each id column. Only an export has these, and {@link #PROPERTIES}. */
+    static final String ID_TYPE = "~idType";
 
-static final String FROM_TYPE = "~fromType";
-static final String TO_TYPE = "~toType";
+    static final String FROM_TYPE = "~fromType";
+    static final String TO_TYPE = "~toType";
 
-/** The properties that no other column can hold, as {@link TypedJson}. */
-static final String PROPERTIES = "~properties";
+    /** The properties that no other column can hold, as {@link TypedJson}. */
+    static final String PROPERTIES = "~properties";
     /** neptune-export can add the labels of an edge's vertices. They are ignored, since the vertex files have them too. */
-    private static final List<String> SYSTEM_COLUMNS = List.of(ID, LABEL, FROM, TO, "~fromLabels", "~toLabels", ID_TYPE, FROM_TYPE, TO_TYPE, PROPERTIES);
+    private static final List<String> SYSTEM_COLUMNS =
+            List.of(ID, LABEL, FROM, TO, "~fromLabels", "~toLabels", ID_TYPE, FROM_TYPE, TO_TYPE, PROPERTIES);
 
     private static final String DEFAULT_EDGE_LABEL = "edge";
     private static final Pattern TOTALS_ROW_ID = Pattern.compile("(?i)(?:(?:grand |sub)?totals?|sum):?");
@@ -58,7 +59,8 @@ static final String PROPERTIES = "~properties";
         // A writer that quotes every field writes an absent value as "".
         this.readsEmptyStringAsBlank = header.isFullyQuoted() && !options.keepsEmptyStrings();
         List<String> names = header.fields().stream()
-                .map(name -> Objects.requireNonNullElse(name, "").strip()).map(options.columnNames()::resolveName)
+                .map(name -> Objects.requireNonNullElse(name, "").strip())
+                .map(options.columnNames()::resolveName)
                 .toList();
         for (int position = 0; position < names.size(); position++) {
             if (names.get(position).startsWith("~")) {
@@ -68,7 +70,8 @@ static final String PROPERTIES = "~properties";
         this.isEdgeFile = !List.of(ID, LABEL, ID_TYPE, PROPERTIES).containsAll(systemPositions.keySet());
         for (String name : isEdgeFile() ? List.of(ID, FROM, TO) : List.of(ID)) {
             if (!systemPositions.containsKey(name)) {
-                throw invalidRequest("the header has no %s column; --%s-column names it in plain CSV".formatted(name, name.substring(1)));
+                throw invalidRequest("the header has no %s column; --%s-column names it in plain CSV"
+                        .formatted(name, name.substring(1)));
             }
         }
         for (int position = 0; position < names.size(); position++) {
@@ -105,20 +108,20 @@ static final String PROPERTIES = "~properties";
     }
 
     Set<String> getSystemColumns() {
-return systemPositions.keySet();
-}
+        return systemPositions.keySet();
+    }
 
-/** Returns whether {@code row} has the plain name of the id column, and most other names of this header. */
-boolean isPlainHeader(CsvRow row) {
-String idName = options.columnNames().namesBySystemColumn().get(ID);
-if (idName == null || row.fields().stream().noneMatch(idName::equalsIgnoreCase)) {
-return false;
-}
-Set<String> names = header.getNormalizedFields();
-return 2 * row.getNormalizedFields().stream().filter(names::contains).count() > names.size();
-}
+    /** Returns whether {@code row} has the plain name of the id column, and most other names of this header. */
+    boolean isPlainHeader(CsvRow row) {
+        String idName = options.columnNames().namesBySystemColumn().get(ID);
+        if (idName == null || row.fields().stream().noneMatch(idName::equalsIgnoreCase)) {
+            return false;
+        }
+        Set<String> names = header.getNormalizedFields();
+        return 2 * row.getNormalizedFields().stream().filter(names::contains).count() > names.size();
+    }
 
-/** Describes each way in which the file may be read differently from what its author intended. */
+    /** Describes each way in which the file may be read differently from what its author intended. */
     List<String> getNotices() {
         List<String> notices = new ArrayList<>();
         if (readsEmptyStringAsBlank) {
@@ -192,7 +195,8 @@ return 2 * row.getNormalizedFields().stream().filter(names::contains).count() > 
         ElementId id = getId(row, ID, ID_TYPE);
         String label = getLabel(row);
         if (label == null
-                && (systemPositions.containsKey(LABEL) || options.columnNames().namesBySystemColumn().containsKey(ID))
+                && (systemPositions.containsKey(LABEL)
+                        || options.columnNames().namesBySystemColumn().containsKey(ID))
                 && TOTALS_ROW_ID
                         .matcher(Objects.requireNonNull(getSystemField(row, ID)))
                         .matches()) {
@@ -200,7 +204,11 @@ return 2 * row.getNormalizedFields().stream().filter(names::contains).count() > 
                     "the row looks like a spreadsheet's totals; delete it, or fill in its ~label if it is a vertex");
         }
         String json = getSystemField(row, PROPERTIES);
-return new LoadRow.VertexRow(id, label == null ? options.columnNames().defaultLabel() : label, properties, json == null ? Map.of() : TypedJson.parseVertexProperties(json));
+        return new LoadRow.VertexRow(
+                id,
+                label == null ? options.columnNames().defaultLabel() : label,
+                properties,
+                json == null ? Map.of() : TypedJson.parseVertexProperties(json));
     }
 
     private LoadRow convertEdge(CsvRow row) {
@@ -209,21 +217,23 @@ return new LoadRow.VertexRow(id, label == null ? options.columnNames().defaultLa
             getValues(row, column).forEach(value -> properties.put(column.key(), value));
         }
         String json = getSystemField(row, PROPERTIES);
-if (json != null) {
-properties.putAll(TypedJson.parseEdgeProperties(json));
-}
-String label = Objects.requireNonNullElse(getLabel(row), Objects.requireNonNullElse(options.columnNames().defaultLabel(), DEFAULT_EDGE_LABEL));
-ElementId source = getId(row, FROM, FROM_TYPE);
-ElementId target = getId(row, TO, TO_TYPE);
-if (IdType.parseName(getSystemField(row, ID_TYPE)) != IdType.GENERATED) {
-return new LoadRow.EdgeRow(new EdgeRecord(new EdgeKey(source, label, target, getId(row, ID, ID_TYPE), true), properties));
-}
-EdgeKey key = EdgeKey.tryParseGeneratedId(Objects.requireNonNullElse(getSystemField(row, ID), ""));
-if (key == null || !key.equals(new EdgeKey(source, label, target, key.localId(), false))) {
-throw invalidRequest("the ~id field is not a generated id of an edge with this ~from, ~to and ~label");
-}
-return new LoadRow.ExportedEdgeRow(new EdgeRecord(key, properties));
-}
+        if (json != null) {
+            properties.putAll(TypedJson.parseEdgeProperties(json));
+        }
+        String label = Objects.requireNonNullElse(
+                getLabel(row), Objects.requireNonNullElse(options.columnNames().defaultLabel(), DEFAULT_EDGE_LABEL));
+        ElementId source = getId(row, FROM, FROM_TYPE);
+        ElementId target = getId(row, TO, TO_TYPE);
+        if (IdType.parseName(getSystemField(row, ID_TYPE)) != IdType.GENERATED) {
+            return new LoadRow.EdgeRow(
+                    new EdgeRecord(new EdgeKey(source, label, target, getId(row, ID, ID_TYPE), true), properties));
+        }
+        EdgeKey key = EdgeKey.tryParseGeneratedId(Objects.requireNonNullElse(getSystemField(row, ID), ""));
+        if (key == null || !key.equals(new EdgeKey(source, label, target, key.localId(), false))) {
+            throw invalidRequest("the ~id field is not a generated id of an edge with this ~from, ~to and ~label");
+        }
+        return new LoadRow.ExportedEdgeRow(new EdgeRecord(key, properties));
+    }
 
     private List<Object> getValues(CsvRow row, PropertyColumn column) {
         String field = getField(row, column.position());
@@ -236,7 +246,8 @@ return new LoadRow.ExportedEdgeRow(new EdgeRecord(key, properties));
             throw invalidRequest("the %s field is blank".formatted(columnName));
         }
         String typeName = getSystemField(row, typeColumnName);
-if (typeName == null && id.indexOf('+') >= 0
+        if (typeName == null
+                && id.indexOf('+') >= 0
                 && !row.isFullyQuoted()
                 && ROUNDED_ID.matcher(id).matches()) {
             throw invalidRequest(
@@ -255,7 +266,9 @@ if (typeName == null && id.indexOf('+') >= 0
             return label;
         }
         // An edge's label is no array, so neptune-export does not escape its semicolons.
-        return isEdgeFile || !PropertyColumn.ARRAY_SEPARATOR.matcher(label).find() ? label.replace("\\;", ";") : getOnlyLabel(label);
+        return isEdgeFile || !PropertyColumn.ARRAY_SEPARATOR.matcher(label).find()
+                ? label.replace("\\;", ";")
+                : getOnlyLabel(label);
     }
 
     private static String getOnlyLabel(String field) {

@@ -1,15 +1,15 @@
 package io.stratagraph.client.load;
 
-import java.util.HashSet;
 import io.stratagraph.client.snapshot.ResumableOutput;
-import java.util.Set;
 import io.stratagraph.model.CommandException;
 import io.stratagraph.protocol.load.LoadRow;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
@@ -49,7 +49,7 @@ public final class CsvLoader {
     private final List<Path> vertexFiles = new ArrayList<>();
     private final List<Path> edgeFiles = new ArrayList<>();
     private final Set<String> systemColumns = new HashSet<>();
-private long totalBytes;
+    private long totalBytes;
     private long finishedBytes;
 
     /** Reads the headers of {@code paths}. A directory stands for the files below it that are not hidden. */
@@ -68,20 +68,21 @@ private long totalBytes;
                 throw new CommandException(path + ": no such regular file or directory");
             }
         }
-options.columnNames().namesBySystemColumn().forEach((systemColumn, name) -> {
-if (!systemColumns.contains(systemColumn)) {
-throw new CommandException("No file has the column \"%s\" that --%s-column names".formatted(name, systemColumn.substring(1)));
-}
-});
+        options.columnNames().namesBySystemColumn().forEach((systemColumn, name) -> {
+            if (!systemColumns.contains(systemColumn)) {
+                throw new CommandException("No file has the column \"%s\" that --%s-column names"
+                        .formatted(name, systemColumn.substring(1)));
+            }
+        });
     }
 
     /** Returns the number of files added. As in Neptune, a file may have any name. */
     private int addDirectory(Path directory, Consumer<String> notices) throws IOException {
         ResumableOutput export = new ResumableOutput(directory);
-if (export.isUnfinished()) {
-throw new CommandException(export.describeUnfinishedJob());
-}
-int fileCount = 0;
+        if (export.isUnfinished()) {
+            throw new CommandException(export.describeUnfinishedJob());
+        }
+        int fileCount = 0;
         try (Stream<Path> entries = Files.list(directory)) {
             for (Path path : entries.sorted().toList()) {
                 if (Files.isHidden(path)) {
@@ -115,7 +116,7 @@ int fileCount = 0;
         try (CsvFile file = new CsvFile(path, options)) {
             (file.getHeader().isEdgeFile() ? edgeFiles : vertexFiles).add(path);
             totalBytes += Files.size(path);
-systemColumns.addAll(file.getHeader().getSystemColumns());
+            systemColumns.addAll(file.getHeader().getSystemColumns());
             if (file.getTitleLineCount() > 0) {
                 notices.accept("%s: skipping %d lines above the header".formatted(path, file.getTitleLineCount()));
             }

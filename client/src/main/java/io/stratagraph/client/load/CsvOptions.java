@@ -1,7 +1,7 @@
 package io.stratagraph.client.load;
 
-import java.nio.charset.StandardCharsets;
 import java.nio.charset.Charset;
+import java.nio.charset.StandardCharsets;
 import java.util.Locale;
 
 /**
@@ -14,8 +14,13 @@ import java.util.Locale;
  * @param columnNames the system columns of a plain CSV file
  */
 public record CsvOptions(
-        Charset defaultCharset, boolean keepsEmptyStrings, Cardinality defaultCardinality, boolean roundsNumbers, ColumnNames columnNames) {
-public static final CsvOptions DEFAULT = new CsvOptions(StandardCharsets.UTF_8, false, Cardinality.SET, false, ColumnNames.NONE);
+        Charset defaultCharset,
+        boolean keepsEmptyStrings,
+        Cardinality defaultCardinality,
+        boolean roundsNumbers,
+        ColumnNames columnNames) {
+    public static final CsvOptions DEFAULT =
+            new CsvOptions(StandardCharsets.UTF_8, false, Cardinality.SET, false, ColumnNames.NONE);
 
     public enum Cardinality {
         SET,

@@ -1,85 +1,92 @@
 package io.stratagraph.client.load;
 
-import java.util.Arrays;
 import de.siegmar.fastcsv.writer.CsvWriter;
-import java.nio.file.DirectoryStream;
-import io.stratagraph.model.graph.EdgeRecord;
-import java.nio.file.Files;
-import io.stratagraph.client.snapshot.GzipFileStream;
-import java.io.IOException;
 import de.siegmar.fastcsv.writer.LineDelimiter;
+import de.siegmar.fastcsv.writer.QuoteStrategy;
+import io.stratagraph.client.snapshot.GzipFileStream;
+import io.stratagraph.model.graph.EdgeRecord;
+import io.stratagraph.model.graph.VertexRecord;
+import java.io.Closeable;
+import java.io.IOException;
+import java.nio.file.DirectoryStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
 import org.jspecify.annotations.Nullable;
-import java.nio.file.Path;
-import de.siegmar.fastcsv.writer.QuoteStrategy;
-import io.stratagraph.model.graph.VertexRecord;
-import java.io.Closeable;
 
 /**
  * Writes vertices or edges as gzipped CSV files that {@link CsvLoader} reads back exactly. The columns are not known in advance, so
  * a page that needs a new one starts the next file.
  */
 public final class CsvOutput implements Closeable {
-private final Path directory;
-private final String namePrefix;
-private final OutputLayout layout;
-private @Nullable CsvWriter file;
-private int fileCount;
-private int columnCount;
+    private final Path directory;
+    private final String namePrefix;
+    private final OutputLayout layout;
+    private @Nullable CsvWriter file;
+    private int fileCount;
+    private int columnCount;
 
-/** Deletes the files of an earlier output with the same {@code namePrefix}. */
-public CsvOutput(Path directory, String namePrefix, boolean isEdgeFile) throws IOException {
-this.directory = directory;
-this.namePrefix = namePrefix;
-this.layout = new OutputLayout(isEdgeFile);
-try (DirectoryStream<Path> earlierFiles = Files.newDirectoryStream(directory, namePrefix + "-*.csv.gz")) {
-for (Path earlierFile : earlierFiles) {
-Files.delete(earlierFile);
-}
-}
-}
+    /** Deletes the files of an earlier output with the same {@code namePrefix}. */
+    public CsvOutput(Path directory, String namePrefix, boolean isEdgeFile) throws IOException {
+        this.directory = directory;
+        this.namePrefix = namePrefix;
+        this.layout = new OutputLayout(isEdgeFile);
+        try (DirectoryStream<Path> earlierFiles = Files.newDirectoryStream(directory, namePrefix + "-*.csv.gz")) {
+            for (Path earlierFile : earlierFiles) {
+                Files.delete(earlierFile);
+            }
+        }
+    }
 
-public void writeVertices(List<VertexRecord> vertices) throws IOException {
-writeRows(vertices.stream().map(layout::convertVertex).toList());
-}
+    public void writeVertices(List<VertexRecord> vertices) throws IOException {
+        writeRows(vertices.stream().map(layout::convertVertex).toList());
+    }
 
-public void writeEdges(List<EdgeRecord> edges) throws IOException {
-writeRows(edges.stream().map(layout::convertEdge).toList());
-}
+    public void writeEdges(List<EdgeRecord> edges) throws IOException {
+        writeRows(edges.stream().map(layout::convertEdge).toList());
+    }
 
-private void writeRows(List<@Nullable String[]> rows) throws IOException {
-if (file == null || columnCount < layout.getHeader().size()) {
-close();
-Path path = directory.resolve(String.format(Locale.ROOT, "%s-%03d.csv.gz", namePrefix, fileCount++));
-file = CsvWriter.builder().lineDelimiter(LineDelimiter.LF).quoteStrategy(new ExactQuoting()).build(new GzipFileStream(path));
-file.writeRecord(layout.getHeader());
-columnCount = layout.getHeader().size();
-}
-for (@Nullable String[] row : rows) {
-file.writeRecord(row.length == columnCount ? row : Arrays.copyOf(row, columnCount));
-}
-}
+    private void writeRows(List<@Nullable String[]> rows) throws IOException {
+        if (file == null || columnCount < layout.getHeader().size()) {
+            close();
+            Path path = directory.resolve(String.format(Locale.ROOT, "%s-%03d.csv.gz", namePrefix, fileCount++));
+            file = CsvWriter.builder()
+                    .lineDelimiter(LineDelimiter.LF)
+                    .quoteStrategy(new ExactQuoting())
+                    .build(new GzipFileStream(path));
+            file.writeRecord(layout.getHeader());
+            columnCount = layout.getHeader().size();
+        }
+        for (@Nullable String[] row : rows) {
+            file.writeRecord(row.length == columnCount ? row : Arrays.copyOf(row, columnCount));
+        }
+    }
 
-@Override
-public void close() throws IOException {
-if (file != null) {
-file.close();
-}
-}
+    @Override
+    public void close() throws IOException {
+        if (file != null) {
+            file.close();
+        }
+    }
 
-/** Quotes what the loader would otherwise strip, read as blank or take for a header. */
-private static final class ExactQuoting implements QuoteStrategy {
-private static final char BYTE_ORDER_MARK = 0xFEFF;
+    /** Quotes what the loader would otherwise strip, read as blank or take for a header. */
+    private static final class ExactQuoting implements QuoteStrategy {
+        private static final char BYTE_ORDER_MARK = 0xFEFF;
 
-@Override
-public boolean quoteEmpty(int lineNumber, int fieldIndex) {
-return true;
-}
+        @Override
+        public boolean quoteEmpty(int lineNumber, int fieldIndex) {
+            return true;
+        }
 
-@Override
-public boolean quoteValue(int lineNumber, int fieldIndex, String value) {
-return lineNumber != 1 && (value.charAt(0) == BYTE_ORDER_MARK || Character.isWhitespace(value.charAt(0)) || Character.isWhitespace(value.charAt(value.length() - 1)) || OutputLayout.containsSystemName(value));
-}
-}
+        @Override
+        public boolean quoteValue(int lineNumber, int fieldIndex, String value) {
+            return lineNumber != 1
+                    && (value.charAt(0) == BYTE_ORDER_MARK
+                            || Character.isWhitespace(value.charAt(0))
+                            || Character.isWhitespace(value.charAt(value.length() - 1))
+                            || OutputLayout.containsSystemName(value));
+        }
+    }
 }

@@ -1,13 +1,13 @@
 package io.stratagraph.client.load;
 
-import java.util.stream.Collectors;
-import java.util.Locale;
-import java.util.Objects;
-import java.util.Set;
 import de.siegmar.fastcsv.reader.AbstractBaseCsvCallbackHandler;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Locale;
+import java.util.Objects;
+import java.util.Set;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -18,19 +18,23 @@ import org.jspecify.annotations.Nullable;
 record CsvRow(long line, List<@Nullable String> fields, boolean isFullyQuoted, boolean isHeader, int characterCount) {
     static final String SYSTEM_NAMES = "~(?:id|from|to|label)";
 
-/** The name of a system column, and the field separators around it. */
-static final Pattern SYSTEM_COLUMN = createFieldPattern(SYSTEM_NAMES);
+    /** The name of a system column, and the field separators around it. */
+    static final Pattern SYSTEM_COLUMN = createFieldPattern(SYSTEM_NAMES);
 
-static Pattern createFieldPattern(String namePattern) {
-return Pattern.compile("(?iu)(?:^|(?<before>[,;\\t|]))[ \"]*(?:" + namePattern + ")[ \"]*(?:(?<after>[,;\\t|])|$)");
-}
+    static Pattern createFieldPattern(String namePattern) {
+        return Pattern.compile(
+                "(?iu)(?:^|(?<before>[,;\\t|]))[ \"]*(?:" + namePattern + ")[ \"]*(?:(?<after>[,;\\t|])|$)");
+    }
 
-/** Returns the fields that are not blank, in lower case. */
-Set<String> getNormalizedFields() {
-return fields.stream().filter(Objects::nonNull).map(field -> field.strip().toLowerCase(Locale.ROOT)).collect(Collectors.toSet());
-}
+    /** Returns the fields that are not blank, in lower case. */
+    Set<String> getNormalizedFields() {
+        return fields.stream()
+                .filter(Objects::nonNull)
+                .map(field -> field.strip().toLowerCase(Locale.ROOT))
+                .collect(Collectors.toSet());
+    }
 
-boolean isEmpty() {
+    boolean isEmpty() {
         return fields.stream().allMatch(field -> field == null || field.isEmpty());
     }
 

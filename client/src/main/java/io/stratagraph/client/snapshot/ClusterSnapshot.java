@@ -1,164 +1,211 @@
 package io.stratagraph.client.snapshot;
 
-import io.stratagraph.protocol.backup.BackupMethods;
-import java.util.ArrayList;
-import io.stratagraph.model.CommandException;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.function.Consumer;
-import java.time.Duration;
-import java.util.concurrent.Executors;
 import io.stratagraph.client.FrontServers;
-import java.io.IOException;
-import java.util.List;
-import java.util.Locale;
-import java.util.concurrent.atomic.LongAdder;
-import org.jspecify.annotations.Nullable;
-import java.util.Optional;
 import io.stratagraph.client.ParallelTasks;
-import io.stratagraph.protocol.backup.PinnedSnapshot;
 import io.stratagraph.client.Retries;
-import java.util.concurrent.ScheduledExecutorService;
-import java.util.Set;
+import io.stratagraph.model.CommandException;
 import io.stratagraph.model.StratagraphException;
-import java.util.stream.Stream;
-import java.util.concurrent.TimeUnit;
+import io.stratagraph.protocol.backup.BackupMethods;
 import io.stratagraph.protocol.backup.BackupMethods.Page;
 import io.stratagraph.protocol.backup.BackupMethods.PageRequest;
 import io.stratagraph.protocol.backup.BackupMethods.Selection;
 import io.stratagraph.protocol.backup.BackupMethods.Session;
+import io.stratagraph.protocol.backup.PinnedSnapshot;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.LongAdder;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A snapshot that the replicas of a cluster keep pinned. Its pins are renewed until it is closed, so a job has no time limit. A
  * failed front server costs one page, and a failed storage node the partitions that were being read from it.
  */
 public final class ClusterSnapshot implements SnapshotSource, AutoCloseable {
-private static final int MIN_DEFAULT_PARALLELISM = 4;
+    private static final int MIN_DEFAULT_PARALLELISM = 4;
 
-/** How long a page is retried before its partition starts again on another replica. */
-private static final Duration FAILOVER_TIMEOUT = Duration.ofSeconds(3);
+    /** How long a page is retried before its partition starts again on another replica. */
+    private static final Duration FAILOVER_TIMEOUT = Duration.ofSeconds(3);
 
-private static final Duration LAST_REPLICA_TIMEOUT = Duration.ofSeconds(30);
+    private static final Duration LAST_REPLICA_TIMEOUT = Duration.ofSeconds(30);
 
-/** How a job reaches its cluster. {@code parallelism} is the number of partitions read at once, or 0 for the default. */
-public record Connection(FrontServers servers, int parallelism, Consumer<String> progressListener) {}
+    /** How a job reaches its cluster. {@code parallelism} is the number of partitions read at once, or 0 for the default. */
+    public record Connection(FrontServers servers, int parallelism, Consumer<String> progressListener) {}
 
-private static final class ReplicaFailedException extends RuntimeException {
-private static final long serialVersionUID = 1;
+    private static final class ReplicaFailedException extends RuntimeException {
+        private static final long serialVersionUID = 1;
 
-ReplicaFailedException(StratagraphException cause) {
-super(cause.getDetail(), cause);
-}
-}
+        ReplicaFailedException(StratagraphException cause) {
+            super(cause.getDetail(), cause);
+        }
+    }
 
-private final Connection connection;
-private final Session session;
-private final Set<String> failedNodes = ConcurrentHashMap.newKeySet();
-private final ScheduledExecutorService renewalTimer = Executors.newSingleThreadScheduledExecutor();
-private boolean retainsPins;
+    private final Connection connection;
+    private final Session session;
+    private final Set<String> failedNodes = ConcurrentHashMap.newKeySet();
+    private final ScheduledExecutorService renewalTimer = Executors.newSingleThreadScheduledExecutor();
+    private boolean retainsPins;
 
-/** Continues to use the pins of {@code session}. */
-public ClusterSnapshot(Connection connection, Session session) {
-this.connection = connection;
-this.session = session;
-var _ = renewalTimer.scheduleWithFixedDelay(() -> sendSession(BackupMethods.RENEW_OPERATION), 0, PinnedSnapshot.RENEWAL_PERIOD.toSeconds(), TimeUnit.SECONDS);
-}
+    /** Continues to use the pins of {@code session}. */
+    public ClusterSnapshot(Connection connection, Session session) {
+        this.connection = connection;
+        this.session = session;
+        var _ = renewalTimer.scheduleWithFixedDelay(
+                () -> sendSession(BackupMethods.RENEW_OPERATION),
+                0,
+                PinnedSnapshot.RENEWAL_PERIOD.toSeconds(),
+                TimeUnit.SECONDS);
+    }
 
-/** Pins a snapshot that has every write acknowledged so far. */
-public static ClusterSnapshot pinSnapshot(Connection connection) {
-byte[] session = Retries.callWithRetries(() -> connection.servers().callServer(0, server -> server.call(BackupMethods.BEGIN_OPERATION, new byte[0])));
-return new ClusterSnapshot(connection, BackupMethods.SESSION_CODEC.fromBytes(session));
-}
+    /** Pins a snapshot that has every write acknowledged so far. */
+    public static ClusterSnapshot pinSnapshot(Connection connection) {
+        byte[] session = Retries.callWithRetries(() ->
+                connection.servers().callServer(0, server -> server.call(BackupMethods.BEGIN_OPERATION, new byte[0])));
+        return new ClusterSnapshot(connection, BackupMethods.SESSION_CODEC.fromBytes(session));
+    }
 
-public Session getSession() {
-return session;
-}
+    public Session getSession() {
+        return session;
+    }
 
-/** Sets whether {@link #close} leaves the pins to their idle timeout, so that the job can be resumed. */
-void setRetainsPins(boolean retainsPins) {
-this.retainsPins = retainsPins;
-}
+    /** Sets whether {@link #close} leaves the pins to their idle timeout, so that the job can be resumed. */
+    void setRetainsPins(boolean retainsPins) {
+        this.retainsPins = retainsPins;
+    }
 
-@Override
-public <R> List<R> scanPartitions(String phase, PartitionTask<R> task) throws IOException, InterruptedException {
-int partitionCount = session.snapshot().holders().size();
-LongAdder recordCount = new LongAdder();
-return ParallelTasks.runTasks(partitionCount, getParallelism(), partition -> runWithFailover(partition, task, recordCount),
-finishedCount -> connection.progressListener().accept(String.format(Locale.ROOT, "%s: %,d read, %d of %d partitions finished", phase, recordCount.sum(), finishedCount, partitionCount)));
-}
+    @Override
+    public <R> List<R> scanPartitions(String phase, PartitionTask<R> task) throws IOException, InterruptedException {
+        int partitionCount = session.snapshot().holders().size();
+        LongAdder recordCount = new LongAdder();
+        return ParallelTasks.runTasks(
+                partitionCount,
+                getParallelism(),
+                partition -> runWithFailover(partition, task, recordCount),
+                finishedCount -> connection
+                        .progressListener()
+                        .accept(String.format(
+                                Locale.ROOT,
+                                "%s: %,d read, %d of %d partitions finished",
+                                phase,
+                                recordCount.sum(),
+                                finishedCount,
+                                partitionCount)));
+    }
 
-/** A task keeps about one core busy, alternately here and on a storage node. */
-private int getParallelism() {
-if (connection.parallelism() > 0) {
-return connection.parallelism();
-}
-int nodeCount = (int) session.snapshot().holders().stream().flatMap(List::stream).distinct().count();
-return Math.max(MIN_DEFAULT_PARALLELISM, Math.min(nodeCount, 2 * Runtime.getRuntime().availableProcessors()));
-}
+    /** A task keeps about one core busy, alternately here and on a storage node. */
+    private int getParallelism() {
+        if (connection.parallelism() > 0) {
+            return connection.parallelism();
+        }
+        int nodeCount = (int) session.snapshot().holders().stream()
+                .flatMap(List::stream)
+                .distinct()
+                .count();
+        return Math.max(
+                MIN_DEFAULT_PARALLELISM,
+                Math.min(nodeCount, 2 * Runtime.getRuntime().availableProcessors()));
+    }
 
-private <R> R runWithFailover(int partition, PartitionTask<R> task, LongAdder recordCount) throws IOException {
-List<String> candidates = new ArrayList<>(session.snapshot().holders().get(partition));
-while (true) {
-String nodeName = candidates.stream().filter(name -> !failedNodes.contains(name)).findFirst().orElse(candidates.getFirst());
-candidates.remove(nodeName);
-Duration retryTimeout = candidates.isEmpty() ? LAST_REPLICA_TIMEOUT : FAILOVER_TIMEOUT;
-try {
-return task.processPartition(partition, new ReplicaReader(partition, nodeName, retryTimeout, recordCount));
-} catch (ReplicaFailedException e) {
-if (candidates.isEmpty()) {
-throw new CommandException("No replica of partition=%d serves the snapshot: %s".formatted(partition, e.getMessage()), e);
-}
-failedNodes.add(nodeName);
-connection.progressListener().accept("Reading partition=%d again from another replica: %s".formatted(partition, e.getMessage()));
-}
-}
-}
+    private <R> R runWithFailover(int partition, PartitionTask<R> task, LongAdder recordCount) throws IOException {
+        List<String> candidates = new ArrayList<>(session.snapshot().holders().get(partition));
+        while (true) {
+            String nodeName = candidates.stream()
+                    .filter(name -> !failedNodes.contains(name))
+                    .findFirst()
+                    .orElse(candidates.getFirst());
+            candidates.remove(nodeName);
+            Duration retryTimeout = candidates.isEmpty() ? LAST_REPLICA_TIMEOUT : FAILOVER_TIMEOUT;
+            try {
+                return task.processPartition(
+                        partition, new ReplicaReader(partition, nodeName, retryTimeout, recordCount));
+            } catch (ReplicaFailedException e) {
+                if (candidates.isEmpty()) {
+                    throw new CommandException(
+                            "No replica of partition=%d serves the snapshot: %s".formatted(partition, e.getMessage()),
+                            e);
+                }
+                failedNodes.add(nodeName);
+                connection
+                        .progressListener()
+                        .accept("Reading partition=%d again from another replica: %s"
+                                .formatted(partition, e.getMessage()));
+            }
+        }
+    }
 
-/** A failure is harmless: the next renewal comes long before the idle timeout, which also releases the pins. */
-private void sendSession(String operation) {
-byte[] body = BackupMethods.SESSION_CODEC.toBytes(session);
-try {
-Retries.callWithRetries(FAILOVER_TIMEOUT, _ -> {}, () -> connection.servers().callServer(0, server -> server.call(operation, body)));
-} catch (StratagraphException e) {
-connection.progressListener().accept("Ignoring the failure of operation=%s: %s".formatted(operation, e.getDetail()));
-}
-}
+    /** A failure is harmless: the next renewal comes long before the idle timeout, which also releases the pins. */
+    private void sendSession(String operation) {
+        byte[] body = BackupMethods.SESSION_CODEC.toBytes(session);
+        try {
+            Retries.callWithRetries(
+                    FAILOVER_TIMEOUT,
+                    _ -> {},
+                    () -> connection.servers().callServer(0, server -> server.call(operation, body)));
+        } catch (StratagraphException e) {
+            connection
+                    .progressListener()
+                    .accept("Ignoring the failure of operation=%s: %s".formatted(operation, e.getDetail()));
+        }
+    }
 
-@Override
-public void close() {
-renewalTimer.shutdownNow();
-if (!retainsPins) {
-sendSession(BackupMethods.END_OPERATION);
-}
-}
+    @Override
+    public void close() {
+        renewalTimer.shutdownNow();
+        if (!retainsPins) {
+            sendSession(BackupMethods.END_OPERATION);
+        }
+    }
 
-private final class ReplicaReader implements PartitionReader {
-private final int partition;
-private final String nodeName;
-private final Duration retryTimeout;
-private final LongAdder recordCount;
+    private final class ReplicaReader implements PartitionReader {
+        private final int partition;
+        private final String nodeName;
+        private final Duration retryTimeout;
+        private final LongAdder recordCount;
 
-ReplicaReader(int partition, String nodeName, Duration retryTimeout, LongAdder recordCount) {
-this.partition = partition;
-this.nodeName = nodeName;
-this.retryTimeout = retryTimeout;
-this.recordCount = recordCount;
-}
+        ReplicaReader(int partition, String nodeName, Duration retryTimeout, LongAdder recordCount) {
+            this.partition = partition;
+            this.nodeName = nodeName;
+            this.retryTimeout = retryTimeout;
+            this.recordCount = recordCount;
+        }
 
-@Override
-public Iterable<Page> readPages(Selection selection) {
-return () -> Stream.iterate(Optional.of(readPage(selection, null)), Optional::isPresent, page -> page.map(Page::cursor).map(cursor -> readPage(selection, cursor))).map(Optional::orElseThrow).iterator();
-}
+        @Override
+        public Iterable<Page> readPages(Selection selection) {
+            return () -> Stream.iterate(
+                            Optional.of(readPage(selection, null)),
+                            Optional::isPresent,
+                            page -> page.map(Page::cursor).map(cursor -> readPage(selection, cursor)))
+                    .map(Optional::orElseThrow)
+                    .iterator();
+        }
 
-private Page readPage(Selection selection, byte @Nullable [] cursor) {
-byte[] request = BackupMethods.READ_PAGE.requestCodec().toBytes(new PageRequest(session.snapshot().id(), partition, nodeName, selection, cursor));
-try {
-byte[] response = Retries.callWithRetries(retryTimeout, _ -> {}, () -> connection.servers().callServer(partition, server -> server.call(BackupMethods.READ_OPERATION, request)));
-Page page = BackupMethods.READ_PAGE.responseCodec().fromBytes(response);
-recordCount.add(page.recordCount());
-return page;
-} catch (StratagraphException e) {
-throw new ReplicaFailedException(e);
-}
-}
-}
+        private Page readPage(Selection selection, byte @Nullable [] cursor) {
+            byte[] request = BackupMethods.READ_PAGE
+                    .requestCodec()
+                    .toBytes(new PageRequest(session.snapshot().id(), partition, nodeName, selection, cursor));
+            try {
+                byte[] response = Retries.callWithRetries(
+                        retryTimeout,
+                        _ -> {},
+                        () -> connection
+                                .servers()
+                                .callServer(partition, server -> server.call(BackupMethods.READ_OPERATION, request)));
+                Page page = BackupMethods.READ_PAGE.responseCodec().fromBytes(response);
+                recordCount.add(page.recordCount());
+                return page;
+            } catch (StratagraphException e) {
+                throw new ReplicaFailedException(e);
+            }
+        }
+    }
 }

@@ -1,33 +1,33 @@
 package io.stratagraph.client.snapshot;
 
-import java.io.IOException;
-import java.util.List;
 import io.stratagraph.protocol.backup.BackupMethods.Page;
 import io.stratagraph.protocol.backup.BackupMethods.Selection;
+import java.io.IOException;
+import java.util.List;
 
 /** One snapshot of the whole graph, which can be scanned any number of times. */
 public interface SnapshotSource {
-/** The pages of one replica of a partition. */
-interface PartitionReader {
-Iterable<Page> readPages(Selection selection);
-}
+    /** The pages of one replica of a partition. */
+    interface PartitionReader {
+        Iterable<Page> readPages(Selection selection);
+    }
 
-/** Processes one partition. If its replica fails, it runs again from the start, and must then replace its earlier output. */
-interface PartitionTask<R> {
-R processPartition(int partition, PartitionReader reader) throws IOException;
-}
+    /** Processes one partition. If its replica fails, it runs again from the start, and must then replace its earlier output. */
+    interface PartitionTask<R> {
+        R processPartition(int partition, PartitionReader reader) throws IOException;
+    }
 
-/** Runs {@code task} for all partitions in parallel, and returns the results by partition. {@code phase} names it in the progress. */
-<R> List<R> scanPartitions(String phase, PartitionTask<R> task) throws IOException, InterruptedException;
+    /** Runs {@code task} for all partitions in parallel, and returns the results by partition. {@code phase} names it in the progress. */
+    <R> List<R> scanPartitions(String phase, PartitionTask<R> task) throws IOException, InterruptedException;
 
-default long countRecords(String phase, Selection selection) throws IOException, InterruptedException {
-List<Long> counts = scanPartitions(phase, (_, reader) -> {
-long recordCount = 0;
-for (Page page : reader.readPages(selection)) {
-recordCount += page.recordCount();
-}
-return recordCount;
-});
-return counts.stream().mapToLong(Long::longValue).sum();
-}
+    default long countRecords(String phase, Selection selection) throws IOException, InterruptedException {
+        List<Long> counts = scanPartitions(phase, (_, reader) -> {
+            long recordCount = 0;
+            for (Page page : reader.readPages(selection)) {
+                recordCount += page.recordCount();
+            }
+            return recordCount;
+        });
+        return counts.stream().mapToLong(Long::longValue).sum();
+    }
 }

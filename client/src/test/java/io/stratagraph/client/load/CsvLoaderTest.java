@@ -1,6 +1,5 @@
 package io.stratagraph.client.load;
 
-import java.util.TreeMap;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_16;
 import static java.nio.charset.StandardCharsets.UTF_8;
@@ -31,6 +30,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -330,27 +330,30 @@ class CsvLoaderTest {
     }
 
     @ParameterizedTest
-@ValueSource(strings = {
-"key,kind,name,age:Int\nv1,person,Zoë,29\nv2,,,3\n",
-"People by key\n\"KEY\";Kind;name;age:Int\nv1;person;Zoë;29\nkey;kind;name;age:Int\nv2;person;;3\n",
-PLAIN})
-void readsPlainColumnNames(String text) throws Exception {
-useColumnNames(Map.of("~id", "key", "~label", "kind"));
-assertThat(loadFiles(text.getBytes(UTF_8)).badRows()).isEmpty();
-assertThat(loadedRows).isEqualTo(PLAIN_ROWS);
-}
+    @ValueSource(
+            strings = {
+                "key,kind,name,age:Int\nv1,person,Zoë,29\nv2,,,3\n",
+                "People by key\n\"KEY\";Kind;name;age:Int\nv1;person;Zoë;29\nkey;kind;name;age:Int\nv2;person;;3\n",
+                PLAIN
+            })
+    void readsPlainColumnNames(String text) throws Exception {
+        useColumnNames(Map.of("~id", "key", "~label", "kind"));
+        assertThat(loadFiles(text.getBytes(UTF_8)).badRows()).isEmpty();
+        assertThat(loadedRows).isEqualTo(PLAIN_ROWS);
+    }
 
-@Test
-void refusesAPlainColumnThatNoFileHas() {
-useColumnNames(Map.of("~id", "key", "~from", "source", "~to", "target"));
-assertThatThrownBy(() -> loadFiles("key,buyer,seller\np1,a,b\n".getBytes(UTF_8))).hasMessage("No file has the column \"source\" that --from-column names");
-}
+    @Test
+    void refusesAPlainColumnThatNoFileHas() {
+        useColumnNames(Map.of("~id", "key", "~from", "source", "~to", "target"));
+        assertThatThrownBy(() -> loadFiles("key,buyer,seller\np1,a,b\n".getBytes(UTF_8)))
+                .hasMessage("No file has the column \"source\" that --from-column names");
+    }
 
-private void useColumnNames(Map<String, String> names) {
-options = new CsvOptions(UTF_8, false, Cardinality.SET, false, new ColumnNames(new TreeMap<>(names), "person"));
-}
+    private void useColumnNames(Map<String, String> names) {
+        options = new CsvOptions(UTF_8, false, Cardinality.SET, false, new ColumnNames(new TreeMap<>(names), "person"));
+    }
 
-@Test
+    @Test
     void stopsAfterTooManyBadRows() throws Exception {
         validator = _ -> {
             throw StratagraphException.invalidRequest("No vertex has this id");

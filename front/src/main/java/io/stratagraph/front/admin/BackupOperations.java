@@ -44,20 +44,21 @@ public final class BackupOperations {
                         body -> operations.readPage(
                                 AdminOperation.decodeRequest(BackupMethods.READ_PAGE.requestCodec(), body))),
                 new AdminOperation(BackupMethods.RENEW_OPERATION, Role.ADMIN, body -> {
-decodeSnapshot(body).renewPins(runtime, view);
-return CompletableFuture.completedFuture(new byte[0]);
-}),
-new AdminOperation(BackupMethods.END_OPERATION, Role.ADMIN, body -> {
-PinnedSnapshot.unpinAllPartitions(runtime, view, decodeSnapshot(body).id());
+                    decodeSnapshot(body).renewPins(runtime, view);
+                    return CompletableFuture.completedFuture(new byte[0]);
+                }),
+                new AdminOperation(BackupMethods.END_OPERATION, Role.ADMIN, body -> {
+                    PinnedSnapshot.unpinAllPartitions(
+                            runtime, view, decodeSnapshot(body).id());
                     return CompletableFuture.completedFuture(new byte[0]);
                 }));
     }
 
     private static PinnedSnapshot decodeSnapshot(byte[] body) {
-return AdminOperation.decodeRequest(BackupMethods.SESSION_CODEC, body).snapshot();
-}
+        return AdminOperation.decodeRequest(BackupMethods.SESSION_CODEC, body).snapshot();
+    }
 
-private CompletableFuture<Session> pinAllPartitions(long timestamp) {
+    private CompletableFuture<Session> pinAllPartitions(long timestamp) {
         SchemaSpec schema = getReadySchema(view.getMap().schema(), timestamp);
         return PinnedSnapshot.pinAllReplicas(runtime, view, timestamp).thenApply(pinned -> new Session(pinned, schema));
     }

@@ -19,7 +19,7 @@ record RowGroups(
                 case LoadRow.VertexRow vertex -> groups.vertices.add(vertex);
                 case LoadRow.WholeVertexRow(VertexRecord vertex) -> groups.wholeVertices.add(vertex);
                 case LoadRow.ExportedEdgeRow(EdgeRecord edge) -> groups.suppliedEdges.add(edge);
-case LoadRow.EdgeRow(EdgeRecord edge) ->
+                case LoadRow.EdgeRow(EdgeRecord edge) ->
                     (edge.key().supplied() ? groups.suppliedEdges : groups.generatedEdges).add(edge);
             }
         }

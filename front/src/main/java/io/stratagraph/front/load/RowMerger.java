@@ -35,15 +35,16 @@ record RowMerger(boolean replacesSingleValues) {
             }
         }
         row.wholeProperties().forEach((key, values) -> {
-if (values.isEmpty()) {
-throw StratagraphException.invalidRequest("The property=%s of id=%s has no value".formatted(key, row.id()));
-}
-List<PropertyValue> currentValues = properties.put(key, values);
-if (currentValues != null && !currentValues.equals(values)) {
-requireReplacementAllowed(key, row.id());
-}
-});
-return new VertexRecord(row.id(), label, properties);
+            if (values.isEmpty()) {
+                throw StratagraphException.invalidRequest(
+                        "The property=%s of id=%s has no value".formatted(key, row.id()));
+            }
+            List<PropertyValue> currentValues = properties.put(key, values);
+            if (currentValues != null && !currentValues.equals(values)) {
+                requireReplacementAllowed(key, row.id());
+            }
+        });
+        return new VertexRecord(row.id(), label, properties);
     }
 
     EdgeRecord mergeEdge(@Nullable EdgeRecord current, EdgeRecord row) {

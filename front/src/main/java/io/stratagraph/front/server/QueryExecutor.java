@@ -57,13 +57,12 @@ final class QueryExecutor {
                                 return stream;
                             }));
         }
+        ReadAttempts attempts = new ReadAttempts();
         return transactions
                 .runRead(request.context(), transaction -> {
-                    if (request.responder().hasSentPartial()) {
-                        throw StratagraphException.retryable(
-                                "the snapshot became unavailable while results were streaming");
-                    }
-                    return runInTransaction(request, transaction, true);
+                    attempts.startAttempt(loop.getNanos(), request.responder().hasSentPartial());
+                    return runInTransaction(request, transaction, true)
+                            .whenComplete((_, failure) -> attempts.setFailure(failure));
                 })
                 .thenAccept(ResultStream::sendHeldMessages);
     }

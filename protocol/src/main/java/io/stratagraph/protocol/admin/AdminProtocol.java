@@ -52,9 +52,10 @@ public final class AdminProtocol {
 
     public static final AdminMethod<Void, VerificationReport> VERIFY_INDEX =
             new AdminMethod<>("index/verify", Void.class, VerificationReport.class);
-    public static final AdminMethod<ShardRequest, VerificationReport> VERIFY_SHARD = new AdminMethod<>("index/verify-shard", ShardRequest.class, VerificationReport.class);
+    public static final AdminMethod<ShardRequest, VerificationReport> VERIFY_SHARD =
+            new AdminMethod<>("index/verify-shard", ShardRequest.class, VerificationReport.class);
 
-public static final AdminMethod<Void, RepairReport> REPAIR_INDEX =
+    public static final AdminMethod<Void, RepairReport> REPAIR_INDEX =
             new AdminMethod<>("index/repair", Void.class, RepairReport.class);
     public static final AdminMethod<Void, AuditReport> VERIFY_GRAPH =
             new AdminMethod<>("graph/verify", Void.class, AuditReport.class);
@@ -82,9 +83,9 @@ public static final AdminMethod<Void, RepairReport> REPAIR_INDEX =
     public record UpgradeResult(int featureVersion) {}
 
     /** Names an index shard. */
-public record ShardRequest(int shard) {}
+    public record ShardRequest(int shard) {}
 
-/** The content of a schema file, and how to apply it. */
+    /** The content of a schema file, and how to apply it. */
     public record ApplyRequest(SchemaSpec schema, ApplyOptions options) {}
 
     /** {@code continuation} is empty at first, and then from the previous {@link BuildProgress}. */

@@ -1,7 +1,7 @@
 package io.stratagraph.protocol.admin;
 
-import java.util.stream.Stream;
 import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -72,8 +72,12 @@ public record VerificationReport(
                         .toList());
     }
 
-/** Combines the reports of distinct shards. */
-public static VerificationReport mergeReports(List<VerificationReport> reports) {
-return of(reports.stream().mapToLong(VerificationReport::postingCount).sum(), reports.stream().flatMap(report -> Stream.concat(report.replicas.stream(), report.rebuilding.stream())).toList());
-}
+    /** Combines the reports of distinct shards. */
+    public static VerificationReport mergeReports(List<VerificationReport> reports) {
+        return of(
+                reports.stream().mapToLong(VerificationReport::postingCount).sum(),
+                reports.stream()
+                        .flatMap(report -> Stream.concat(report.replicas.stream(), report.rebuilding.stream()))
+                        .toList());
+    }
 }

@@ -1,6 +1,5 @@
 package io.stratagraph.protocol.audit;
 
-import io.stratagraph.runtime.Cancellable;
 import io.stratagraph.model.ElementId;
 import io.stratagraph.model.graph.ClaimKey;
 import io.stratagraph.model.graph.Direction;
@@ -16,6 +15,7 @@ import io.stratagraph.protocol.cluster.ClusterView;
 import io.stratagraph.protocol.cluster.MetadataProtocol;
 import io.stratagraph.protocol.cluster.PartitionPlacement;
 import io.stratagraph.protocol.cluster.ReplicaMonitor;
+import io.stratagraph.runtime.Cancellable;
 import io.stratagraph.runtime.Futures;
 import io.stratagraph.runtime.NodeAddress;
 import io.stratagraph.runtime.NodeRuntime;
@@ -57,14 +57,15 @@ final class AuditSnapshot {
     static <T> CompletableFuture<T> runWithSnapshot(
             NodeRuntime runtime, ClusterView view, long timestamp, Function<AuditSnapshot, CompletableFuture<T>> body) {
         ClusterMap map = view.getMap();
-        return PinnedSnapshot.pinAllPartitions(runtime, view, timestamp)
-                .thenCompose(pinned -> {
-Cancellable renewal = runtime.getLoop().scheduleRepeating(PinnedSnapshot.RENEWAL_PERIOD.toNanos(), () -> pinned.renewPins(runtime, view));
-return Futures.callSafely(() -> body.apply(new AuditSnapshot(runtime.getRpc(), view, map, pinned))).whenComplete((_, _) -> {
-renewal.cancel();
-PinnedSnapshot.unpinAllPartitions(runtime, view, pinned.id());
-});
-});
+        return PinnedSnapshot.pinAllPartitions(runtime, view, timestamp).thenCompose(pinned -> {
+            Cancellable renewal = runtime.getLoop()
+                    .scheduleRepeating(PinnedSnapshot.RENEWAL_PERIOD.toNanos(), () -> pinned.renewPins(runtime, view));
+            return Futures.callSafely(() -> body.apply(new AuditSnapshot(runtime.getRpc(), view, map, pinned)))
+                    .whenComplete((_, _) -> {
+                        renewal.cancel();
+                        PinnedSnapshot.unpinAllPartitions(runtime, view, pinned.id());
+                    });
+        });
     }
 
     long getTimestamp() {
@@ -156,8 +157,7 @@ PinnedSnapshot.unpinAllPartitions(runtime, view, pinned.id());
     private CompletableFuture<Records> sendRead(int partition, Read read, byte @Nullable [] cursor) {
         return sendRequest(
                         new GraphAuditMethods.Request(pinned.id(), partition, read, cursor), FIRST_READ_TIMEOUT_NANOS)
-                .exceptionallyCompose(error ->
-                        PinnedSnapshot.convertFailure(pinned.getLeaderName(partition), error));
+                .exceptionallyCompose(error -> PinnedSnapshot.convertFailure(pinned.getLeaderName(partition), error));
     }
 
     /** A recovery serves no client until its audit ends, so only a node that responds to a probe gets a longer timeout. */

@@ -1,7 +1,5 @@
 package io.stratagraph.protocol.backup;
 
-import java.util.Locale;
-import java.time.Duration;
 import io.stratagraph.model.codec.Codec;
 import io.stratagraph.model.codec.typed.Codecs;
 import io.stratagraph.model.graph.EdgeRecord;
@@ -10,7 +8,9 @@ import io.stratagraph.model.schema.SchemaSpec;
 import io.stratagraph.protocol.cluster.PartitionRouter.Redirect;
 import io.stratagraph.runtime.RpcMethod;
 import io.stratagraph.runtime.work.WorkClass;
+import java.time.Duration;
 import java.util.List;
+import java.util.Locale;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -31,9 +31,12 @@ public final class BackupMethods {
             .withPartition(PageRequest::partition);
 
     /** One-way. Restarts the idle timeout of a pin. */
-public static final RpcMethod<PinKey, Void> RENEW_PIN = RpcMethod.of(49, "backup.renewPin", PinKey.class, Void.class).withWorkClass(WorkClass.BACKGROUND).withPartition(PinKey::partition);
+    public static final RpcMethod<PinKey, Void> RENEW_PIN = RpcMethod.of(
+                    49, "backup.renewPin", PinKey.class, Void.class)
+            .withWorkClass(WorkClass.BACKGROUND)
+            .withPartition(PinKey::partition);
 
-/** One-way. Takes a backup id. A pin is also released after {@link #PIN_IDLE_TIMEOUT}. */
+    /** One-way. Takes a backup id. A pin is also released after {@link #PIN_IDLE_TIMEOUT}. */
     public static final RpcMethod<Long, Void> UNPIN =
             RpcMethod.of(52, "backup.unpin", Long.class, Void.class).withWorkClass(WorkClass.BACKGROUND);
 
@@ -46,11 +49,11 @@ public static final RpcMethod<PinKey, Void> RENEW_PIN = RpcMethod.of(49, "backup
     /** The operator command that takes a {@link Session} and releases its pins. */
     public static final String END_OPERATION = "backup/end";
 
-/** The operator command that takes a {@link Session} and renews its pins. */
-public static final String RENEW_OPERATION = "backup/renew";
+    /** The operator command that takes a {@link Session} and renews its pins. */
+    public static final String RENEW_OPERATION = "backup/renew";
 
-/** How long a pin lasts without a read or a renewal. An interrupted job can be resumed within this time. */
-public static final Duration PIN_IDLE_TIMEOUT = Duration.ofMinutes(15);
+    /** How long a pin lasts without a read or a renewal. An interrupted job can be resumed within this time. */
+    public static final Duration PIN_IDLE_TIMEOUT = Duration.ofMinutes(15);
 
     public static final Codec<Session> SESSION_CODEC = Codecs.forType(Session.class);
     public static final Codec<List<VertexRecord>> VERTICES_CODEC = Codecs.forList(VertexRecord.CODEC);
@@ -61,31 +64,31 @@ public static final Duration PIN_IDLE_TIMEOUT = Duration.ofMinutes(15);
     /** What a data file holds. An edge belongs to the partition of its source. */
     public enum ElementKind {
         VERTICES,
-EDGES;
+        EDGES;
 
-/** Returns how the names of the files of {@code partition} start. */
-public String getFileStem(int partition) {
-return String.format(Locale.ROOT, "%s-%05d", name().toLowerCase(Locale.ROOT), partition);
-}
+        /** Returns how the names of the files of {@code partition} start. */
+        public String getFileStem(int partition) {
+            return String.format(Locale.ROOT, "%s-%05d", name().toLowerCase(Locale.ROOT), partition);
+        }
     }
 
     /** The elements that a scan returns, and their encoding. An empty list of labels stands for all labels. */
-public sealed interface Selection permits Vertices, Edges, EdgeEndpoints {}
+    public sealed interface Selection permits Vertices, Edges, EdgeEndpoints {}
 
-/** Vertices in {@link #VERTICES_CODEC}, with the properties of {@code propertyKeys}, or all if that is null. */
-public record Vertices(List<String> labels, @Nullable List<String> propertyKeys) implements Selection {}
+    /** Vertices in {@link #VERTICES_CODEC}, with the properties of {@code propertyKeys}, or all if that is null. */
+    public record Vertices(List<String> labels, @Nullable List<String> propertyKeys) implements Selection {}
 
-/** Whole edges in {@link #EDGES_CODEC}. */
-public record Edges(List<String> labels) implements Selection {}
+    /** Whole edges in {@link #EDGES_CODEC}. */
+    public record Edges(List<String> labels) implements Selection {}
 
-/** The encoded ids of each edge's source and target, concatenated. */
-public record EdgeEndpoints(List<String> labels) implements Selection {}
+    /** The encoded ids of each edge's source and target, concatenated. */
+    public record EdgeEndpoints(List<String> labels) implements Selection {}
 
-/** Asks for the snapshot at {@code timestamp} to be kept under {@code backupId}, which is random. */
-public record PinRequest(long backupId, int partition, long epoch, long timestamp, boolean acceptsFollower) {}
+    /** Asks for the snapshot at {@code timestamp} to be kept under {@code backupId}, which is random. */
+    public record PinRequest(long backupId, int partition, long epoch, long timestamp, boolean acceptsFollower) {}
 
-/** Names the pin of one partition. */
-public record PinKey(long backupId, int partition) {}
+    /** Names the pin of one partition. */
+    public record PinKey(long backupId, int partition) {}
 
     /** If {@code isPinned}, {@code nodeName} holds the snapshot; otherwise it is a hint at the leader. */
     public record PinResponse(boolean isPinned, @Nullable String nodeName) {
@@ -111,5 +114,5 @@ public record PinKey(long backupId, int partition) {}
      *
      * @param schema the edge orders, and the indexes that were ready
      */
-public record Session(PinnedSnapshot snapshot, SchemaSpec schema) {}
+    public record Session(PinnedSnapshot snapshot, SchemaSpec schema) {}
 }

@@ -1,18 +1,18 @@
 package io.stratagraph.protocol.backup;
 
-import java.util.ArrayList;
-import java.time.Duration;
-import io.stratagraph.runtime.NodeAddress;
-import io.stratagraph.protocol.cluster.PartitionPlacement;
 import io.stratagraph.model.StratagraphException;
 import io.stratagraph.protocol.backup.BackupMethods.PinRequest;
 import io.stratagraph.protocol.backup.BackupMethods.PinResponse;
 import io.stratagraph.protocol.cluster.ClusterView;
 import io.stratagraph.protocol.cluster.NodeInfo;
 import io.stratagraph.protocol.cluster.NodeRole;
+import io.stratagraph.protocol.cluster.PartitionPlacement;
 import io.stratagraph.runtime.Futures;
+import io.stratagraph.runtime.NodeAddress;
 import io.stratagraph.runtime.NodeRuntime;
 import io.stratagraph.runtime.RpcException;
+import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
@@ -26,38 +26,50 @@ import java.util.concurrent.TimeUnit;
 public record PinnedSnapshot(long id, long timestamp, List<List<String>> holders) {
     public static final Duration RENEWAL_PERIOD = Duration.ofSeconds(30);
 
-private static final long PIN_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(10);
+    private static final long PIN_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(10);
     private static final long FIRST_PIN_ATTEMPT_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(3);
 
     /** Pins the leader of every partition at {@code timestamp}, or none. */
-public static CompletableFuture<PinnedSnapshot> pinAllPartitions(NodeRuntime runtime, ClusterView view, long timestamp) {
-return pinPartitions(runtime, view, timestamp, false);
-}
+    public static CompletableFuture<PinnedSnapshot> pinAllPartitions(
+            NodeRuntime runtime, ClusterView view, long timestamp) {
+        return pinPartitions(runtime, view, timestamp, false);
+    }
 
-/** Like {@link #pinAllPartitions}, and also pins each follower that can serve {@code timestamp}. */
-public static CompletableFuture<PinnedSnapshot> pinAllReplicas(NodeRuntime runtime, ClusterView view, long timestamp) {
-return pinPartitions(runtime, view, timestamp, true);
-}
+    /** Like {@link #pinAllPartitions}, and also pins each follower that can serve {@code timestamp}. */
+    public static CompletableFuture<PinnedSnapshot> pinAllReplicas(
+            NodeRuntime runtime, ClusterView view, long timestamp) {
+        return pinPartitions(runtime, view, timestamp, true);
+    }
 
-private static CompletableFuture<PinnedSnapshot> pinPartitions(NodeRuntime runtime, ClusterView view, long timestamp, boolean includesFollowers) {
+    private static CompletableFuture<PinnedSnapshot> pinPartitions(
+            NodeRuntime runtime, ClusterView view, long timestamp, boolean includesFollowers) {
         if (!view.isReady()) {
             throw StratagraphException.retryable("The cluster has no partitions yet");
         }
         long id = runtime.getLoop().getRandom().nextLong();
         long deadlineNanos = runtime.getLoop().getNanos() + PIN_TIMEOUT_NANOS;
         long epoch = view.getEpoch(timestamp);
-List<CompletableFuture<List<String>>> holders = new ArrayList<>();
-for (PartitionPlacement placement : view.getMap().partitions()) {
-List<CompletableFuture<PinResponse>> responses = new ArrayList<>();
-responses.add(view.getRouter().callLeader(placement.id(), BackupMethods.PIN, new PinRequest(id, placement.id(), epoch, timestamp, false), deadlineNanos, FIRST_PIN_ATTEMPT_TIMEOUT_NANOS, PinResponse::toRedirect));
-if (includesFollowers) {
-// A follower keeps little history, so its request cannot wait for the leader's response.
-PinRequest request = new PinRequest(id, placement.id(), epoch, timestamp, true);
-placement.replicas().forEach(nodeName -> responses.add(tryPinReplica(runtime, view, nodeName, request)));
-}
-holders.add(Futures.collectAll(responses).thenApply(PinnedSnapshot::listHolders));
-}
-return Futures.collectAll(holders)
+        List<CompletableFuture<List<String>>> holders = new ArrayList<>();
+        for (PartitionPlacement placement : view.getMap().partitions()) {
+            List<CompletableFuture<PinResponse>> responses = new ArrayList<>();
+            responses.add(view.getRouter()
+                    .callLeader(
+                            placement.id(),
+                            BackupMethods.PIN,
+                            new PinRequest(id, placement.id(), epoch, timestamp, false),
+                            deadlineNanos,
+                            FIRST_PIN_ATTEMPT_TIMEOUT_NANOS,
+                            PinResponse::toRedirect));
+            if (includesFollowers) {
+                // A follower keeps little history, so its request cannot wait for the leader's response.
+                PinRequest request = new PinRequest(id, placement.id(), epoch, timestamp, true);
+                placement
+                        .replicas()
+                        .forEach(nodeName -> responses.add(tryPinReplica(runtime, view, nodeName, request)));
+            }
+            holders.add(Futures.collectAll(responses).thenApply(PinnedSnapshot::listHolders));
+        }
+        return Futures.collectAll(holders)
                 .thenApply(names -> new PinnedSnapshot(id, timestamp, names))
                 .whenComplete((_, error) -> {
                     if (error != null) {
@@ -66,32 +78,43 @@ return Futures.collectAll(holders)
                 });
     }
 
-    private static CompletableFuture<PinResponse> tryPinReplica(NodeRuntime runtime, ClusterView view, String nodeName, PinRequest request) {
-return Futures.callSafely(() -> runtime.getRpc().call(view.getRouter().getAddress(nodeName), BackupMethods.PIN, request, FIRST_PIN_ATTEMPT_TIMEOUT_NANOS)).exceptionally(_ -> new PinResponse(false, null));
-}
+    private static CompletableFuture<PinResponse> tryPinReplica(
+            NodeRuntime runtime, ClusterView view, String nodeName, PinRequest request) {
+        return Futures.callSafely(() -> runtime.getRpc()
+                        .call(
+                                view.getRouter().getAddress(nodeName),
+                                BackupMethods.PIN,
+                                request,
+                                FIRST_PIN_ATTEMPT_TIMEOUT_NANOS))
+                .exceptionally(_ -> new PinResponse(false, null));
+    }
 
-private static List<String> listHolders(List<PinResponse> responses) {
-return responses.stream().filter(PinResponse::isPinned).map(response -> Objects.requireNonNull(response.nodeName())).distinct().toList();
-}
+    private static List<String> listHolders(List<PinResponse> responses) {
+        return responses.stream()
+                .filter(PinResponse::isPinned)
+                .map(response -> Objects.requireNonNull(response.nodeName()))
+                .distinct()
+                .toList();
+    }
 
-/** Returns the node that led {@code partition} when it was pinned. */
-public String getLeaderName(int partition) {
-return holders.get(partition).getFirst();
-}
+    /** Returns the node that led {@code partition} when it was pinned. */
+    public String getLeaderName(int partition) {
+        return holders.get(partition).getFirst();
+    }
 
-/** Keeps the pins of the partitions that are not being read. Call it every {@link #RENEWAL_PERIOD}. */
-public void renewPins(NodeRuntime runtime, ClusterView view) {
-for (int partition = 0; partition < holders.size(); partition++) {
-for (String nodeName : holders.get(partition)) {
-NodeAddress address = view.findAddress(nodeName);
-if (address != null) {
-runtime.getRpc().send(address, BackupMethods.RENEW_PIN, new BackupMethods.PinKey(id, partition));
-}
-}
-}
-}
+    /** Keeps the pins of the partitions that are not being read. Call it every {@link #RENEWAL_PERIOD}. */
+    public void renewPins(NodeRuntime runtime, ClusterView view) {
+        for (int partition = 0; partition < holders.size(); partition++) {
+            for (String nodeName : holders.get(partition)) {
+                NodeAddress address = view.findAddress(nodeName);
+                if (address != null) {
+                    runtime.getRpc().send(address, BackupMethods.RENEW_PIN, new BackupMethods.PinKey(id, partition));
+                }
+            }
+        }
+    }
 
-/** Tells every storage node, because a pin whose response was lost is on a node that no snapshot names. */
+    /** Tells every storage node, because a pin whose response was lost is on a node that no snapshot names. */
     public static void unpinAllPartitions(NodeRuntime runtime, ClusterView view, long id) {
         for (NodeInfo node : view.getMap().getNodes(NodeRole.STORAGE)) {
             runtime.getRpc().send(node.address(), BackupMethods.UNPIN, id);

@@ -27,9 +27,12 @@ public final class AuditMethods {
             .withWorkClass(WorkClass.BACKGROUND);
 
     /** Like {@link IndexMethods#SCAN_POSTINGS}, but the storage node returns only the digests of the page's postings. */
-public static final RpcMethod<StorageDigestRequest, StorageDigests> DIGEST_STORAGE = RpcMethod.of(85, "index.digestStorage", StorageDigestRequest.class, StorageDigests.class).withWorkClass(WorkClass.BACKGROUND).withPartition(request -> request.scan().partitionId());
+    public static final RpcMethod<StorageDigestRequest, StorageDigests> DIGEST_STORAGE = RpcMethod.of(
+                    85, "index.digestStorage", StorageDigestRequest.class, StorageDigests.class)
+            .withWorkClass(WorkClass.BACKGROUND)
+            .withPartition(request -> request.scan().partitionId());
 
-/** One-way. */
+    /** One-way. */
     public static final RpcMethod<AuditKey, Void> CLOSE =
             RpcMethod.of(80, "index.closeAudit", AuditKey.class, Void.class).withWorkClass(WorkClass.BACKGROUND);
 
@@ -50,9 +53,9 @@ public static final RpcMethod<StorageDigestRequest, StorageDigests> DIGEST_STORA
     /** One page; {@code nextCursor} is null after the last. */
     public record DigestPage(PostingDigest.Part digest, byte @Nullable [] nextCursor) {}
 
-/** Asks for a digest of each index that {@code selectedBuckets} has an entry for. */
-public record StorageDigestRequest(PostingScanRequest scan, Map<Integer, long[]> selectedBuckets) {}
+    /** Asks for a digest of each index that {@code selectedBuckets} has an entry for. */
+    public record StorageDigestRequest(PostingScanRequest scan, Map<Integer, long[]> selectedBuckets) {}
 
-/** A response to the scan without its postings, and their digests by index id. */
-public record StorageDigests(PostingScanResponse response, Map<Integer, PostingDigest.Part> digests) {}
+    /** A response to the scan without its postings, and their digests by index id. */
+    public record StorageDigests(PostingScanResponse response, Map<Integer, PostingDigest.Part> digests) {}
 }

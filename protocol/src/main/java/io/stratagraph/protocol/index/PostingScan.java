@@ -1,14 +1,14 @@
 package io.stratagraph.protocol.index;
 
-import java.util.function.Function;
-import java.util.Map;
-import io.stratagraph.runtime.RpcMethod;
 import io.stratagraph.protocol.cluster.ClusterView;
 import io.stratagraph.protocol.cluster.PartitionRouter;
 import io.stratagraph.runtime.NodeRuntime;
+import io.stratagraph.runtime.RpcMethod;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
 
 /** The caller's side of {@link IndexMethods#SCAN_POSTINGS} for one partition. One page is in progress at a time. */
 public final class PostingScan implements AutoCloseable {
@@ -43,21 +43,35 @@ public final class PostingScan implements AutoCloseable {
 
     /** Reads the page at the cursor without moving it. After a change of leader it comes from a new snapshot. */
     public CompletableFuture<PostingScanResponse.Page> readPage(int maxVertexCount) {
-        return callLeader(IndexMethods.SCAN_POSTINGS, createRequest(maxVertexCount), response -> response).thenApply(PostingScanResponse.Page.class::cast);
-}
+        return callLeader(IndexMethods.SCAN_POSTINGS, createRequest(maxVertexCount), response -> response)
+                .thenApply(PostingScanResponse.Page.class::cast);
+    }
 
-/** Like {@link #readPage}, for {@link AuditMethods#DIGEST_STORAGE}. The result's response is a page. */
-public CompletableFuture<AuditMethods.StorageDigests> digestPage(int maxVertexCount, Map<Integer, long[]> selectedBuckets) {
-return callLeader(AuditMethods.DIGEST_STORAGE, new AuditMethods.StorageDigestRequest(createRequest(maxVertexCount), selectedBuckets), AuditMethods.StorageDigests::response);
-}
+    /** Like {@link #readPage}, for {@link AuditMethods#DIGEST_STORAGE}. The result's response is a page. */
+    public CompletableFuture<AuditMethods.StorageDigests> digestPage(
+            int maxVertexCount, Map<Integer, long[]> selectedBuckets) {
+        return callLeader(
+                AuditMethods.DIGEST_STORAGE,
+                new AuditMethods.StorageDigestRequest(createRequest(maxVertexCount), selectedBuckets),
+                AuditMethods.StorageDigests::response);
+    }
 
-private PostingScanRequest createRequest(int maxVertexCount) {
-return new PostingScanRequest(partitionId, scanId, schemaVersion, indexIds, cursor, maxVertexCount);
-}
+    private PostingScanRequest createRequest(int maxVertexCount) {
+        return new PostingScanRequest(partitionId, scanId, schemaVersion, indexIds, cursor, maxVertexCount);
+    }
 
-private <Q, R> CompletableFuture<R> callLeader(RpcMethod<Q, R> method, Q request, Function<R, PostingScanResponse> getResponse) {
-return view.getRouter().callLeader(partitionId, method, request, runtime.getLoop().getNanos() + PAGE_TIMEOUT_NANOS, result -> getResponse.apply(result) instanceof PostingScanResponse.NotLeader notLeader ? new PartitionRouter.Redirect(notLeader.leaderHint()) : null);
-}
+    private <Q, R> CompletableFuture<R> callLeader(
+            RpcMethod<Q, R> method, Q request, Function<R, PostingScanResponse> getResponse) {
+        return view.getRouter()
+                .callLeader(
+                        partitionId,
+                        method,
+                        request,
+                        runtime.getLoop().getNanos() + PAGE_TIMEOUT_NANOS,
+                        result -> getResponse.apply(result) instanceof PostingScanResponse.NotLeader notLeader
+                                ? new PartitionRouter.Redirect(notLeader.leaderHint())
+                                : null);
+    }
 
     /** Moves the cursor past {@code page}. */
     public void advance(PostingScanResponse.Page page) {

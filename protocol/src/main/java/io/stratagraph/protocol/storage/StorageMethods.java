@@ -9,6 +9,9 @@ import org.jspecify.annotations.Nullable;
 
 /** The graph reads that storage nodes serve. */
 public final class StorageMethods {
+    /** Part of the detail of every refusal of a read whose snapshot has expired. */
+    public static final String EXPIRED_SNAPSHOT_CAUSE = "is older than the retained history";
+
     /** Served by any replica, once no write to the same keys is pending at or below the read timestamp. Has one response. */
     public static final RpcMethod<ReadRequest, ReadBatchResponse> READ = RpcMethod.of(
                     40, "storage.read", ReadRequest.class, ReadBatchResponse.class)

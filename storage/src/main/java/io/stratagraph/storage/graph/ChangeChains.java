@@ -1,6 +1,7 @@
 package io.stratagraph.storage.graph;
 
 import io.stratagraph.model.StratagraphException;
+import io.stratagraph.protocol.storage.StorageMethods;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Predicate;
@@ -89,9 +90,8 @@ class ChangeChains {
         long remainingMaxTimestamp = heads[chain * 2 + 1];
         while (remainingMaxTimestamp > timestamp) {
             if (!isRetained(address)) {
-                throw StratagraphException.retryable(
-                        "The snapshot at timestamp=%d is older than the retained history: collectedTimestamp=%d"
-                                .formatted(timestamp, remainingMaxTimestamp));
+                throw StratagraphException.retryable("The snapshot at timestamp=%d %s: collectedTimestamp=%d"
+                        .formatted(timestamp, StorageMethods.EXPIRED_SNAPSHOT_CAUSE, remainingMaxTimestamp));
             }
             Change change = getChange(address);
             if (change.isInRange(range) && !visitor.test(change)) {

@@ -1,9 +1,9 @@
 package io.stratagraph.storage.graph;
 
-import io.stratagraph.protocol.backup.BackupMethods;
 import io.stratagraph.model.graph.IntentRecord;
 import io.stratagraph.model.schema.IndexDefinition;
 import io.stratagraph.protocol.audit.GraphAuditMethods;
+import io.stratagraph.protocol.backup.BackupMethods;
 import io.stratagraph.protocol.storage.ReadOperation;
 import io.stratagraph.protocol.storage.ReadResult;
 import io.stratagraph.runtime.KeyValueSnapshot;
@@ -24,7 +24,7 @@ public final class GraphSnapshot implements AutoCloseable {
     private final NavigableMap<byte[], byte @Nullable []> overlay;
     private final GraphScanner scanner;
     private final AuditReader auditReader;
-private final SelectionReader selectionReader;
+    private final SelectionReader selectionReader;
 
     GraphSnapshot(
             KeyValueSnapshot disk,
@@ -40,7 +40,7 @@ private final SelectionReader selectionReader;
                         new LabelKeys(disk, layout).scanStored(range, vertexLabels), overlay, range, false),
                 MAX_PAGE_ENTRIES);
         this.selectionReader = new SelectionReader(scanner, layout, names);
-this.auditReader = new AuditReader(this, scanner, layout, names);
+        this.auditReader = new AuditReader(this, scanner, layout, names);
     }
 
     /** Returns one page of a vertex or edge scan. Cursors are valid only for this snapshot. */
@@ -66,11 +66,11 @@ this.auditReader = new AuditReader(this, scanner, layout, names);
     }
 
     /** Returns one page of {@code selection}. {@code cursor} is null for the first. */
-public BackupMethods.Page readPage(BackupMethods.Selection selection, byte @Nullable [] cursor) {
-return selectionReader.readPage(selection, cursor);
-}
+    public BackupMethods.Page readPage(BackupMethods.Selection selection, byte @Nullable [] cursor) {
+        return selectionReader.readPage(selection, cursor);
+    }
 
-/** {@code cursor} is null unless it continues a scan. */
+    /** {@code cursor} is null unless it continues a scan. */
     public GraphAuditMethods.Records readForAudit(GraphAuditMethods.Read read, byte @Nullable [] cursor) {
         return auditReader.readRecords(read, cursor);
     }

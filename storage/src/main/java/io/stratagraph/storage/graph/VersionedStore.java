@@ -1,6 +1,7 @@
 package io.stratagraph.storage.graph;
 
 import io.stratagraph.model.StratagraphException;
+import io.stratagraph.protocol.storage.StorageMethods;
 import io.stratagraph.runtime.KeyValueReader;
 import io.stratagraph.runtime.KeyValueSnapshot;
 import io.stratagraph.runtime.KeyValueStore;
@@ -365,9 +366,8 @@ final class VersionedStore {
             throw StratagraphException.retryable("The replica was closed during the read at timestamp=" + timestamp);
         }
         if (timestamp < floorTimestamp) {
-            throw StratagraphException.retryable(
-                    "The snapshot at timestamp=%d is older than the retained history: floorTimestamp=%d"
-                            .formatted(timestamp, floorTimestamp));
+            throw StratagraphException.retryable("The snapshot at timestamp=%d %s: floorTimestamp=%d"
+                    .formatted(timestamp, StorageMethods.EXPIRED_SNAPSHOT_CAUSE, floorTimestamp));
         }
     }
 

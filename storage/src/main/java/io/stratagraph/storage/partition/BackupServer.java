@@ -1,28 +1,22 @@
 package io.stratagraph.storage.partition;
 
-import org.jspecify.annotations.Nullable;
-import io.stratagraph.storage.partition.state.PartitionState;
-import io.stratagraph.storage.partition.read.ReadService;
 import io.stratagraph.model.StratagraphException;
-import io.stratagraph.model.query.VertexQuery;
 import io.stratagraph.protocol.audit.GraphAuditMethods;
 import io.stratagraph.protocol.backup.BackupMethods;
-import io.stratagraph.protocol.backup.BackupMethods.ElementKind;
 import io.stratagraph.protocol.backup.BackupMethods.Page;
 import io.stratagraph.protocol.backup.BackupMethods.PageRequest;
 import io.stratagraph.protocol.backup.BackupMethods.PinRequest;
 import io.stratagraph.protocol.backup.BackupMethods.PinResponse;
-import io.stratagraph.protocol.storage.ReadOperation;
 import io.stratagraph.protocol.storage.ReadResult;
 import io.stratagraph.runtime.Rpc;
-import io.stratagraph.storage.graph.GraphSnapshot;
 import io.stratagraph.storage.partition.leader.PartitionLeader;
-import java.util.List;
+import io.stratagraph.storage.partition.read.ReadService;
+import io.stratagraph.storage.partition.state.PartitionState;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /** Serves {@link BackupMethods} and {@link GraphAuditMethods}. Pages are read and encoded off the event loop. */
 final class BackupServer {
-    
 
     private final String nodeName;
     private final PartitionHost host;
@@ -38,14 +32,14 @@ final class BackupServer {
         rpc.register(BackupMethods.PIN, (_, request) -> pin(request));
         rpc.register(BackupMethods.READ_PAGE, (_, request) -> readPage(request));
         rpc.registerOneWay(BackupMethods.RENEW_PIN, (_, pin) -> scans.renewScan(pin.backupId(), pin.partition()));
-rpc.register(GraphAuditMethods.READ, (_, request) -> readForAudit(request));
+        rpc.register(GraphAuditMethods.READ, (_, request) -> readForAudit(request));
     }
 
     private CompletableFuture<PinResponse> pin(PinRequest request) {
         PartitionReplica replica = host.findReplica(request.partition());
-PartitionState state = replica == null ? null : replica.getState();
-ReadService reads = replica == null || state == null ? null : findReadService(replica, state, request);
-if (state == null || reads == null) {
+        PartitionState state = replica == null ? null : replica.getState();
+        ReadService reads = replica == null || state == null ? null : findReadService(replica, state, request);
+        if (state == null || reads == null) {
             return CompletableFuture.completedFuture(new PinResponse(false, host.getLeaderHint(request.partition())));
         }
         return reads.waitForAllWrites(request.timestamp()).thenApply(refusal -> {
@@ -55,20 +49,23 @@ if (state == null || reads == null) {
             if (refusal != null) {
                 return new PinResponse(false, host.getLeaderHint(request.partition()));
             }
-            scans.open(request.backupId(), state, BackupMethods.PIN_IDLE_TIMEOUT, graph -> graph.pin(request.timestamp()));
+            scans.open(
+                    request.backupId(), state, BackupMethods.PIN_IDLE_TIMEOUT, graph -> graph.pin(request.timestamp()));
             return new PinResponse(true, nodeName);
         });
     }
 
     private @Nullable ReadService findReadService(PartitionReplica replica, PartitionState state, PinRequest request) {
-PartitionLeader leader = host.findServingLeader(request.partition(), request.epoch());
-if (leader != null) {
-return leader.reads;
-}
-return request.acceptsFollower() && state.getEpochState().servesEpoch(request.epoch()) ? replica.findReadService() : null;
-}
+        PartitionLeader leader = host.findServingLeader(request.partition(), request.epoch());
+        if (leader != null) {
+            return leader.reads;
+        }
+        return request.acceptsFollower() && state.getEpochState().servesEpoch(request.epoch())
+                ? replica.findReadService()
+                : null;
+    }
 
-private CompletableFuture<Page> readPage(PageRequest request) {
+    private CompletableFuture<Page> readPage(PageRequest request) {
         SnapshotScans.Scan scan = scans.find(request.backupId(), request.partition());
         if (scan == null) {
             throw StratagraphException.invalidRequest(
@@ -86,6 +83,4 @@ private CompletableFuture<Page> readPage(PageRequest request) {
         }
         return scans.readPage(scan, () -> scan.snapshot.readForAudit(request.read(), request.cursor()));
     }
-
-    
 }

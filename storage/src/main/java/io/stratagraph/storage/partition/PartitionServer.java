@@ -2,14 +2,9 @@ package io.stratagraph.storage.partition;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
-import io.stratagraph.model.StratagraphException;
-import io.stratagraph.model.graph.IntentRecord;
-import io.stratagraph.model.schema.IndexDefinition;
 import io.stratagraph.protocol.cluster.PartitionRouter.Redirect;
 import io.stratagraph.protocol.cluster.RecoveryMethods;
 import io.stratagraph.protocol.index.IndexMethods;
-import io.stratagraph.protocol.index.PostingScanRequest;
-import io.stratagraph.protocol.index.PostingScanResponse;
 import io.stratagraph.protocol.index.PullRequest;
 import io.stratagraph.protocol.index.PullResponse;
 import io.stratagraph.protocol.storage.LabelCounts;
@@ -23,7 +18,6 @@ import io.stratagraph.protocol.transaction.TransactionStatus;
 import io.stratagraph.runtime.Futures;
 import io.stratagraph.runtime.NodeRuntime;
 import io.stratagraph.runtime.Rpc;
-import io.stratagraph.storage.graph.GraphStore;
 import io.stratagraph.storage.partition.leader.PartitionLeader;
 import io.stratagraph.storage.partition.lock.AdvisoryLocks;
 import io.stratagraph.storage.partition.state.PartitionState;
@@ -34,7 +28,6 @@ import java.util.function.Function;
 
 /** Dispatches the requests of front servers, index nodes and other storage nodes to this node's replicas. */
 final class PartitionServer {
-    
 
     private final PartitionHost host;
     private final SnapshotScans scans;
@@ -131,6 +124,4 @@ final class PartitionServer {
         }
         return Futures.collectAll(results).thenApply(PullResponse::new);
     }
-
-    
 }

@@ -1,6 +1,5 @@
 package io.stratagraph.storage.partition;
 
-import java.time.Duration;
 import io.stratagraph.model.StratagraphException;
 import io.stratagraph.model.schema.Schema;
 import io.stratagraph.protocol.index.PostingScanRequest;
@@ -9,6 +8,7 @@ import io.stratagraph.runtime.Futures;
 import io.stratagraph.storage.graph.GraphSnapshot;
 import io.stratagraph.storage.graph.GraphStore;
 import io.stratagraph.storage.partition.state.PartitionState;
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.LinkedHashMap;
@@ -16,7 +16,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -29,7 +28,8 @@ import org.jspecify.annotations.Nullable;
 final class SnapshotScans {
     private static final int MAX_SCAN_COUNT = 256;
     private static final int MAX_QUEUED_PAGE_COUNT = 256;
-    private static final Duration DEFAULT_IDLE_TIMEOUT = Duration.ofSeconds(PostingScanRequest.SNAPSHOT_TIMEOUT_SECONDS);
+    private static final Duration DEFAULT_IDLE_TIMEOUT =
+            Duration.ofSeconds(PostingScanRequest.SNAPSHOT_TIMEOUT_SECONDS);
 
     private record ScanKey(long scanId, int partition) {}
 
@@ -39,12 +39,12 @@ final class SnapshotScans {
         final Schema schema;
         final long intentLogEnd;
         private final long idleTimeoutNanos;
-private long lastUsedNanos;
+        private long lastUsedNanos;
         private int queuedPageCount;
         private boolean isClosed;
 
         private Scan(PartitionState state, GraphSnapshot snapshot, Duration idleTimeout) {
-idleTimeoutNanos = idleTimeout.toNanos();
+            idleTimeoutNanos = idleTimeout.toNanos();
             this.snapshot = snapshot;
             schema = state.getSchema();
             intentLogEnd = state.getIntentLog().getEnd();
@@ -74,10 +74,10 @@ idleTimeoutNanos = idleTimeout.toNanos();
 
     /** Applies {@code pinGraph} to the graph of {@code state}, unless the scan has a snapshot already. */
     Scan open(long scanId, PartitionState state, Function<GraphStore, GraphSnapshot> pinGraph) {
-return open(scanId, state, DEFAULT_IDLE_TIMEOUT, pinGraph);
-}
+        return open(scanId, state, DEFAULT_IDLE_TIMEOUT, pinGraph);
+    }
 
-Scan open(long scanId, PartitionState state, Duration idleTimeout, Function<GraphStore, GraphSnapshot> pinGraph) {
+    Scan open(long scanId, PartitionState state, Duration idleTimeout, Function<GraphStore, GraphSnapshot> pinGraph) {
         return scans.computeIfAbsent(new ScanKey(scanId, state.getPartition()), _ -> {
             if (scans.size() >= MAX_SCAN_COUNT) {
                 throw StratagraphException.retryable("The node has maxOpenScans=" + MAX_SCAN_COUNT);
@@ -89,14 +89,14 @@ Scan open(long scanId, PartitionState state, Duration idleTimeout, Function<Grap
     }
 
     /** Restarts the idle timeout of a scan, if it is open. */
-void renewScan(long scanId, int partition) {
-Scan scan = find(scanId, partition);
-if (scan != null) {
-scan.lastUsedNanos = loop.getNanos();
-}
-}
+    void renewScan(long scanId, int partition) {
+        Scan scan = find(scanId, partition);
+        if (scan != null) {
+            scan.lastUsedNanos = loop.getNanos();
+        }
+    }
 
-/** Queues {@code pageReader}, which reads from the snapshot of {@code scan} on another thread. */
+    /** Queues {@code pageReader}, which reads from the snapshot of {@code scan} on another thread. */
     <T> CompletableFuture<T> readPage(Scan scan, Callable<T> pageReader) {
         if (pages.size() >= MAX_QUEUED_PAGE_COUNT) {
             throw StratagraphException.retryable("The node has maxQueuedScanPages=" + MAX_QUEUED_PAGE_COUNT);

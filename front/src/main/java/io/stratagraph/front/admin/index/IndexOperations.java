@@ -16,7 +16,8 @@ public final class IndexOperations {
     public static List<AdminOperation> create(NodeRuntime runtime, ClusterView view) {
         return List.of(
                 JsonOperation.of(AdminProtocol.VERIFY_INDEX, Role.ADMIN, new IndexVerifier(runtime, view)::verify),
-                JsonOperation.of(AdminProtocol.VERIFY_SHARD, Role.ADMIN, new IndexVerifier(runtime, view)::verifyOneShard),
-JsonOperation.of(AdminProtocol.REPAIR_INDEX, Role.ADMIN, new IndexRepairer(runtime, view)::repair));
+                JsonOperation.of(
+                        AdminProtocol.VERIFY_SHARD, Role.ADMIN, new IndexVerifier(runtime, view)::verifyOneShard),
+                JsonOperation.of(AdminProtocol.REPAIR_INDEX, Role.ADMIN, new IndexRepairer(runtime, view)::repair));
     }
 }

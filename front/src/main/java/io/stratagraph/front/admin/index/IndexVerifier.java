@@ -1,7 +1,7 @@
 package io.stratagraph.front.admin.index;
 
-import io.stratagraph.protocol.admin.AdminProtocol;
 import io.stratagraph.model.StratagraphException;
+import io.stratagraph.protocol.admin.AdminProtocol;
 import io.stratagraph.protocol.admin.VerificationReport;
 import io.stratagraph.protocol.cluster.ClusterView;
 import io.stratagraph.protocol.cluster.ShardPlacement;
@@ -29,20 +29,28 @@ public final class IndexVerifier {
     /** Fails as retryable only if storage is unavailable; the report covers what is wrong with replicas. */
     public CompletableFuture<VerificationReport> verify() {
         return view.getTimestamp()
-                .thenCompose(timestamp -> Futures.collectAll(view.getMap().shards().stream()
-                        .map(this::createReport).toList())).thenApply(VerificationReport::mergeReports);
-}
+                .thenCompose(timestamp -> Futures.collectAll(
+                        view.getMap().shards().stream().map(this::createReport).toList()))
+                .thenApply(VerificationReport::mergeReports);
+    }
 
-/** Like {@link #verify}, for one shard. */
-CompletableFuture<VerificationReport> verifyOneShard(AdminProtocol.ShardRequest request) {
-return view.getTimestamp().thenCompose(_ -> createReport(view.getMap().shards().stream().filter(shard -> shard.id() == request.shard()).findAny().orElseThrow(() -> StratagraphException.invalidRequest("The cluster no longer has index shard=%d; run the command again".formatted(request.shard())))));
-}
+    /** Like {@link #verify}, for one shard. */
+    CompletableFuture<VerificationReport> verifyOneShard(AdminProtocol.ShardRequest request) {
+        return view.getTimestamp()
+                .thenCompose(_ -> createReport(view.getMap().shards().stream()
+                        .filter(shard -> shard.id() == request.shard())
+                        .findAny()
+                        .orElseThrow(() -> StratagraphException.invalidRequest(
+                                "The cluster no longer has index shard=%d; run the command again"
+                                        .formatted(request.shard())))));
+    }
 
-private CompletableFuture<VerificationReport> createReport(ShardPlacement shard) {
-return verifyShard(shard, 1).thenApply(result -> VerificationReport.of(result.postingCount(), result.replicas()));
-}
+    private CompletableFuture<VerificationReport> createReport(ShardPlacement shard) {
+        return verifyShard(shard, 1)
+                .thenApply(result -> VerificationReport.of(result.postingCount(), result.replicas()));
+    }
 
-private CompletableFuture<ShardVerifier.Result> verifyShard(ShardPlacement shard, int attempt) {
+    private CompletableFuture<ShardVerifier.Result> verifyShard(ShardPlacement shard, int attempt) {
         boolean lastAttempt = attempt == MAX_ATTEMPT_COUNT;
         return new ShardVerifier(runtime, view, shard)
                 .verify(lastAttempt)

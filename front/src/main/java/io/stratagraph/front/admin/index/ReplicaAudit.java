@@ -55,11 +55,11 @@ final class ReplicaAudit implements AutoCloseable {
     }
 
     /** Restarts the idle timeout of an aligned audit. A failure shows in the next page. */
-void renewSnapshot(Map<Integer, Long> logEnds) {
-Futures.callSafely(() -> client.call(nodeName, AuditMethods.ALIGN, new AuditMethods.Alignment(key, logEnds)));
-}
+    void renewSnapshot(Map<Integer, Long> logEnds) {
+        Futures.callSafely(() -> client.call(nodeName, AuditMethods.ALIGN, new AuditMethods.Alignment(key, logEnds)));
+    }
 
-/** Adds the live postings of each index in {@code digests} to its digest. */
+    /** Adds the live postings of each index in {@code digests} to its digest. */
     CompletableFuture<Void> readInto(Map<Integer, PostingDigest> digests) {
         CompletableFuture<Void> result = CompletableFuture.completedFuture(null);
         for (Map.Entry<Integer, PostingDigest> entry : digests.entrySet()) {

@@ -1,18 +1,18 @@
 package io.stratagraph.front.admin.index;
 
-import io.stratagraph.runtime.Cancellable;
-import io.stratagraph.runtime.EventLoop;
-import io.stratagraph.protocol.backup.PinnedSnapshot;
 import io.stratagraph.model.StratagraphException;
 import io.stratagraph.model.schema.IndexDefinition;
 import io.stratagraph.model.schema.Schema;
 import io.stratagraph.protocol.admin.VerificationReport;
 import io.stratagraph.protocol.admin.VerificationReport.Difference;
+import io.stratagraph.protocol.backup.PinnedSnapshot;
 import io.stratagraph.protocol.cluster.ClusterView;
 import io.stratagraph.protocol.cluster.ShardPlacement;
 import io.stratagraph.protocol.index.AuditMethods.AuditKey;
 import io.stratagraph.protocol.index.PostingDigest;
 import io.stratagraph.protocol.index.Postings;
+import io.stratagraph.runtime.Cancellable;
+import io.stratagraph.runtime.EventLoop;
 import io.stratagraph.runtime.Futures;
 import io.stratagraph.runtime.NodeRuntime;
 import java.util.ArrayList;
@@ -58,12 +58,12 @@ final class ShardVerifier {
     private final List<IndexDefinition> indexes;
     private final List<Integer> indexIds;
     private final EventLoop loop;
-private final StorageDigester storage;
+    private final StorageDigester storage;
     private final List<ReplicaAudit> audits;
 
     ShardVerifier(NodeRuntime runtime, ClusterView view, ShardPlacement shard) {
         loop = runtime.getLoop();
-Schema schema = view.getMap().schema();
+        Schema schema = view.getMap().schema();
         indexes = schema.indexes().stream().filter(index -> !index.isBuilding()).toList();
         indexIds = indexes.stream().map(IndexDefinition::id).toList();
         storage = new StorageDigester(runtime, view, shard.partitions(), schema.version(), indexIds);
@@ -81,7 +81,7 @@ Schema schema = view.getMap().schema();
      *     leader
      */
     CompletableFuture<Result> verify(boolean acceptsOlderStorage) {
-        
+
         return forEachAudit(audit -> audit.open(indexIds))
                 .thenCompose(ignored -> storage.takeSnapshots())
                 .thenCompose(logEnds -> {
@@ -89,7 +89,7 @@ Schema schema = view.getMap().schema();
                         throw StratagraphException.retryable("A storage snapshot came from a deposed leader");
                     }
                     return forEachAudit(audit -> audit.align(logEnds)).thenCompose(_ -> compareSnapshots(logEnds));
-})
+                })
                 .whenComplete((result, error) -> {
                     storage.close();
                     audits.forEach(ReplicaAudit::close);
@@ -97,17 +97,20 @@ Schema schema = view.getMap().schema();
     }
 
     /** The side that finishes a pass first may wait for hours, so both are renewed. Aligning an audit again changes nothing. */
-private CompletableFuture<Result> compareSnapshots(Map<Integer, Long> logEnds) {
-Cancellable renewal = loop.scheduleRepeating(PinnedSnapshot.RENEWAL_PERIOD.toNanos(), () -> {
-storage.renewSnapshots();
-audits.forEach(audit -> audit.renewSnapshot(logEnds));
-});
-Map<Integer, BitSet> noBuckets = new TreeMap<>();
-indexIds.forEach(indexId -> noBuckets.put(indexId, new BitSet()));
-return Futures.callSafely(() -> runPass(noBuckets)).thenCompose(digests -> runPass(selectBuckets(digests)).thenApply(lists -> comparePasses(digests, lists))).whenComplete((_, _) -> renewal.cancel());
-}
+    private CompletableFuture<Result> compareSnapshots(Map<Integer, Long> logEnds) {
+        Cancellable renewal = loop.scheduleRepeating(PinnedSnapshot.RENEWAL_PERIOD.toNanos(), () -> {
+            storage.renewSnapshots();
+            audits.forEach(audit -> audit.renewSnapshot(logEnds));
+        });
+        Map<Integer, BitSet> noBuckets = new TreeMap<>();
+        indexIds.forEach(indexId -> noBuckets.put(indexId, new BitSet()));
+        return Futures.callSafely(() -> runPass(noBuckets))
+                .thenCompose(
+                        digests -> runPass(selectBuckets(digests)).thenApply(lists -> comparePasses(digests, lists)))
+                .whenComplete((_, _) -> renewal.cancel());
+    }
 
-private CompletableFuture<List<Void>> forEachAudit(Function<ReplicaAudit, CompletableFuture<Void>> step) {
+    private CompletableFuture<List<Void>> forEachAudit(Function<ReplicaAudit, CompletableFuture<Void>> step) {
         return Futures.collectAll(audits.stream().map(step).toList());
     }
 

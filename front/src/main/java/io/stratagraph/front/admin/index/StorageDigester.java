@@ -1,13 +1,11 @@
 package io.stratagraph.front.admin.index;
 
-import io.stratagraph.protocol.index.AuditMethods;
 import io.stratagraph.model.StratagraphException;
-import io.stratagraph.model.graph.IntentRecord;
 import io.stratagraph.protocol.cluster.ClusterView;
+import io.stratagraph.protocol.index.AuditMethods;
 import io.stratagraph.protocol.index.PostingDigest;
 import io.stratagraph.protocol.index.PostingScan;
 import io.stratagraph.protocol.index.PostingScanResponse;
-import io.stratagraph.protocol.index.Postings;
 import io.stratagraph.runtime.Futures;
 import io.stratagraph.runtime.NodeRuntime;
 import java.util.ArrayDeque;
@@ -20,7 +18,7 @@ import java.util.concurrent.CompletableFuture;
 /** Collects the digests of one shard's partitions, any number of times from the same snapshots. */
 final class StorageDigester implements AutoCloseable {
     private static final int CONCURRENT_PAGE_COUNT = 16;
-private static final int PAGE_VERTEX_COUNT = 8192;
+    private static final int PAGE_VERTEX_COUNT = 8192;
 
     private final List<PostingScan> scans;
     private final Map<Integer, Long> logEnds = new TreeMap<>();
@@ -46,11 +44,11 @@ private static final int PAGE_VERTEX_COUNT = 8192;
     }
 
     /** Restarts the idle timeouts of the snapshots. A failure shows in the next page. */
-void renewSnapshots() {
-scans.forEach(scan -> scan.readPage(1));
-}
+    void renewSnapshots() {
+        scans.forEach(scan -> scan.readPage(1));
+    }
 
-/** Adds every posting to the digest of its index, if {@code digests} has one. */
+    /** Adds every posting to the digest of its index, if {@code digests} has one. */
     CompletableFuture<Void> readInto(Map<Integer, PostingDigest> digests) {
         scans.forEach(PostingScan::rewind);
         Pass pass = new Pass(digests);
@@ -69,12 +67,13 @@ scans.forEach(scan -> scan.readPage(1));
     private final class Pass {
         private final Map<Integer, PostingDigest> digests;
         private final Map<Integer, long[]> selectedBuckets = new TreeMap<>();
-private final ArrayDeque<PostingScan> idleScans = new ArrayDeque<>(scans);
+        private final ArrayDeque<PostingScan> idleScans = new ArrayDeque<>(scans);
         private final CompletableFuture<Void> result = new CompletableFuture<>();
 
         Pass(Map<Integer, PostingDigest> digests) {
             this.digests = digests;
-digests.forEach((indexId, digest) -> selectedBuckets.put(indexId, digest.getSelectedBuckets().toLongArray()));
+            digests.forEach((indexId, digest) ->
+                    selectedBuckets.put(indexId, digest.getSelectedBuckets().toLongArray()));
         }
 
         void readNextPage() {
@@ -96,13 +95,16 @@ digests.forEach((indexId, digest) -> selectedBuckets.put(indexId, digest.getSele
         }
 
         private void addPage(PostingScan scan, AuditMethods.StorageDigests pageDigests) {
-PostingScanResponse.Page page = (PostingScanResponse.Page) pageDigests.response();
+            PostingScanResponse.Page page = (PostingScanResponse.Page) pageDigests.response();
             if (!Objects.equals(logEnds.get(scan.getPartitionId()), page.logEnd())) {
                 throw StratagraphException.retryable(
                         "The snapshot of partition=%d was lost with its leader".formatted(scan.getPartitionId()));
             }
-            pageDigests.digests().forEach((indexId, part) -> Objects.requireNonNull(digests.get(indexId)).add(part));
-scan.advance(page);
+            pageDigests
+                    .digests()
+                    .forEach((indexId, part) ->
+                            Objects.requireNonNull(digests.get(indexId)).add(part));
+            scan.advance(page);
             if (!scan.isFinished()) {
                 idleScans.add(scan);
             }
