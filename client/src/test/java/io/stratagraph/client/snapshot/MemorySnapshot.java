@@ -29,12 +29,13 @@ public record MemorySnapshot(List<VertexRecord> vertices, List<EdgeRecord> edges
                     try {
                         return task.processPartition(
                                 partition,
-                                selection -> Stream.concat(
-                                        readPages(partition, selection).reversed().stream()
-                                                .limit(2),
-                                        Stream.<Page>generate(() -> {
-                                            throw new CancellationException();
-                                        }))::iterator);
+                                selection -> () -> Stream.concat(
+                                                readPages(partition, selection).reversed().stream()
+                                                        .limit(2),
+                                                Stream.<Page>generate(() -> {
+                                                    throw new CancellationException();
+                                                }))
+                                        .iterator());
                     } catch (CancellationException replicaFailure) {
                         return task.processPartition(partition, selection -> readPages(partition, selection));
                     }
