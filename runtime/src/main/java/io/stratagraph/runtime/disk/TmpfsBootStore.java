@@ -1,5 +1,8 @@
 package io.stratagraph.runtime.disk;
 
+import java.nio.file.DirectoryStream;
+import java.time.Instant;
+import java.time.Duration;
 import io.stratagraph.runtime.BootStore;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -29,7 +32,8 @@ final class TmpfsBootStore implements BootStore, AutoCloseable {
 
     private static final Logger LOG = LoggerFactory.getLogger(TmpfsBootStore.class);
     private static final Path BOOT_ID_FILE = Path.of("/proc/sys/kernel/random/boot_id");
-    private static final int SLOT_BYTES = 256;
+    private static final Duration MAX_UNUSED_AGE = Duration.ofDays(1);
+private static final int SLOT_BYTES = 256;
     private static final int HEADER_BYTES = Integer.BYTES + 1;
 
     private final Path path;
@@ -49,8 +53,9 @@ final class TmpfsBootStore implements BootStore, AutoCloseable {
                 throw new IOException("it is not a tmpfs");
             }
             Path path = directory.resolve(FileDisk.checkName("stratagraph-%s-%s"
-                    .formatted(name, Files.readAllLines(BOOT_ID_FILE).getFirst())));
-            return Optional.of(new TmpfsBootStore(path, openLocked(path, ownedFile), context));
+                    .formatted(name, readBootId())));
+            deleteAbandonedStores(directory, path);
+return Optional.of(new TmpfsBootStore(path, openLocked(path, ownedFile), context));
         } catch (IOException e) {
             LOG.warn(
                     "Cannot keep a restart record in directory={}, so a restart of this process counts as a reboot: {}",
@@ -96,7 +101,27 @@ final class TmpfsBootStore implements BootStore, AutoCloseable {
         file.close();
     }
 
-    private static FileChannel openLocked(Path path, Path ownedFile) throws IOException {
+    /** Deletes the stores that no process holds and that are older than {@link #MAX_UNUSED_AGE}. Their nodes then start as after a reboot. */
+private static void deleteAbandonedStores(Path directory, Path ownPath) throws IOException {
+ Instant cutoff = Instant.now().minus(MAX_UNUSED_AGE);
+ try (DirectoryStream<Path> paths = Files.newDirectoryStream(directory, "stratagraph-*-" + readBootId())) {
+  for (Path path : paths) {
+   try {
+    if (!path.equals(ownPath) && Files.isRegularFile(path, LinkOption.NOFOLLOW_LINKS) && Files.getLastModifiedTime(path).toInstant().isBefore(cutoff)) { deleteIfUnlocked(path); }
+   } catch (IOException e) { LOG.debug("Cannot delete the restart record in file={}: {}", path, e.toString()); }
+  }
+ }
+}
+
+private static void deleteIfUnlocked(Path path) throws IOException {
+ try (FileChannel file = FileChannel.open(path, StandardOpenOption.READ, StandardOpenOption.WRITE, LinkOption.NOFOLLOW_LINKS)) {
+  if (file.tryLock() != null) { Files.delete(path); }
+ }
+}
+
+private static String readBootId() throws IOException { return Files.readAllLines(BOOT_ID_FILE).getFirst(); }
+
+private static FileChannel openLocked(Path path, Path ownedFile) throws IOException {
         FileChannel file = FileChannel.open(
                 path,
                 Set.of(

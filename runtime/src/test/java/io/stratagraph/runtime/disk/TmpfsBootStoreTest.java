@@ -1,5 +1,6 @@
 package io.stratagraph.runtime.disk;
 
+import java.nio.file.attribute.FileTime;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.stratagraph.runtime.BootStore;
@@ -73,7 +74,20 @@ class TmpfsBootStoreTest implements DiskContext {
         throw new AssertionError("A boot store does not block");
     }
 
-    @Override
+    @Test
+void deletesOnlyOldStoresOfOtherNodes() throws IOException {
+ TmpfsBootStore.open(directory, "old", directory, this).orElseThrow().close();
+ Path oldFile = findFile();
+ openStore().orElseThrow().close();
+ assertThat(oldFile).exists();
+
+ Files.setLastModifiedTime(oldFile, FileTime.fromMillis(0));
+ openStore().orElseThrow().close();
+
+ assertThat(oldFile).doesNotExist();
+}
+
+@Override
     public void failNode(String message, Throwable cause) {
         throw new AssertionError(message, cause);
     }
