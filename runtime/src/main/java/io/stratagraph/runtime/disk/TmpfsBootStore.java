@@ -1,17 +1,17 @@
 package io.stratagraph.runtime.disk;
 
-import java.nio.file.DirectoryStream;
-import java.time.Instant;
-import java.time.Duration;
 import io.stratagraph.runtime.BootStore;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
+import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.LinkOption;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.time.Duration;
+import java.time.Instant;
 import java.util.Arrays;
 import java.util.Objects;
 import java.util.Optional;
@@ -33,7 +33,7 @@ final class TmpfsBootStore implements BootStore, AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(TmpfsBootStore.class);
     private static final Path BOOT_ID_FILE = Path.of("/proc/sys/kernel/random/boot_id");
     private static final Duration MAX_UNUSED_AGE = Duration.ofDays(1);
-private static final int SLOT_BYTES = 256;
+    private static final int SLOT_BYTES = 256;
     private static final int HEADER_BYTES = Integer.BYTES + 1;
 
     private final Path path;
@@ -52,10 +52,9 @@ private static final int SLOT_BYTES = 256;
             if (!Files.getFileStore(directory).type().equals("tmpfs")) {
                 throw new IOException("it is not a tmpfs");
             }
-            Path path = directory.resolve(FileDisk.checkName("stratagraph-%s-%s"
-                    .formatted(name, readBootId())));
+            Path path = directory.resolve(FileDisk.checkName("stratagraph-%s-%s".formatted(name, readBootId())));
             deleteAbandonedStores(directory, path);
-return Optional.of(new TmpfsBootStore(path, openLocked(path, ownedFile), context));
+            return Optional.of(new TmpfsBootStore(path, openLocked(path, ownedFile), context));
         } catch (IOException e) {
             LOG.warn(
                     "Cannot keep a restart record in directory={}, so a restart of this process counts as a reboot: {}",
@@ -102,26 +101,37 @@ return Optional.of(new TmpfsBootStore(path, openLocked(path, ownedFile), context
     }
 
     /** Deletes the stores that no process holds and that are older than {@link #MAX_UNUSED_AGE}. Their nodes then start as after a reboot. */
-private static void deleteAbandonedStores(Path directory, Path ownPath) throws IOException {
- Instant cutoff = Instant.now().minus(MAX_UNUSED_AGE);
- try (DirectoryStream<Path> paths = Files.newDirectoryStream(directory, "stratagraph-*-" + readBootId())) {
-  for (Path path : paths) {
-   try {
-    if (!path.equals(ownPath) && Files.isRegularFile(path, LinkOption.NOFOLLOW_LINKS) && Files.getLastModifiedTime(path).toInstant().isBefore(cutoff)) { deleteIfUnlocked(path); }
-   } catch (IOException e) { LOG.debug("Cannot delete the restart record in file={}: {}", path, e.toString()); }
-  }
- }
-}
+    private static void deleteAbandonedStores(Path directory, Path ownPath) throws IOException {
+        Instant cutoff = Instant.now().minus(MAX_UNUSED_AGE);
+        try (DirectoryStream<Path> paths = Files.newDirectoryStream(directory, "stratagraph-*-" + readBootId())) {
+            for (Path path : paths) {
+                try {
+                    if (!path.equals(ownPath)
+                            && Files.isRegularFile(path, LinkOption.NOFOLLOW_LINKS)
+                            && Files.getLastModifiedTime(path).toInstant().isBefore(cutoff)) {
+                        deleteIfUnlocked(path);
+                    }
+                } catch (IOException e) {
+                    LOG.debug("Cannot delete the restart record in file={}: {}", path, e.toString());
+                }
+            }
+        }
+    }
 
-private static void deleteIfUnlocked(Path path) throws IOException {
- try (FileChannel file = FileChannel.open(path, StandardOpenOption.READ, StandardOpenOption.WRITE, LinkOption.NOFOLLOW_LINKS)) {
-  if (file.tryLock() != null) { Files.delete(path); }
- }
-}
+    private static void deleteIfUnlocked(Path path) throws IOException {
+        try (FileChannel file =
+                FileChannel.open(path, StandardOpenOption.READ, StandardOpenOption.WRITE, LinkOption.NOFOLLOW_LINKS)) {
+            if (file.tryLock() != null) {
+                Files.delete(path);
+            }
+        }
+    }
 
-private static String readBootId() throws IOException { return Files.readAllLines(BOOT_ID_FILE).getFirst(); }
+    private static String readBootId() throws IOException {
+        return Files.readAllLines(BOOT_ID_FILE).getFirst();
+    }
 
-private static FileChannel openLocked(Path path, Path ownedFile) throws IOException {
+    private static FileChannel openLocked(Path path, Path ownedFile) throws IOException {
         FileChannel file = FileChannel.open(
                 path,
                 Set.of(

@@ -1,12 +1,12 @@
 package io.stratagraph.runtime.disk;
 
-import java.nio.file.attribute.FileTime;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.stratagraph.runtime.BootStore;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.Optional;
 import java.util.concurrent.Callable;
@@ -75,19 +75,19 @@ class TmpfsBootStoreTest implements DiskContext {
     }
 
     @Test
-void deletesOnlyOldStoresOfOtherNodes() throws IOException {
- TmpfsBootStore.open(directory, "old", directory, this).orElseThrow().close();
- Path oldFile = findFile();
- openStore().orElseThrow().close();
- assertThat(oldFile).exists();
+    void deletesOnlyOldStoresOfOtherNodes() throws IOException {
+        TmpfsBootStore.open(directory, "old", directory, this).orElseThrow().close();
+        Path oldFile = findFile();
+        openStore().orElseThrow().close();
+        assertThat(oldFile).exists();
 
- Files.setLastModifiedTime(oldFile, FileTime.fromMillis(0));
- openStore().orElseThrow().close();
+        Files.setLastModifiedTime(oldFile, FileTime.fromMillis(0));
+        openStore().orElseThrow().close();
 
- assertThat(oldFile).doesNotExist();
-}
+        assertThat(oldFile).doesNotExist();
+    }
 
-@Override
+    @Override
     public void failNode(String message, Throwable cause) {
         throw new AssertionError(message, cause);
     }

@@ -8,6 +8,7 @@ import io.stratagraph.verification.simulator.cluster.FrontProcess;
 import io.stratagraph.verification.simulator.cluster.SimulatedCluster;
 import io.stratagraph.verification.simulator.cluster.SimulatedLayout;
 import io.stratagraph.verification.simulator.fault.FaultInjector;
+import io.stratagraph.verification.simulator.fault.PartialFailure;
 import io.stratagraph.verification.simulator.fault.PermanentOutage;
 import io.stratagraph.verification.simulator.history.Baseline;
 import io.stratagraph.verification.simulator.history.CommitObserver;
@@ -51,6 +52,9 @@ public final class SeedRun {
     private static final int BURST_COUNT = 48;
     private static final int MAX_BURST_SIZE = 10;
     private static final int UPGRADE_SEED_INTERVAL = 8;
+    private static final int PARTIAL_FAILURE_SEED_INTERVAL = 5;
+    private static final int ADAPTATION_REQUEST_COUNT = 100;
+    private static final Duration ADAPTATION_PERIOD = Duration.ofSeconds(10);
     private static final long BURST_NANOS = TimeUnit.MILLISECONDS.toNanos(8);
     private static final long INSPECTION_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
     private static final int MIN_PROGRESS_REQUEST_COUNT = 10;
@@ -135,6 +139,12 @@ public final class SeedRun {
         indexChecker.waitUntilExact();
         cluster.waitUntilReady(RECOVERY_TIMEOUT);
         waitForSchema();
+        if (!losesMajority && random.nextInt(PARTIAL_FAILURE_SEED_INTERVAL) == 0) {
+            log.accept("phase: partial failure");
+            new PartialFailure(cluster, log).run(this::checkProgressUnderLoad);
+            cluster.waitUntilReady(RECOVERY_TIMEOUT);
+            waitUntilServing();
+        }
         if (!losesMajority && random.nextInt(4) == 0) {
             log.accept("phase: permanent outage");
             new PermanentOutage(cluster, this::sendRandomRequest, log).run(this::waitUntilServing);
@@ -184,6 +194,18 @@ public final class SeedRun {
                         .filter(node -> !node.isReady())
                         .toList());
         return faults;
+    }
+
+    /** Sends requests while the cluster adapts to a lasting fault, and then allows no refusal. */
+    private void checkProgressUnderLoad() {
+        for (int count = 0; count < ADAPTATION_REQUEST_COUNT; count++) {
+            sendRandomRequest();
+            simulation.runFor(ADAPTATION_PERIOD.dividedBy(ADAPTATION_REQUEST_COUNT));
+        }
+        cluster.waitUntilEmpty("these requests have not ended", RECOVERY_TIMEOUT, clients::getRunningRequests);
+        for (int count = 0; count < MIN_PROGRESS_REQUEST_COUNT; count++) {
+            executeOperation(workload.drawOperation());
+        }
     }
 
     private void waitUntilServing() {

@@ -12,7 +12,7 @@ import java.util.Random;
 import java.util.concurrent.Future;
 
 /**
- * F2: a front server dies, or in every fourth case freezes, at a random time during a burst of two-partition commits.
+ * A front server dies, or in every fourth case freezes, at a random time during a burst of two-partition commits.
  * A signal cannot aim at one step of a commit, but the burst has transactions in many steps. Another front server must
  * then be able to write all of their keys, and the index must be exact, while the first is still away.
  */

@@ -14,7 +14,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.function.Predicate;
 
-/** F3: index nodes are paused, and searches and writes must not suffer from the pause or from the catch-up. */
+/** Index nodes are paused, and searches and writes must not suffer from the pause or from the catch-up. */
 record IndexPauses(ClusterUnderTest cluster, EventLog log) {
     private static final Duration PAUSE = Duration.ofSeconds(30);
     private static final Duration TOTAL_PAUSE = Duration.ofSeconds(10);

@@ -9,13 +9,9 @@ import java.util.Random;
 
 /** The scenarios of {@code --scenario}. Each step is a round with its own history. */
 public enum NamedScenario {
-    /** F1. */
     REORDERED_UPDATES,
-    /** F2. */
     FRONT_CRASHES,
-    /** F3. */
     INDEX_PAUSE,
-    /** F3. */
     INDEX_BACKLOG,
     NODE_FAILURES,
     NODE_PARTITIONS,

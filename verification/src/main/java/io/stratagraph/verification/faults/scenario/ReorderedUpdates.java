@@ -11,7 +11,7 @@ import java.util.Random;
 import java.util.concurrent.FutureTask;
 
 /**
- * F1: all front servers overwrite the same 100 vertices for a minute. With {@code --node-option=--forward-intents},
+ * All front servers overwrite the same 100 vertices for a minute. With {@code --node-option=--forward-intents},
  * each update reaches a replica from its front server, by the replica's pull and sometimes from {@code index repair}.
  * Short pauses and partitions delay these paths differently, so that updates arrive repeatedly and out of order.
  */

@@ -57,7 +57,7 @@ record NetworkFaults(SimulatedCluster cluster, RandomGenerator random) {
         return blockLinks((source, target) -> side.contains(source) != side.contains(target));
     }
 
-    private Runnable blockLinks(BiPredicate<ClusterNode, ClusterNode> isBlocked) {
+    Runnable blockLinks(BiPredicate<ClusterNode, ClusterNode> isBlocked) {
         List<Runnable> repairs = new ArrayList<>();
         for (ClusterNode source : cluster.getNodes()) {
             for (ClusterNode target : cluster.getNodes()) {

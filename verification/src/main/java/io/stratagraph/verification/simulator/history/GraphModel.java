@@ -24,7 +24,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A write that the database must refuse sets {@link #getRejection} instead of taking effect.
  */
-final class GraphModel {
+public final class GraphModel {
     private final Map<ElementId, VertexRecord> vertices;
     private final Map<EdgeKey, EdgeRecord> edges;
     private final Set<String> idempotencyKeys;
@@ -47,11 +47,11 @@ final class GraphModel {
         return copy;
     }
 
-    Collection<VertexRecord> getVertices() {
+    public Collection<VertexRecord> getVertices() {
         return vertices.values();
     }
 
-    Collection<EdgeRecord> getEdges() {
+    public Collection<EdgeRecord> getEdges() {
         return edges.values();
     }
 
@@ -71,7 +71,7 @@ final class GraphModel {
         }
     }
 
-    void setProperty(ElementId id, String key, List<PropertyValue> values) {
+    public void setProperty(ElementId id, String key, List<PropertyValue> values) {
         VertexRecord vertex = vertices.get(id);
         if (vertex == null) {
             rejection = ErrorCode.INVALID_REQUEST;
@@ -88,7 +88,7 @@ final class GraphModel {
                 .removeIf(key -> key.outVertex().equals(id) || key.inVertex().equals(id));
     }
 
-    void addEdge(EdgeRecord edge) {
+    public void addEdge(EdgeRecord edge) {
         EdgeKey key = edge.key();
         if (!vertices.containsKey(key.outVertex()) || !vertices.containsKey(key.inVertex())) {
             rejection = ErrorCode.INVALID_REQUEST;
@@ -101,7 +101,7 @@ final class GraphModel {
     }
 
     /** Replaces the properties of an edge, or removes it if {@code properties} is null. */
-    void replaceEdge(EdgeKey key, @Nullable Map<String, Object> properties) {
+    public void replaceEdge(EdgeKey key, @Nullable Map<String, Object> properties) {
         edges.computeIfPresent(key, (ignored, edge) -> properties == null ? null : new EdgeRecord(key, properties));
     }
 

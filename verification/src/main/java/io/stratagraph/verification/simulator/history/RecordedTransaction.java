@@ -12,6 +12,7 @@ import io.stratagraph.model.query.AdjacencyQuery;
 import io.stratagraph.model.query.PropertyOrder;
 import io.stratagraph.model.query.VertexQuery;
 import io.stratagraph.model.schema.IndexDefinition;
+import io.stratagraph.runtime.EventLoop;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -31,6 +32,7 @@ public final class RecordedTransaction {
     private final GraphTransaction transaction;
     private final Attempt attempt;
     private final int partitionCount;
+    private final EventLoop loop;
     private final Supplier<CompletableFuture<Void>> thinkTime;
 
     /** @param thinkTime is awaited before each read, so that a snapshot may grow old */
@@ -38,7 +40,9 @@ public final class RecordedTransaction {
             GraphTransaction transaction,
             Attempt attempt,
             int partitionCount,
+            EventLoop loop,
             Supplier<CompletableFuture<Void>> thinkTime) {
+        this.loop = loop;
         this.transaction = transaction;
         this.attempt = attempt;
         this.partitionCount = partitionCount;
@@ -206,6 +210,25 @@ public final class RecordedTransaction {
                 Integer.MAX_VALUE,
                 null,
                 false);
+    }
+
+    /** Runs {@code script} on the executor. */
+    public CompletableFuture<Void> runScript(Script script) {
+        return thinkTime
+                .get()
+                .thenCompose(_ -> script.execute(transaction, loop, thinkTime))
+                .thenAccept(outcome -> outcome.ifPresent(actual -> {
+                    Consumer<GraphModel> check =
+                            model -> Results.checkEqual(script.meaning().apply(model), actual);
+                    if (script.writtenVertex() != null) {
+                        addWrite(script.writtenVertex(), script.text(), actual, check);
+                    } else {
+                        attempt.addStep(new Step(
+                                () -> script.text() + " -> " + actual,
+                                check,
+                                script.allowsPhantoms() ? _ -> {} : check));
+                    }
+                }));
     }
 
     public void addVertex(VertexRecord vertex) {

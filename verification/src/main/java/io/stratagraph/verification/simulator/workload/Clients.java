@@ -143,7 +143,11 @@ public final class Clients {
                 ? front.runtime().getLoop().delay(random.nextLong(1L << random.nextInt(18, MAX_THINK_TIME_BITS)))
                 : CompletableFuture.completedFuture(null);
         RecordedTransaction recorded = new RecordedTransaction(
-                transaction, attempt, front.view().getMap().getPartitionCount(), thinkTime);
+                transaction,
+                attempt,
+                front.view().getMap().getPartitionCount(),
+                front.runtime().getLoop(),
+                thinkTime);
         return operation
                 .body()
                 .apply(recorded)

@@ -9,7 +9,7 @@ import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
-/** Blind writes of indexed values that race with searches for them (P2, P3, F1). */
+/** Blind writes of indexed values that race with searches for them (P2, P3). */
 record SearchWorkload(Accounts accounts) implements Workload {
     @Override
     public List<Supplier<Operation>> getGenerators() {

@@ -21,7 +21,8 @@ public final class WorkloadMix {
                 new SearchWorkload(accounts),
                 new TermWorkload(accounts),
                 new UpsertWorkload(accounts),
-                new EdgeWorkload(accounts));
+                new EdgeWorkload(accounts),
+                new ScriptWorkload(accounts));
         while (generators.isEmpty()) {
             for (Workload workload : workloads) {
                 int weight = accounts.drawFrom(List.of(0, 0, 1, 1, 3));
