@@ -6,6 +6,7 @@ import io.stratagraph.model.codec.ByteWriter;
 import io.stratagraph.model.query.AdjacencyPage;
 import io.stratagraph.model.query.AdjacencyQuery;
 import io.stratagraph.protocol.storage.ReadOperation;
+import java.util.Map;
 import java.util.NavigableMap;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -132,6 +133,7 @@ final class AdjacencyReader {
             }
             boolean mayHaveChange = groups.mayHaveChangeAfter(key, timestamp);
             if (isPlain
+                    && !hasUnappliedEdges(groups, key, progress)
                     && (!mayHaveChange
                             || store.getHistoryFilter().isHeadUnchanged(groups.getHeader(key), head, labels, timestamp)
                             || !hasChangedResult(groups.createGroupKey(key), head, timestamp))
@@ -170,6 +172,13 @@ final class AdjacencyReader {
             return labels;
         }
 
+        private static boolean hasUnappliedEdges(ProbedGroups groups, int key, ReadProgress progress) {
+            return progress.unapplied != null
+                    && !progress.unapplied
+                            .getAddedEdges(groups.createGroupKey(key))
+                            .isEmpty();
+        }
+
         private boolean hasChangedResult(byte[] groupKey, Slice head, long timestamp) {
             return store.mayHaveChangeAfter(layout.getHeader(groupKey), timestamp)
                     && hasChangeThrough(
@@ -185,13 +194,19 @@ final class AdjacencyReader {
             if (lists == null) {
                 return Outcome.NEEDS_LOAD;
             }
-            if (isPlain && !hasChangedResult(groupKey, lists, timestamp) && tryWriteFromHead(lists, output)) {
+            Map<byte[], byte @Nullable []> addedEdges =
+                    progress.unapplied == null ? Map.of() : progress.unapplied.getAddedEdges(groupKey);
+            if (isPlain
+                    && addedEdges.isEmpty()
+                    && !hasChangedResult(groupKey, lists, timestamp)
+                    && tryWriteFromHead(lists, output)) {
                 return Outcome.WRITTEN;
             }
             NavigableMap<byte[], byte @Nullable []> undone = store.undoGroup(groupKey, labels, lists, timestamp);
             if (undone == null) {
                 return Outcome.NEEDS_SCAN;
             }
+            undone.putAll(addedEdges);
             AdjacencySnapshot snapshot = new AdjacencySnapshot(groupKey, lists, labels, undone, null);
             int budget = progress.getVertexBudget();
             AdjacencyScan scan = new AdjacencyScan(query, format, snapshot, decodeCursor(groupKey, cursor), budget);

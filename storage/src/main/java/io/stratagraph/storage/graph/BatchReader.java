@@ -64,11 +64,29 @@ public final class BatchReader {
     public boolean tryWriteKeyResults(int read, ByteWriter output) {
         long timestamp = batch.getTimestamp(read);
         store.checkReadable(timestamp);
-        KeyReader reader = batch.getCompiledTemplate(read);
+        progress.reset();
+        return tryWriteResults(
+                batch.getCompiledTemplate(read),
+                groups,
+                batch.getFirstKey(read),
+                batch.getFirstKey(read + 1),
+                timestamp,
+                progress,
+                output);
+    }
+
+    /** Like {@link #tryWriteKeyResults}, for the keys of {@code groups} from {@code firstKey} to {@code endKey - 1}. */
+    boolean tryWriteResults(
+            KeyReader reader,
+            ProbedGroups groups,
+            int firstKey,
+            int endKey,
+            long timestamp,
+            ReadProgress progress,
+            ByteWriter output) {
         int startOffset = output.getSize();
         int maxWorkUnits = MAX_SLICE_COUNT * loop.getSliceWorkUnits();
-        progress.reset();
-        for (int key = batch.getFirstKey(read), endKey = batch.getFirstKey(read + 1); key < endKey; key++) {
+        for (int key = firstKey; key < endKey; key++) {
             int offset = output.getSize();
             if (progress.workUnits + endKey - key > maxWorkUnits
                     || reader.writeResult(groups, key, timestamp, progress, output) != KeyReader.Outcome.WRITTEN) {

@@ -63,7 +63,14 @@ final class EdgeTable {
 
     /** Returns the key that {@link #add} would write, or null if that takes a new name token. Changes nothing. */
     byte @Nullable [] findKey(Direction half, EdgeRecord edge) {
-        return mayBeStored(edge) ? encodeInCurrentLayout(half, edge).key() : null;
+        StoredEntry entry = findEntry(half, edge);
+        return entry == null ? null : entry.key();
+    }
+
+    /** Like {@link #findKey}, with the value. */
+    @Nullable
+    StoredEntry findEntry(Direction half, EdgeRecord edge) {
+        return mayBeStored(edge) ? encodeInCurrentLayout(half, edge) : null;
     }
 
     /** Returns the entries whose existence applying {@code removal} tests. Changes nothing. */

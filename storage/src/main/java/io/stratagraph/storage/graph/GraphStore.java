@@ -276,6 +276,30 @@ public final class GraphStore implements AutoCloseable {
         return result;
     }
 
+    /**
+     * Returns the result that a read of keys would have if {@code writes} were applied. Returns null if that takes the disk, too
+     * long or collected history, or if {@link UnappliedChanges} cannot hold the writes.
+     */
+    public @Nullable ReadResult tryReadWithWrites(
+            ReadOperation operation, long timestamp, List<UnappliedWrite> writes) {
+        ReadProgress progress = new ReadProgress();
+        progress.unapplied = UnappliedChanges.encodeWrites(writes, vertices, edges, names);
+        if (progress.unapplied == null) {
+            return null;
+        }
+        try {
+            store.checkReadable(timestamp);
+            KeyReader reader = compileTemplate(operation);
+            ProbedGroups groups = createGroups(reader, operation);
+            ByteWriter output = new ByteWriter();
+            return batchReader.tryWriteResults(reader, groups, 0, groups.getKeyCount(), timestamp, progress, output)
+                    ? new ReadResult.KeyResults(output.getBuffer(), 0, output.getSize())
+                    : null;
+        } catch (StratagraphException reportedByReadAsync) {
+            return null;
+        }
+    }
+
     /** Reads one page at {@code timestamp}, off the loop. Throws or fails as {@link #readAsync} does. */
     public CompletableFuture<ReadResult> scanExpired(ExpiryMethods.ExpiryScan scan, long timestamp) {
         store.checkReadable(timestamp);
@@ -425,11 +449,15 @@ public final class GraphStore implements AutoCloseable {
 
     private CompletableFuture<ReadResult> readKeys(ReadOperation operation, long timestamp, RequestContext context) {
         KeyReader reader = compileTemplate(operation);
+        return PendingRead.start(engine.getLoop(), store, reader, createGroups(reader, operation), timestamp, context)
+                .thenApply(answers -> answers);
+    }
+
+    private ProbedGroups createGroups(KeyReader reader, ReadOperation operation) {
         ProbedGroups groups =
                 new ProbedGroups(store, cache, layout, operation.getKeys().size());
         groups.setKeys(reader.space, operation.getKeys());
-        return PendingRead.start(engine.getLoop(), store, reader, groups, timestamp, context)
-                .thenApply(answers -> answers);
+        return groups;
     }
 
     private <T> CompletableFuture<T> scanPage(

@@ -23,6 +23,10 @@ final class ReadProgress {
     /** The work of the current task on the loop. */
     int workUnits;
 
+    /** What the results must include on top of the applied commits. Such a read ends within one task. */
+    @Nullable
+    UnappliedChanges unapplied;
+
     private int examinedCount;
 
     void reset() {

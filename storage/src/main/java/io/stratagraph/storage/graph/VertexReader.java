@@ -52,6 +52,9 @@ final class VertexReader extends KeyReader {
         if (row == null) {
             return Outcome.NEEDS_SCAN;
         }
+        if (progress.unapplied != null) {
+            row = progress.unapplied.applyToRow(groups.createGroupKey(key), row);
+        }
         writeRow(row, names, output);
         return Outcome.WRITTEN;
     }

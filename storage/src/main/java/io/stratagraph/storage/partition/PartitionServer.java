@@ -25,6 +25,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.function.Supplier;
 
 /** Dispatches the requests of front servers, index nodes and other storage nodes to this node's replicas. */
 final class PartitionServer {
@@ -107,10 +108,17 @@ final class PartitionServer {
 
     private CompletableFuture<LabelCountsResponse> readLabelCounts(int partition) {
         PartitionReplica replica = host.findReplica(partition);
-        return replica == null || replica.getLeader() == null
-                ? completedFuture(
-                        new LabelCountsResponse(LabelCounts.EMPTY, new Redirect(host.getLeaderHint(partition))))
-                : replica.readLabelCounts().thenApply(counts -> new LabelCountsResponse(counts, null));
+        PartitionLeader leader = replica == null ? null : replica.getLeader();
+        Supplier<CompletableFuture<LabelCountsResponse>> redirect = () -> completedFuture(
+                new LabelCountsResponse(LabelCounts.EMPTY, new Redirect(host.getLeaderHint(partition))));
+        if (replica == null || leader == null) {
+            return redirect.get();
+        }
+        return leader.reads
+                .waitForDecidedCommits()
+                .thenCompose(refusal -> refusal != null
+                        ? redirect.get()
+                        : replica.readLabelCounts().thenApply(counts -> new LabelCountsResponse(counts, null)));
     }
 
     private CompletableFuture<PullResponse> pull(PullRequest request) {

@@ -81,7 +81,7 @@ class IntentPullTest {
                 (TransactionStatus.Prepared) client.prepare(key, new int[] {0, 1}, setValue(vertex, 11));
         PullResponse.Intents before = pullFresh();
         client.resolve(0, key, prepared.minCommitTimestamp());
-        client.read(vertex);
+        cluster.runForMillis(100);
         PullResponse.Intents after = pullFresh();
 
         assertThat(before.logEnd()).isEqualTo(1);

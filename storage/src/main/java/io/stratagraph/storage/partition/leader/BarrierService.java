@@ -8,11 +8,16 @@ import io.stratagraph.storage.partition.state.PreparedTransaction;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Gives followers the {@link ReadBarrier}s with which they serve reads. A barrier counts as a read of this leader. */
 public final class BarrierService {
     /** With more pending, as during a bulk load, reading from the leader costs less than copying its lock table. */
     private static final int MAX_PENDING_BYTES = 1 << 20;
+
+    /** A follower asks for any further decision when a read needs it. */
+    private static final int MAX_COMMIT_COUNT = 256;
 
     private final LeaderTerm term;
     private final ReadService reads;
@@ -28,13 +33,30 @@ public final class BarrierService {
         if (request.term() != raftTerm) {
             throw createRefusal("leads in term=%d, not in requestTerm=%d".formatted(raftTerm, request.term()));
         }
-        return reads.waitForAdmission(request.timestamp(), request.awaitedTransactionId())
+        return reads.waitUntilStable(request.timestamp(), () -> findAwaitedTransaction(request))
                 .thenApply(refusal -> {
                     if (refusal != null) {
                         throw createRefusal("has no lease for timestamp=" + request.timestamp());
                     }
-                    return new ReadBarrier(term.state.getAppliedIndex(), listPendingWrites(request));
+                    return new ReadBarrier(
+                            term.state.getAppliedIndex(), listPendingWrites(request), listCommits(request));
                 });
+    }
+
+    private @Nullable PendingTransaction findAwaitedTransaction(ReadBarrier.Request request) {
+        Long transactionId = request.awaitedTransactionId();
+        PendingTransaction pending = transactionId == null ? null : term.locks.find(transactionId);
+        return pending != null && pending.isCommitted() && !request.knowsCommit() ? null : pending;
+    }
+
+    /** Returns the awaited transaction's decision alone, or else those of all writes that the follower may have locked. */
+    private List<ReadBarrier.Commit> listCommits(ReadBarrier.Request request) {
+        Long awaitedId = request.awaitedTransactionId();
+        return (awaitedId == null ? term.locks.getAll().stream() : Stream.ofNullable(term.locks.find(awaitedId)))
+                .filter(pending -> pending.isCommitted() && pending.mayBeVisibleAt(request.timestamp()))
+                .limit(MAX_COMMIT_COUNT)
+                .map(pending -> new ReadBarrier.Commit(pending.prepared.getId(), pending.getCommitTimestamp()))
+                .toList();
     }
 
     private List<PreparedTransaction> listPendingWrites(ReadBarrier.Request request) {

@@ -57,6 +57,9 @@ public final class ResolveService {
         }
         pending.phase = Phase.RESOLVING;
         term.batcher.appendLazily(new Command.Resolve(transactionId, commitTimestamp));
+        if (commitTimestamp != ResolveRequest.ABORTED) {
+            pending.markCommitted(commitTimestamp);
+        }
         if (!pending.waiters.isEmpty()) {
             term.batcher.expedite();
         }
@@ -69,6 +72,7 @@ public final class ResolveService {
         if (pending == null || pending.phase != Phase.RESOLVING) {
             return CompletableFuture.completedFuture(new TransactionStatus.Committed(commitTimestamp, null));
         }
+        term.batcher.expedite();
         return intentResponses.computeIfAbsent(transactionId, (long _) -> new CompletableFuture<>());
     }
 

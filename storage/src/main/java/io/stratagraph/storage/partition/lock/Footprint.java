@@ -220,8 +220,18 @@ public final class Footprint {
         return (writeKinds & kind) != 0;
     }
 
+    /** Returns whether the transaction creates or drops the vertex, or writes the claim. */
+    public boolean writesExistence() {
+        return writesKind(EXISTENCE);
+    }
+
+    /** Returns the writes of properties and edges, in order. */
+    public List<Mutation> getWrites() {
+        return writes;
+    }
+
     /** Returns about the work of testing this footprint against a query. */
-    int getAccessCount() {
+    public int getAccessCount() {
         return Math.max(1, reads.size() + writes.size());
     }
 

@@ -70,19 +70,24 @@ final class FootprintList {
         return null;
     }
 
-    /** Returns a footprint that may be visible at {@code readTimestamp} and may write an edge at or below {@code limitKey}, or null. */
+    /** Like {@link #findNewest}, for any footprint that may write an edge at or below {@code limitKey}. */
     @Nullable
-    Footprint findEdgeWriter(LockScope scope, byte[] limitKey, long readTimestamp, EdgeKeySource edgeKeys) {
+    Footprint findEdgeWriter(
+            LockScope scope,
+            byte[] limitKey,
+            long readTimestamp,
+            EdgeKeySource edgeKeys,
+            Predicate<Footprint> predicate) {
         int skippedCount = 0;
         for (KeyedFootprint entry : sortByEdgeKey(scope, edgeKeys)) {
             if (Arrays.compareUnsigned(entry.lowestEdgeKey, limitKey) > 0) {
                 break;
             }
-            if (entry.footprint.getMinCommitTimestamp() <= readTimestamp) {
+            if (entry.footprint.getMinCommitTimestamp() <= readTimestamp && predicate.test(entry.footprint)) {
                 return entry.footprint;
             }
             if (++skippedCount == MAX_SKIPPED_COUNT) {
-                return findNewest(readTimestamp, _ -> true);
+                return findNewest(readTimestamp, predicate);
             }
         }
         return null;

@@ -10,6 +10,7 @@ import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.function.BiFunction;
+import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
@@ -121,6 +122,16 @@ public final class LockTable {
     /** Returns a transaction whose commit could change the result of {@code operation}, or null. */
     @Nullable
     public PendingTransaction findBlockingWriter(ReadOperation operation, long readTimestamp) {
+        return findBlockingWriter(operation, readTimestamp, _ -> true);
+    }
+
+    /**
+     * Like the other overload, but skips the footprints on vertices that {@code isBlocking} rejects. If the result is null, it has
+     * tested each of them that could change the result, perhaps more than once.
+     */
+    @Nullable
+    public PendingTransaction findBlockingWriter(
+            ReadOperation operation, long readTimestamp, Predicate<Footprint> isBlocking) {
         if (transactions.isEmpty()) {
             return null;
         }
@@ -131,9 +142,10 @@ public final class LockTable {
                         (_, locks) -> locks.findNewest(
                                 LockScope.listWriteScopes(read.query()),
                                 readTimestamp,
-                                held -> held.changes(read.query())));
+                                held -> held.changes(read.query()) && isBlocking.test(held)));
             case ReadOperation.Adjacency read ->
-                findWriter(read.ids(), (vertex, locks) -> findEdgeWriter(locks, read, vertex, readTimestamp));
+                findWriter(
+                        read.ids(), (vertex, locks) -> findEdgeWriter(locks, read, vertex, readTimestamp, isBlocking));
             case ReadOperation.Claims read ->
                 findWriter(
                         read.keys(),
@@ -171,17 +183,23 @@ public final class LockTable {
 
     /** The vertex with the most edges also has the most pending ones, and those past the limit of {@code read} are ignored. */
     private @Nullable Footprint findEdgeWriter(
-            KeyLocks locks, ReadOperation.Adjacency read, ElementId vertex, long readTimestamp) {
+            KeyLocks locks,
+            ReadOperation.Adjacency read,
+            ElementId vertex,
+            long readTimestamp,
+            Predicate<Footprint> isBlocking) {
         List<LockScope> scopes = LockScope.listWriteScopes(read.query());
-        Footprint newest = locks.findNewest(scopes, readTimestamp, held -> held.changes(read.query()));
+        Footprint newest =
+                locks.findNewest(scopes, readTimestamp, held -> held.changes(read.query()) && isBlocking.test(held));
         byte[] limitKey = newest == null ? null : edgeKeys.findLimitKey(read, vertex, readTimestamp);
         if (limitKey == null) {
             return newest;
         }
         for (LockScope scope : scopes) {
             FootprintList writers = locks.findList(scope);
-            Footprint writer =
-                    writers == null ? null : writers.findEdgeWriter(scope, limitKey, readTimestamp, edgeKeys);
+            Footprint writer = writers == null
+                    ? null
+                    : writers.findEdgeWriter(scope, limitKey, readTimestamp, edgeKeys, isBlocking);
             if (writer != null) {
                 return writer;
             }

@@ -35,6 +35,9 @@ public final class PendingTransaction {
     private List<IntentRecord> postings = List.of();
     private long postingsSchemaVersion = -1;
 
+    /** 0 until the transaction is known to have committed. */
+    private long commitTimestamp;
+
     public PendingTransaction(
             PreparedTransaction prepared,
             List<Footprint> footprints,
@@ -46,6 +49,23 @@ public final class PendingTransaction {
         this.createdNanos = createdNanos;
         this.coordinator = coordinator;
         this.phase = phase;
+    }
+
+    /** Records the decision to commit at {@code timestamp}, and resumes the waiters, some of which need no more than that. */
+    public void markCommitted(long timestamp) {
+        if (!isCommitted()) {
+            commitTimestamp = timestamp;
+            waiters.resumeAll();
+        }
+    }
+
+    public boolean isCommitted() {
+        return commitTimestamp != 0;
+    }
+
+    /** Requires {@link #isCommitted}. */
+    public long getCommitTimestamp() {
+        return commitTimestamp;
     }
 
     /** Returns whether the transaction may commit at or below {@code readTimestamp}. */

@@ -69,10 +69,11 @@ final class BatchCall {
         }
         if (!unadmittedReads.isEmpty()) {
             RequestContext context = peer.getContext();
-            failCallOnError(service.waitForAdmission(highestTimestamp, null).thenAccept(refusal -> {
-                context.throwIfCancelled();
-                resumeReads(unadmittedReads, refusal);
-            }));
+            failCallOnError(
+                    service.waitUntilStable(highestTimestamp, () -> null).thenAccept(refusal -> {
+                        context.throwIfCancelled();
+                        resumeReads(unadmittedReads, refusal);
+                    }));
         }
         return lastResponse;
     }

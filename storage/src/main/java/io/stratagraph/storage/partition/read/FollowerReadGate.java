@@ -103,8 +103,7 @@ public final class FollowerReadGate implements ReadGate {
     public void waitForTransaction(PendingTransaction blocker, WaitList.Waiter read) {
         if (blocker.waiters.isEmpty()) {
             // Without further writes, Raft would report the commit of the outcome only with its next heartbeat.
-            callLeader(knownTimestamp, blocker.prepared.getId())
-                    .thenAccept(barrier -> group.learnCommitIndex(term, barrier.appliedIndex()));
+            callLeader(knownTimestamp, blocker).thenAccept(this::learnOutcomes);
         }
         blocker.waiters.add(read);
         schedulePoll();
@@ -183,9 +182,15 @@ public final class FollowerReadGate implements ReadGate {
                 });
     }
 
-    private CompletableFuture<ReadBarrier> callLeader(long timestamp, @Nullable Long awaitedTransactionId) {
+    private CompletableFuture<ReadBarrier> callLeader(long timestamp, @Nullable PendingTransaction awaited) {
         ReadBarrier.Request request = new ReadBarrier.Request(
-                state.getPartition(), epoch, term, knownTimestamp, timestamp, awaitedTransactionId);
+                state.getPartition(),
+                epoch,
+                term,
+                knownTimestamp,
+                timestamp,
+                awaited == null ? null : awaited.prepared.getId(),
+                awaited != null && awaited.isCommitted());
         return context.runtime().getRpc().call(leaderAddress, ReadBarrier.METHOD, request, BARRIER_TIMEOUT_NANOS);
     }
 
@@ -206,8 +211,18 @@ public final class FollowerReadGate implements ReadGate {
         }
         knownTimestamp = timestamp;
         unappliedBarriers.addLast(new UnappliedBarrier(timestamp, barrier.appliedIndex(), nowNanos));
-        group.learnCommitIndex(term, barrier.appliedIndex());
+        learnOutcomes(barrier);
         admitAppliedBarriers();
+    }
+
+    private void learnOutcomes(ReadBarrier barrier) {
+        group.learnCommitIndex(term, barrier.appliedIndex());
+        for (ReadBarrier.Commit commit : barrier.commits()) {
+            PendingTransaction write = locks.find(commit.transactionId());
+            if (write != null) {
+                write.markCommitted(commit.commitTimestamp());
+            }
+        }
     }
 
     private void admitAppliedBarriers() {

@@ -12,8 +12,11 @@ import org.jspecify.annotations.Nullable;
  *
  * @param appliedIndex the leader's applied index
  * @param pendingWrites the unresolved writes in the requested range, replicated or not, by {@code minCommitTimestamp}
+ * @param commits some of the decisions to commit that the leader has received and not applied
  */
-public record ReadBarrier(long appliedIndex, List<PreparedTransaction> pendingWrites) {
+public record ReadBarrier(long appliedIndex, List<PreparedTransaction> pendingWrites, List<Commit> commits) {
+    public record Commit(long transactionId, long commitTimestamp) {}
+
     /** Fails as retryable unless the node leads the partition in the request's term and serves its epoch. */
     public static final RpcMethod<Request, ReadBarrier> METHOD = RpcMethod.of(
                     58, "storage.getReadBarrier", Request.class, ReadBarrier.class)
@@ -25,6 +28,7 @@ public record ReadBarrier(long appliedIndex, List<PreparedTransaction> pendingWr
      *
      * @param knownTimestamp that of a barrier of the same {@code term} whose writes the follower still tracks, or 0
      * @param awaitedTransactionId if not null, the leader first waits until it has applied the outcome of this transaction
+     * @param knowsCommit if false, that wait also ends when the leader learns that the transaction has committed
      */
     public record Request(
             int partition,
@@ -32,5 +36,6 @@ public record ReadBarrier(long appliedIndex, List<PreparedTransaction> pendingWr
             long term,
             long knownTimestamp,
             long timestamp,
-            @Nullable Long awaitedTransactionId) {}
+            @Nullable Long awaitedTransactionId,
+            boolean knowsCommit) {}
 }

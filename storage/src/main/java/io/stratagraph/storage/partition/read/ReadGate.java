@@ -18,7 +18,7 @@ public interface ReadGate {
     /** Resumes {@code read} when more timestamps are admitted, after its deadline, or when the gate closes. */
     void waitForTimestamp(WaitList.Waiter read);
 
-    /** Resumes {@code read} when the outcome of {@code blocker} is applied, after its deadline, or when the gate closes. */
+    /** Resumes {@code read} when {@code blocker} is known to have committed, when its outcome is applied, after its deadline, or when the gate closes. */
     void waitForTransaction(PendingTransaction blocker, WaitList.Waiter read);
 
     /** Returns true once the gate admits no further read. */

@@ -22,11 +22,14 @@ import io.stratagraph.storage.partition.lock.WaitList;
 import io.stratagraph.storage.partition.state.PartitionContext;
 import io.stratagraph.storage.partition.state.PartitionMetrics;
 import io.stratagraph.storage.partition.state.PartitionState;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.TimeUnit;
 import java.util.function.IntConsumer;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** Serves the snapshot reads that one {@link ReadGate} admits. A read that must wait stays here until it can be served. */
@@ -89,11 +92,16 @@ public final class ReadService {
         return waitUntilStable(readTimestamp, () -> gate.getLocks().findAnyWriter(readTimestamp));
     }
 
-    /** Like {@link #waitForAllWrites}, but waits only for the gate to admit {@code readTimestamp}, and for {@code transactionId}. */
-    public CompletableFuture<@Nullable ReadResult> waitForAdmission(long readTimestamp, @Nullable Long transactionId) {
-        return waitUntilStable(
-                readTimestamp,
-                () -> transactionId == null ? null : gate.getLocks().find(transactionId));
+    /** Like {@link #waitForAllWrites}, for the transactions that are known to have committed now. */
+    public CompletableFuture<@Nullable ReadResult> waitForDecidedCommits() {
+        LockTable locks = gate.getLocks();
+        List<PendingTransaction> commits = locks.getAll().stream()
+                .filter(PendingTransaction::isCommitted)
+                .collect(Collectors.toCollection(ArrayList::new));
+        return waitUntilStable(0, () -> {
+            commits.removeIf(commit -> locks.find(commit.prepared.getId()) == null);
+            return commits.isEmpty() ? null : commits.getLast();
+        });
     }
 
     /** The sender retries with a new snapshot, which comes with the current cluster map. */
@@ -139,12 +147,16 @@ public final class ReadService {
     }
 
     CompletableFuture<ReadResult> waitAndRead(ReadOperation operation, long readTimestamp, RequestContext context) {
+        BlockerSearch search = new BlockerSearch(gate.getLocks(), state.getGraph(), operation, readTimestamp);
         return state.getGraph()
                 .loadLimitKeys(operation, context)
-                .thenCompose(_ -> waitUntilStable(readTimestamp, () -> findBlocker(operation, readTimestamp)))
-                .thenCompose(refusal -> refusal == null
-                        ? convertOutcome(state.getGraph().readAsync(operation, readTimestamp, context))
-                        : CompletableFuture.completedFuture(refusal));
+                .thenCompose(_ -> waitUntilStable(readTimestamp, search::findBlocker))
+                .thenCompose(refusal -> {
+                    ReadResult result = refusal != null ? refusal : search.getResult();
+                    return result == null
+                            ? convertOutcome(state.getGraph().readAsync(operation, readTimestamp, context))
+                            : CompletableFuture.completedFuture(result);
+                });
     }
 
     /** The state may have been discarded since the read began, unless the gate is still open. */
@@ -169,7 +181,8 @@ public final class ReadService {
         return new ReadResult.Refused(error.getCode(), error.getDetail());
     }
 
-    private CompletableFuture<@Nullable ReadResult> waitUntilStable(
+    /** Like {@link #waitForAllWrites}, but waits only for the gate to admit {@code readTimestamp}, and until {@code blockerFinder} returns null. */
+    public CompletableFuture<@Nullable ReadResult> waitUntilStable(
             long readTimestamp, Supplier<@Nullable PendingTransaction> blockerFinder) {
         BlockedRead read = new BlockedRead(readTimestamp, blockerFinder);
         blockedReadCount++;
