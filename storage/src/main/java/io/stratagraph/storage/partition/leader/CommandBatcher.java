@@ -21,7 +21,13 @@ import org.jspecify.annotations.Nullable;
  * that nobody waits for are held briefly for the next one. No command is proposed outside the term that produced it.
  */
 final class CommandBatcher {
-    private static final long HOLD_NANOS = TimeUnit.MILLISECONDS.toNanos(3);
+    /** Reads and prepares that need a held command expedite it, so the delay only saves syncs; see journal/decided-commits.md. */
+    private static final long HOLD_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
+
+    private static final long RETRY_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(3);
+    /** Other prepares may be waiting for the {@link WriteQuota} of larger commits. */
+    private static final int MAX_HELD_APPLY_BYTES = 32 << 10;
+
     private static final int MAX_ENTRY_BYTES = 1 << 20;
     private static final int COMMAND_OVERHEAD_BYTES = 48;
 
@@ -46,6 +52,7 @@ final class CommandBatcher {
 
     private boolean isFlushScheduled;
     private boolean isTimerScheduled;
+    private boolean isRetryScheduled;
     private boolean isClosed;
 
     /** {@code applyCosts} gives the bytes that committing a transaction writes, by its id. */
@@ -62,13 +69,17 @@ final class CommandBatcher {
         expedite();
     }
 
-    /** Proposes {@code command} with the next entry, or after a few milliseconds. */
+    /** Proposes {@code command} with the next entry, or after {@link #HOLD_NANOS}. */
     void appendLazily(Command command) {
         if (unproposed.isEmpty()) {
             dueNanos = loop.getNanos() + HOLD_NANOS;
         }
         enqueue(command);
-        scheduleTimer(HOLD_NANOS);
+        if (unproposed.size() > 1 || unproposed.getFirst().applyBytes > MAX_HELD_APPLY_BYTES) {
+            expedite();
+        } else {
+            scheduleTimer(HOLD_NANOS);
+        }
     }
 
     /** Proposes the held commands in time for Raft's next sync or append. */
@@ -144,12 +155,22 @@ final class CommandBatcher {
         }
     }
 
+    private void scheduleRetry() {
+        if (!isRetryScheduled) {
+            isRetryScheduled = true;
+            loop.schedule(RETRY_DELAY_NANOS, () -> {
+                isRetryScheduled = false;
+                expedite();
+            });
+        }
+    }
+
     private void flush() {
         while (!isClosed && !unproposed.isEmpty()) {
             Entry entry = unproposed.getFirst();
             entry.index = group.propose(Command.Entries.encode(entry.commands, entry.byteCount));
             if (entry.index == RaftGroup.NOT_APPENDED) {
-                scheduleTimer(HOLD_NANOS);
+                scheduleRetry();
                 return;
             }
             unapplied.put(entry.index, unproposed.removeFirst());

@@ -85,7 +85,7 @@ public final class PartitionLeader {
      */
     private void continueClaimExpiry(Command.RaiseWatermark applied) {
         if (applied.timestamp() == proposedWatermark && term.state.getGraph().mayHaveExpiredClaims(proposedWatermark)) {
-            term.batcher.appendLazily(applied);
+            term.batcher.append(applied);
         }
     }
 
