@@ -34,8 +34,13 @@ final class PropertyMaps {
             keysAndValues[index] = reader.readName();
             keysAndValues[index + 1] = ValueCodec.INSTANCE.decode(reader);
         }
+        return createMap(keysAndValues);
+    }
+
+    /** Returns the map of the alternating {@code keysAndValues}, which must never change. */
+    static Map<String, Object> createMap(Object[] keysAndValues) {
         Map<String, Object> map = new ArrayMap(keysAndValues);
-        return count <= MAX_ARRAY_ENTRY_COUNT ? map : new LinkedHashMap<>(map);
+        return keysAndValues.length <= 2 * MAX_ARRAY_ENTRY_COUNT ? map : new LinkedHashMap<>(map);
     }
 
     /** An unmodifiable map in the order of its array, whose keys are distinct. */

@@ -1,5 +1,6 @@
 package io.stratagraph.model.query;
 
+import io.stratagraph.model.graph.EdgeRuns;
 import io.stratagraph.model.ElementId;
 import io.stratagraph.model.codec.ByteReader;
 import io.stratagraph.model.codec.ByteWriter;
@@ -23,7 +24,7 @@ public record AdjacencyPage(
         List<EdgeRecord> edges,
         @Nullable NumberSummary summary,
         byte @Nullable [] cursor) {
-    private static final Codec<EdgeRecord> EDGE_CODEC = Codecs.forType(EdgeRecord.class);
+    
 
     public static final Codec<AdjacencyPage> CODEC = Codec.of(AdjacencyPage::write, AdjacencyPage::read);
 
@@ -34,33 +35,19 @@ public record AdjacencyPage(
         this(count, neighbors, edges, null, cursor);
     }
 
-    /** Starts a page, whose encoded neighbors the caller appends. Returns the {@code offset} for {@link #endPage}. */
+    /** Starts a page, whose neighbors or {@link EdgeRuns} the caller appends. Returns the {@code offset} for {@link #endPage}. */
     public static int beginPage(ByteWriter writer) {
         int offset = writer.getSize();
         writer.writeInt(0);
         return offset;
     }
 
-    /** Ends the page at {@code offset} as the last one, with no edges. */
-    public static void endPage(ByteWriter writer, int offset, int neighborCount, int count) {
+    /** Ends the page at {@code offset}. */
+    public static void endPage(
+            ByteWriter writer, int offset, int neighborCount, int count, @Nullable NumberSummary summary, byte @Nullable [] cursor) {
         writer.setInt(offset, neighborCount);
-        writeTail(writer, count, List.of(), null, null);
-    }
-
-    private static void write(ByteWriter writer, AdjacencyPage page) {
-        writer.writeInt(page.neighbors.size());
-        page.neighbors.forEach(neighbor -> neighbor.writeTo(writer));
-        writeTail(writer, page.count, page.edges, page.summary, page.cursor);
-    }
-
-    private static void writeTail(
-            ByteWriter writer,
-            int count,
-            List<EdgeRecord> edges,
-            @Nullable NumberSummary summary,
-            byte @Nullable [] cursor) {
+        EdgeRuns.endEdges(writer);
         writer.writeVarInt(count);
-        writer.writeList(edges, EDGE_CODEC);
         writer.writeByte((cursor == null ? 0 : HAS_CURSOR) | (summary == null ? 0 : HAS_SUMMARY));
         if (summary != null) {
             NumberSummary.CODEC.encode(writer, summary);
@@ -70,10 +57,17 @@ public record AdjacencyPage(
         }
     }
 
+    private static void write(ByteWriter writer, AdjacencyPage page) {
+        int offset = beginPage(writer);
+        page.neighbors.forEach(neighbor -> neighbor.writeTo(writer));
+        page.edges.forEach(edge -> EdgeRuns.writeEdge(writer, edge));
+        endPage(writer, offset, page.neighbors.size(), page.count, page.summary, page.cursor);
+    }
+
     private static AdjacencyPage read(ByteReader reader) {
         List<ElementId> neighbors = ElementId.readList(reader, reader.readInt());
-        int count = reader.readVarInt();
-        List<EdgeRecord> edges = reader.readList(EDGE_CODEC);
+        List<EdgeRecord> edges = EdgeRuns.readEdges(reader);
+int count = reader.readVarInt();
         int flags = reader.readByte();
         return new AdjacencyPage(
                 count,

@@ -42,7 +42,17 @@ public final class GremlinValues {
                     ? comparison == Compare.lte || comparison == Compare.gte
                     : (order < 0) == (comparison == Compare.lt || comparison == Compare.lte);
         }
+        if (left instanceof Double number && (right instanceof Double || isIntegral(right))) {
+            return compareDoubles(comparison, number, ((Number) Objects.requireNonNull(right)).doubleValue());
+        }
         return comparison.test(CanonicalValues.canonicalizeNullable(left), CanonicalValues.canonicalizeNullable(right));
+    }
+
+    private static boolean compareDoubles(Compare inequality, double left, double right) {
+        if (left == right) {
+            return inequality == Compare.lte || inequality == Compare.gte;
+        }
+        return (inequality == Compare.lt || inequality == Compare.lte) ? left < right : left > right;
     }
 
     /** Returns whether {@code value} {@link #areEqual equals} one of {@code members}. */

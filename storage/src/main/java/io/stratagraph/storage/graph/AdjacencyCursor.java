@@ -10,7 +10,7 @@ import java.util.List;
  * @param epoch see {@link EdgeLayouts}
  * @param returnedCount the edges in all earlier pages
  * @param scannedKey the last examined key of the current pass, or an empty array at its start
- * @param lastReturned for an ordered query, the last edge of the earlier pages, if any
+ * @param lastReturned for an ordered query, an edge up to which the earlier pages have returned all matches, if any
  * @param candidates for an ordered query, the best edges of the current pass so far
  */
 record AdjacencyCursor(

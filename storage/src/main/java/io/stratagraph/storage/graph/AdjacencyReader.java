@@ -157,8 +157,9 @@ final class AdjacencyReader {
             return view -> {
                 AdjacencySnapshot snapshot =
                         new AdjacencySnapshot(groupKey, lists, labels, view.createOverlay(range), view.disk());
-                return AdjacencyPage.CODEC.toBytes(
-                        new AdjacencyScan(query, sharedFormat, snapshot, start, budget).readPage(epoch));
+                ByteWriter output = new ByteWriter();
+new AdjacencyScan(query, sharedFormat, snapshot, start, budget, output).writePage(epoch);
+return output.toByteArray();
             };
         }
 
@@ -209,15 +210,17 @@ final class AdjacencyReader {
             undone.putAll(addedEdges);
             AdjacencySnapshot snapshot = new AdjacencySnapshot(groupKey, lists, labels, undone, null);
             int budget = progress.getVertexBudget();
-            AdjacencyScan scan = new AdjacencyScan(query, format, snapshot, decodeCursor(groupKey, cursor), budget);
-            AdjacencyPage page = scan.readPage(edgeLayouts.getEpoch(groupKey));
-            int examinedCount = budget - scan.getRemainingBudget();
+            int pageOffset = output.getSize();
+AdjacencyScan scan = new AdjacencyScan(query, format, snapshot, decodeCursor(groupKey, cursor), budget, output);
+scan.writePage(edgeLayouts.getEpoch(groupKey));
+int examinedCount = budget - scan.getRemainingBudget();
             progress.workUnits += examinedCount + undone.size();
             if (snapshot.needsDisk()) {
+output.truncate(pageOffset);
                 return Outcome.NEEDS_SCAN;
             }
             progress.recordExaminedEntries(examinedCount);
-            AdjacencyPage.CODEC.encode(output, page);
+            
             return Outcome.WRITTEN;
         }
 
@@ -245,7 +248,7 @@ final class AdjacencyReader {
                             output);
                 }
             }
-            AdjacencyPage.endPage(output, pageOffset, returnsNeighbors ? count : 0, count);
+            AdjacencyPage.endPage(output, pageOffset, returnsNeighbors ? count : 0, count, null, null);
             return true;
         }
     }

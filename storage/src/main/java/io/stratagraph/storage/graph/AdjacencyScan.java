@@ -1,5 +1,6 @@
 package io.stratagraph.storage.graph;
 
+import io.stratagraph.model.codec.ByteWriter;
 import io.stratagraph.model.ElementId;
 import io.stratagraph.model.codec.ByteReader;
 import io.stratagraph.model.graph.Direction;
@@ -23,7 +24,8 @@ import org.jspecify.annotations.Nullable;
  * Computes one page of any {@link AdjacencyQuery} at one vertex, within a budget of examined entries.
  *
  * <p>A <b>pass</b> visits the lists in key order. Key ranges only narrow a pass; the filters decide.
- * An unordered query is one pass. An ordered query makes one pass per batch of results, which selects the first edges
+ * An unordered query is one pass, and so is an ordered one if all lists are sorted by the query's key: it merges them.
+ * Any other makes one pass per batch of results, which selects the first edges
  * after those already returned. It reads only that many from a list that is sorted by the query's key, and all of any
  * other list. A pass that exhausts the budget continues on the next page.
  *
@@ -39,25 +41,17 @@ final class AdjacencyScan {
     /** Values of this many bytes cost one entry, which also bounds the size of a page. */
     private static final int VALUE_BYTES_PER_ENTRY = 256;
 
-    private record Candidate(StoredEntry entry, EdgeRecord edge, Object orderValue) {
-        int getByteCount() {
-            return entry.key().length + entry.value().length;
-        }
-    }
-
     private final AdjacencyQuery query;
     private final EdgeFormat format;
     private final AdjacencySnapshot snapshot;
     private final AdjacencyCursor start;
     private final byte @Nullable [] neighbor;
-    private final @Nullable Candidate lastReturned;
-    private final TreeSet<Candidate> candidates = new TreeSet<>(this::compareCandidates);
-    private final List<ElementId> neighbors = new ArrayList<>();
-    private final List<EdgeRecord> edges = new ArrayList<>();
-    private final @Nullable String summarizedKey;
-    private final NumberSummary summary = new NumberSummary();
+    private final @Nullable SortCandidate lastReturned;
+    private final TreeSet<SortCandidate> candidates = new TreeSet<>(this::compareCandidates);
+    private final AdjacencyPageWriter page;
+
     private long candidateBytes;
-    private int pageCount;
+    
     private int budget;
     private byte[] scannedKey;
     /** Set when the rest of the current list cannot contribute to this page. */
@@ -67,46 +61,96 @@ final class AdjacencyScan {
     private @Nullable String orderProperty;
 
     AdjacencyScan(
-            AdjacencyQuery query, EdgeFormat format, AdjacencySnapshot snapshot, AdjacencyCursor start, int budget) {
+            AdjacencyQuery query, EdgeFormat format, AdjacencySnapshot snapshot, AdjacencyCursor start, int budget, ByteWriter output) {
         this.query = query;
         this.format = format;
         this.snapshot = snapshot;
         this.start = start;
         this.budget = budget;
         neighbor = query.neighbor() == null ? null : ElementId.CODEC.toBytes(query.neighbor());
-        summarizedKey = query.getSummarizedKey();
+        page = new AdjacencyPageWriter(query, format, output);
         scannedKey = start.scannedKey();
         lastReturned = start.lastReturned().isEmpty()
                 ? null
                 : decodeCandidate(start.lastReturned().getFirst());
         start.candidates().forEach(entry -> addCandidate(decodeCandidate(entry)));
+        
     }
 
-    /** Returns the page; its cursor, if any, has {@code epoch}. */
-    AdjacencyPage readPage(long epoch) {
-        boolean passFinished = runPass();
+    /** Writes the {@link AdjacencyPage}; its cursor, if any, has {@code epoch}. */
+    void writePage(long epoch) {
+        if (mayMergeLists() && tryMergeLists(epoch)) {
+            return;
+        }
         AdjacencyCursor next = null;
-        if (!passFinished) {
-            List<StoredEntry> entries =
-                    candidates.stream().map(Candidate::entry).toList();
+        if (!runPass()) {
+            List<StoredEntry> entries = candidates.stream().map(candidate -> candidate.entry).toList();
             next = new AdjacencyCursor(epoch, getReturnedCount(), scannedKey, start.lastReturned(), entries);
         } else if (!candidates.isEmpty()) {
-            candidates.forEach(candidate -> addToPage(candidate.entry.key(), candidate.edge));
+            candidates.forEach(candidate -> addToPage(candidate.entry));
             if (isBatchFull() && getReturnedCount() < query.limit()) {
                 List<StoredEntry> last = List.of(candidates.last().entry);
                 next = new AdjacencyCursor(epoch, getReturnedCount(), new byte[0], last, List.of());
             }
         }
-        return new AdjacencyPage(
-                pageCount,
-                neighbors,
-                edges,
-                summarizedKey == null ? null : summary,
-                next == null ? null : AdjacencyCursor.CODEC.toBytes(next));
+        endPage(next);
+}
+
+int getRemainingBudget() {
+        return budget;
     }
 
-    int getRemainingBudget() {
-        return budget;
+    private boolean mayMergeLists() {
+        PropertyOrder order = query.order();
+        if (order == null || neighbor != null || start.scannedKey().length > 0 || query.limit() == 0) {
+            return false;
+        }
+        for (EdgeList list : snapshot.getLists()) {
+            if (!order.key().equals(format.getOrderProperty(list.prefix()))) {
+                return false;
+            }
+        }
+        return true;
+    }
+
+    /** Writes the page, unless the budget runs out among edges that tie with those of the earlier pages. */
+    private boolean tryMergeLists(long epoch) {
+        PropertyOrder order = Objects.requireNonNull(query.order());
+        orderProperty = order.key();
+        try (SortedListMerge merge = new SortedListMerge(this::compareCandidates)) {
+            for (EdgeList list : snapshot.getLists()) {
+                KeyRange range = selectSortedRange(list, !order.descending());
+                if (!range.isEmpty()) {
+                    merge.addList(list, snapshot.scan(list, range, !order.descending()));
+                }
+            }
+            boolean isPastStart = lastReturned == null;
+            AdjacencyCursor next = null;
+            for (SortedListMerge.Source source = merge.findFirstSource(); source != null; source = merge.findFirstSource()) {
+                SortCandidate head = source.getHead();
+                isPastStart = isPastStart || compareCandidates(head, Objects.requireNonNull(lastReturned)) > 0;
+                budget--;
+                if (isPastStart) {
+                    streamEdge(source.list, head.entry.key(), source.cursor);
+                } else if (budget <= 0) {
+                    return false;
+                }
+                if (listFinished) {
+                    break;
+                }
+                if (budget <= 0) {
+                    next = new AdjacencyCursor(epoch, getReturnedCount(), new byte[0], List.of(head.entry), List.of());
+                    break;
+                }
+                source.advanceCursor();
+            }
+            endPage(next);
+            return true;
+        }
+    }
+
+    private void endPage(@Nullable AdjacencyCursor next) {
+        page.endPage(next == null ? null : AdjacencyCursor.CODEC.toBytes(next));
     }
 
     /** Returns false if the budget ran out first. */
@@ -130,13 +174,8 @@ final class AdjacencyScan {
         PropertyOrder order = query.order();
         boolean sorted = order != null && order.key().equals(orderProperty);
         boolean reverse = sorted && !Objects.requireNonNull(order).descending();
-        KeyRange range = selectRange(list);
-        if (sorted && lastReturned != null) {
-            range = KeyLayout.startsWith(lastReturned.entry.key(), list.prefix())
-                    ? range.startAfter(lastReturned.entry.key(), reverse)
-                    : range.limitValues(list, lastReturned.orderValue, !reverse);
-        }
-        if (resumesList) {
+        KeyRange range = sorted ? selectSortedRange(list, reverse) : selectRange(list);
+if (resumesList) {
             range = range.startAfter(start.scannedKey(), reverse);
         }
         listFinished = false;
@@ -144,6 +183,17 @@ final class AdjacencyScan {
             return scanThroughLookupKeys(list, range, neighbor, sorted, reverse);
         }
         return scanRange(list, range, sorted, reverse);
+    }
+
+    /** Returns the range of a list that is sorted by the query's key. It may start with ties of {@code lastReturned}. */
+    private KeyRange selectSortedRange(EdgeList list, boolean reverse) {
+        KeyRange range = selectRange(list);
+        if (lastReturned == null) {
+            return range;
+        }
+        return KeyLayout.startsWith(lastReturned.entry.key(), list.prefix())
+                ? range.startAfter(lastReturned.entry.key(), reverse)
+                : range.limitValues(list, lastReturned.sortValue, !reverse);
     }
 
     private KeyRange selectRange(EdgeList list) {
@@ -196,9 +246,7 @@ final class AdjacencyScan {
                 scannedKey = cursor.getKey();
                 budget--;
                 if (query.order() == null) {
-                    examineUnordered(list, cursor);
-                } else {
-                    examineOrdered(cursor, sorted);
+streamEdge(list, scannedKey, cursor); } else { examineOrdered(list, cursor, sorted);
                 }
                 if (listFinished) {
                     return true;
@@ -212,47 +260,56 @@ final class AdjacencyScan {
     }
 
     /** Decodes only what the filters and the output use. */
-    private void examineUnordered(EdgeList list, EntryCursor cursor) {
-        ByteReader entryKey = Slice.of(scannedKey).skip(list.prefix().length).newReader();
+    private void streamEdge(EdgeList list, byte[] key, EntryCursor cursor) {
+        ByteReader entryKey = list.readEntryKey(key);
         Object orderValue = list.orderType().decode(entryKey);
-        if (neighbor != null && !ElementId.readFrom(entryKey).equals(query.neighbor())) {
+        int neighborOffset = entryKey.getPosition();
+        if (!hasNeighbor(key, neighborOffset)) {
             return;
         }
-        boolean returnsEdges = query.output() == AdjacencyQuery.Output.EDGES;
-        byte[] value = returnsEdges || summarizedKey != null || !query.filters().isEmpty()
-                ? readValue(cursor)
-                : Slice.EMPTY.array();
+        byte[] value = page.needsValues() || !query.filters().isEmpty() ? readValue(cursor) : Slice.EMPTY.array();
+        if (passesFilters(orderValue, value)) {
+            page.addEdge(list, key, value, orderValue, neighborOffset);
+            listFinished = getReturnedCount() >= query.limit();
+        }
+    }
+
+    /** The encoding of ids is prefix-free. */
+    private boolean hasNeighbor(byte[] key, int neighborOffset) {
+        return neighbor == null
+                || Arrays.equals(key, neighborOffset, Math.min(key.length, neighborOffset + neighbor.length), neighbor, 0, neighbor.length);
+    }
+
+    private boolean passesFilters(@Nullable Object orderValue, byte[] value) {
         for (PropertyFilter filter : query.filters()) {
             Object property = findProperty(filter.key(), orderValue, value);
             if (property == null || !filter.testValue(property)) {
-                return;
+                return false;
             }
         }
-        if (summarizedKey != null) {
-            summary.addValue(findProperty(summarizedKey, orderValue, value));
-        }
-        addToPage(scannedKey, returnsEdges ? format.decode(scannedKey, value) : null);
-        listFinished = getReturnedCount() >= query.limit();
+        return true;
     }
 
     private @Nullable Object findProperty(String name, @Nullable Object orderValue, byte[] value) {
         return name.equals(orderProperty) ? orderValue : format.findProperty(value, name);
     }
 
-    private void examineOrdered(EntryCursor cursor, boolean sorted) {
-        StoredEntry entry = new StoredEntry(scannedKey, readValue(cursor));
-        EdgeRecord edge = format.decode(entry.key(), entry.value());
-        if (!query.matches(edge)) {
+    private void examineOrdered(EdgeList list, EntryCursor cursor, boolean sorted) {
+        ByteReader entryKey = list.readEntryKey(scannedKey);
+        Object orderValue = list.orderType().decode(entryKey);
+        byte[] value = readValue(cursor);
+        Object sortValue = findProperty(Objects.requireNonNull(query.order()).key(), orderValue, value);
+        if (sortValue == null || !hasNeighbor(scannedKey, entryKey.getPosition()) || !passesFilters(orderValue, value)) {
             return;
         }
-        Candidate candidate = createCandidate(entry, edge);
+        SortCandidate candidate = new SortCandidate(new StoredEntry(scannedKey, value), sortValue);
         if (lastReturned == null || compareCandidates(candidate, lastReturned) > 0) {
             addCandidate(candidate);
             listFinished = sorted && isBatchFull() && compareCandidates(candidate, candidates.last()) >= 0;
         }
     }
 
-    private void addCandidate(Candidate candidate) {
+    private void addCandidate(SortCandidate candidate) {
         if (candidates.add(candidate)) {
             candidateBytes += candidate.getByteCount();
         }
@@ -272,61 +329,30 @@ final class AdjacencyScan {
         return value;
     }
 
-    private void addToPage(byte[] key, @Nullable EdgeRecord edge) {
-        pageCount++;
-        switch (query.output()) {
-            case NEIGHBORS -> neighbors.add(format.getNeighbor(key));
-            case EDGES -> edges.add(EdgeFormat.project(Objects.requireNonNull(edge), query.propertyKeys()));
-            case COUNT ->
-                summary.addValue(
-                        edge == null || summarizedKey == null
-                                ? null
-                                : edge.properties().get(summarizedKey));
+    private void addToPage(StoredEntry entry) {
+        for (EdgeList list : snapshot.getLists()) {
+            if (KeyLayout.startsWith(entry.key(), list.prefix())) {
+                ByteReader entryKey = list.readEntryKey(entry.key());
+                Object orderValue = list.orderType().decode(entryKey);
+                page.addEdge(list, entry.key(), entry.value(), orderValue, entryKey.getPosition());
+            }
         }
     }
 
     private int getReturnedCount() {
-        return start.returnedCount() + pageCount;
+        return start.returnedCount() + page.getEdgeCount();
     }
 
     private int getBatchSize() {
         return Math.min(MAX_ORDERED_BATCH_SIZE, query.limit() - start.returnedCount());
     }
 
-    private Candidate decodeCandidate(StoredEntry entry) {
-        return createCandidate(entry, format.decode(entry.key(), entry.value()));
+    private SortCandidate decodeCandidate(StoredEntry entry) {
+        String sortKey = Objects.requireNonNull(query.order()).key();
+        return new SortCandidate(entry, Objects.requireNonNull(format.findProperty(entry.key(), entry.value(), sortKey)));
     }
 
-    private Candidate createCandidate(StoredEntry entry, EdgeRecord edge) {
-        Object orderValue =
-                edge.properties().get(Objects.requireNonNull(query.order()).key());
-        return new Candidate(entry, edge, Objects.requireNonNull(orderValue));
-    }
-
-    /** Agrees with the key order of a sorted list, in the direction in which it is read. */
-    private int compareCandidates(Candidate left, Candidate right) {
-        PropertyOrder order = Objects.requireNonNull(query.order());
-        int comparison = order.descending()
-                ? compareValues(right.orderValue, left.orderValue)
-                : compareValues(left.orderValue, right.orderValue);
-        return comparison != 0 ? comparison : order.compareTiedEdges(left.edge, right.edge);
-    }
-
-    /**
-     * Refines Gremlin's order to a transitive one, which paging needs. Gremlin rounds one of two numbers of different
-     * types, so two different integers can both equal one float.
-     */
-    private static int compareValues(Object left, Object right) {
-        if (left.getClass() == right.getClass() || !(left instanceof Number first && right instanceof Number second)) {
-            return GremlinValues.compareForOrder(left, right);
-        }
-        int comparison = GremlinValues.compareForOrder(first.doubleValue(), second.doubleValue());
-        return comparison != 0 || !Double.isFinite(first.doubleValue())
-                ? comparison
-                : toDecimal(first).compareTo(toDecimal(second));
-    }
-
-    private static BigDecimal toDecimal(Number number) {
-        return number instanceof Float ? BigDecimal.valueOf(number.doubleValue()) : new BigDecimal(number.toString());
+    private int compareCandidates(SortCandidate left, SortCandidate right) {
+        return left.compareTo(right, Objects.requireNonNull(query.order()), format);
     }
 }

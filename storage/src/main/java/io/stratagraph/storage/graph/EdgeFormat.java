@@ -122,6 +122,16 @@ final class EdgeFormat {
         return ElementId.readFrom(seekNeighbor(key));
     }
 
+    /** Returns the vertex that stores the half at {@code key}. */
+    ElementId getVertex(byte[] key) {
+        return ElementId.readFrom(layout.readOwner(key));
+    }
+
+    /** Reads the name of the next property of a stored value. */
+    String readName(ByteReader value) {
+        return names.read(value);
+    }
+
     /** Returns the prefix that {@code key} shares with the parallel edges that have the same order value. */
     byte[] getParallelEdgePrefix(byte[] key) {
         ByteReader reader = seekNeighbor(key);
@@ -194,16 +204,6 @@ final class EdgeFormat {
         ByteReader reader = layout.readOwner(key);
         ElementId.skip(reader);
         return names.read(reader);
-    }
-
-    /** Returns {@code edge} with only the properties in {@code keys}, or with all of them if {@code keys} is null. */
-    static EdgeRecord project(EdgeRecord edge, @Nullable List<String> keys) {
-        if (keys == null) {
-            return edge;
-        }
-        Map<String, Object> properties = new LinkedHashMap<>(edge.properties());
-        properties.keySet().retainAll(keys);
-        return new EdgeRecord(edge.key(), properties);
     }
 
     private int getLabelEnd(byte[] key) {

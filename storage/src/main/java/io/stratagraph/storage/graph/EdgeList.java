@@ -28,6 +28,11 @@ record EdgeList(byte[] prefix, OrderType orderType, Slice entries, boolean compl
         return iterate(selected.reversed().iterator());
     }
 
+    /** Returns a reader of {@code key}, which is in this list, at its order value. */
+    ByteReader readEntryKey(byte[] key) {
+        return new ByteReader(key, prefix.length, key.length - prefix.length);
+    }
+
     /** Adapts an iterator of entries. */
     static EntryCursor iterate(Iterator<StoredEntry> iterator) {
         return new EntryCursor() {

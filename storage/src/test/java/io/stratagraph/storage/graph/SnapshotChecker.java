@@ -1,5 +1,6 @@
 package io.stratagraph.storage.graph;
 
+import java.util.HashMap;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.stratagraph.model.ElementId;
@@ -98,7 +99,9 @@ record SnapshotChecker(ReferenceGraph expected, RandomGraphData data) {
         for (EdgeRecord edge : edges) {
             returned.add(unreturned.remove(edge.key()));
             assertThat(returned.getLast()).as("%s in %s", edge, query).isNotNull();
-            assertThat(edge).isEqualTo(EdgeFormat.project(returned.getLast(), query.propertyKeys()));
+            Map<String, Object> expectedProperties = new HashMap<>(returned.getLast().properties());
+if (query.propertyKeys() != null) { expectedProperties.keySet().retainAll(query.propertyKeys()); }
+assertThat(edge.properties()).isEqualTo(expectedProperties);
         }
         if (query.order() != null) {
             Comparator<EdgeRecord> ascending = Comparator.comparing(
