@@ -30,7 +30,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Moves from vertices to their edges or neighbors, with one round trip for the first pages of a window. */
 final class ExpandStep implements WindowOperator.Step {
-    private static final int MIN_WINDOW_SIZE = 16;
+    static final int MIN_WINDOW_SIZE = 16;
     private static final int FIRST_WINDOW_SIZE = 256;
     private static final int MAX_WINDOW_SIZE = 1024;
     /** Windows shrink among supernodes, so that their first pages have about this many items in total. */

@@ -1,5 +1,7 @@
 package io.stratagraph.front.execution;
 
+import io.stratagraph.front.plan.PlanNode.DropDominated;
+import io.stratagraph.front.plan.PlanNode.ExpandDistinct;
 import io.stratagraph.front.execution.batch.TraverserBatch;
 import io.stratagraph.front.plan.PlanNode;
 import io.stratagraph.front.plan.PlanNode.Apply;
@@ -63,6 +65,8 @@ final class Operators {
     static Operator createOperator(Scope scope, PlanNode node, Operator input) {
         return switch (node) {
             case Expand expand -> new WindowOperator(scope, input, new ExpandStep(scope, expand, false));
+            case ExpandDistinct expand -> new WindowOperator(scope, input, new DistinctExpandStep(scope, expand));
+            case DropDominated filter -> ScalarOperator.createOperator(scope, filter.children(), input, new DominanceAction(scope, filter));
             case Has has -> createRecordReader(scope, input, window -> ElementSteps.filterElements(scope, has, window));
             case ReadProperties read ->
                 createRecordReader(scope, input, window -> ElementSteps.readProperties(scope, read, window));

@@ -46,7 +46,7 @@ final class RowActions {
                 };
             case Test _ ->
                 (rows, index, _, output) -> {
-                    if (!Values.isAbsent(ScalarSteps.evaluateNode(scope, node, rows.getValue(index), rows, index))) {
+                    if (!Values.isAbsent(evaluateRow(scope, node, rows, index))) {
                         output.addCopy(rows, index);
                     }
                 };
@@ -73,8 +73,12 @@ final class RowActions {
                 };
             default ->
                 (rows, index, _, output) -> moveIfPresent(
-                        rows, index, ScalarSteps.evaluateNode(scope, node, rows.getValue(index), rows, index), output);
+                        rows, index, evaluateRow(scope, node, rows, index), output);
         };
+    }
+
+    private static @Nullable Object evaluateRow(Scope scope, PlanNode node, TraverserBatch rows, int index) {
+        return ScalarSteps.evaluateNode(scope, node, rows.getValue(index), rows.getPath(index), rows.getSack(index));
     }
 
     private static @Nullable Object applyOperator(UpdateSack update, @Nullable Object sack, @Nullable Object operand) {

@@ -1,5 +1,7 @@
 package io.stratagraph.front.execution;
 
+import io.stratagraph.front.execution.batch.Row;
+import io.stratagraph.front.execution.batch.PathNode;
 import static io.stratagraph.front.execution.ScalarSteps.NEEDS_OPERATORS;
 import static io.stratagraph.front.execution.ScalarSteps.needsOperators;
 
@@ -47,7 +49,7 @@ final class ScalarPlans {
      */
     static @Nullable Object evaluatePlan(Scope scope, List<PlanNode> plan, TraverserBatch rows, int index) {
         try {
-            return evaluateSteps(scope, plan, rows.getValue(index), rows, index);
+            return evaluateSteps(scope, plan, rows.getValue(index), rows.getPath(index), rows.getSack(index));
         } catch (ArithmeticException | ClassCastException | IllegalArgumentException e) {
             throw EvaluationException.convert(e);
         }
@@ -104,12 +106,12 @@ final class ScalarPlans {
         return true;
     }
 
-    /** Applies {@code plan} to {@code input}, with the path and the sack of row {@code inputIndex} of {@code inputRows}. */
+    
     private static @Nullable Object evaluateSteps(
-            Scope scope, List<PlanNode> plan, @Nullable Object input, TraverserBatch inputRows, int inputIndex) {
+            Scope scope, List<PlanNode> plan, @Nullable Object input, @Nullable PathNode inputPath, @Nullable Object inputSack) {
         Object value = input;
-        TraverserBatch rows = inputRows;
-        int index = inputIndex;
+        PathNode path = inputPath;
+Object sack = inputSack;
         for (int step = 0, stepCount = plan.size(); step < stepCount && !needsOperators(value); step++) {
             PlanNode node = plan.get(step);
             if (node instanceof Unfold || node instanceof Reduce) {
@@ -117,52 +119,54 @@ final class ScalarPlans {
                 while (!(plan.get(step) instanceof Reduce)) {
                     step++;
                 }
-                value = reduceItems(scope, plan.subList(start, step + 1), value, rows, index);
+                value = reduceItems(scope, plan.subList(start, step + 1), value, path, sack);
             } else if (!(node instanceof Detach)) {
-                value = Values.isAbsent(value) ? value : evaluateNode(scope, node, value, rows, index);
+                value = Values.isAbsent(value) ? value : evaluateNode(scope, node, value, path, sack);
                 continue;
             }
             if (step + 1 < stepCount) {
                 // The later steps see a new traverser.
-                rows = TraverserBatch.of(scope.context.createRow(value, 0));
-                index = 0;
+                Row row = scope.context.createRow(value, 0);
+path = row.path();
+sack = row.sack();
             }
         }
         return value;
     }
 
-    private static @Nullable Object evaluateNode(
-            Scope scope, PlanNode node, @Nullable Object value, TraverserBatch rows, int index) {
+    /** Applies one step of a plan that {@link #mayEvaluate} accepts, other than an {@link Unfold} or a reduction. */
+static @Nullable Object evaluateNode(
+            Scope scope, PlanNode node, @Nullable Object value, @Nullable PathNode path, @Nullable Object sack) {
         if (node instanceof Combine || node instanceof Where) {
-            return combineOperands(scope, node, value, rows, index);
+            return combineOperands(scope, node, value, path, sack);
         }
         if (node instanceof Apply apply) {
-            return findFirstResult(scope, apply.children(), value, rows, index);
+            return findFirstResult(scope, apply.children(), value, path, sack);
         }
         if (node instanceof Exists exists) {
-            Object result = findFirstResult(scope, exists.children(), value, rows, index);
+            Object result = findFirstResult(scope, exists.children(), value, path, sack);
             return needsOperators(result)
                     ? result
                     : Values.isAbsent(result) == exists.isNegated() ? value : Values.ABSENT;
         }
         if (node instanceof Branch branch) {
             Selector selector = Objects.requireNonNull(branch.selector());
-            Object choice = evaluateSteps(scope, selector.operand(), value, rows, index);
+            Object choice = evaluateSteps(scope, selector.operand(), value, path, sack);
             return needsOperators(choice)
                     ? choice
                     : evaluateSteps(
-                            scope, branch.options().get(BranchStep.chooseOption(selector, choice)), value, rows, index);
+                            scope, branch.options().get(BranchStep.chooseOption(selector, choice)), value, path, sack);
         }
-        return ScalarSteps.evaluateNode(scope, node, value, rows, index);
+        return ScalarSteps.evaluateNode(scope, node, value, path, sack);
     }
 
     private static @Nullable Object combineOperands(
-            Scope scope, PlanNode node, @Nullable Object value, TraverserBatch rows, int index) {
+            Scope scope, PlanNode node, @Nullable Object value, @Nullable PathNode path, @Nullable Object sack) {
         List<List<PlanNode>> children = node.children();
         @Nullable Object[] operands = new Object[children.size()];
         scope.context.recordWork(1);
         for (int child = 0; child < operands.length; child++) {
-            operands[child] = evaluateSteps(scope, children.get(child), value, rows, index);
+            operands[child] = evaluateSteps(scope, children.get(child), value, path, sack);
             if (needsOperators(operands[child])) {
                 return NEEDS_OPERATORS;
             }
@@ -174,18 +178,18 @@ final class ScalarPlans {
     }
 
     private static @Nullable Object findFirstResult(
-            Scope scope, List<List<PlanNode>> children, @Nullable Object value, TraverserBatch rows, int index) {
+            Scope scope, List<List<PlanNode>> children, @Nullable Object value, @Nullable PathNode path, @Nullable Object sack) {
         Object result = Values.ABSENT;
         for (int child = 0; child < children.size() && Values.isAbsent(result); child++) {
             scope.context.recordWork(1);
-            result = evaluateSteps(scope, children.get(child), value, rows, index);
+            result = evaluateSteps(scope, children.get(child), value, path, sack);
         }
         return result;
     }
 
     /** Applies {@code steps} to {@code value}, which may be absent. They are a reduction, or lead from an {@link Unfold} to one. */
     private static @Nullable Object reduceItems(
-            Scope scope, List<PlanNode> steps, @Nullable Object value, TraverserBatch rows, int index) {
+            Scope scope, List<PlanNode> steps, @Nullable Object value, @Nullable PathNode path, @Nullable Object sack) {
         Collection<?> items = Values.isAbsent(value)
                 ? List.of()
                 : steps.getFirst() instanceof Unfold unfold
@@ -201,7 +205,7 @@ final class ScalarPlans {
         for (Object item : items) {
             Object result = item;
             for (int step = 1; step < steps.size() - 1 && !Values.isAbsent(result); step++) {
-                result = ScalarSteps.evaluateNode(scope, steps.get(step), result, rows, index);
+                result = ScalarSteps.evaluateNode(scope, steps.get(step), result, path, sack);
                 if (needsOperators(result) || scope.context.isFarPastSlice()) {
                     return NEEDS_OPERATORS;
                 }

@@ -38,15 +38,15 @@ final class ScalarSteps {
         return NEEDS_OPERATORS.equals(result);
     }
 
-    /** Applies {@code node} to {@code value}, with the path and the sack of row {@code index} of {@code rows}. */
+    /** Applies {@code node} to {@code value}, for a traverser with {@code path} and {@code sack}. */
     static @Nullable Object evaluateNode(
-            Scope scope, PlanNode node, @Nullable Object value, TraverserBatch rows, int index) {
+            Scope scope, PlanNode node, @Nullable Object value, @Nullable PathNode path, @Nullable Object sack) {
         // A chain of type tests, the most frequent first, costs less per row than a pattern switch.
         if (node instanceof ReadProperties read) {
             return readProperty(scope.context.graph, read, value);
         }
         if (node instanceof Select select) {
-            return selectValue(select, value, rows.getPath(index));
+            return selectValue(select, value, path);
         }
         if (node instanceof Endpoint endpoint) {
             return Values.castValue(value, EdgeValue.class, "A step to an endpoint")
@@ -61,12 +61,11 @@ final class ScalarSteps {
                 case Compute compute -> compute.function().apply(value);
                 case Test test -> test.predicate().test(value) ? value : Values.ABSENT;
                 case ReadPath read -> {
-                    Path path = Objects.requireNonNull(rows.getPath(index)).toPath(read.fromLabel(), read.toLabel());
-                    scope.context.recordWork(path.size());
-                    yield path;
+                    Path result = Objects.requireNonNull(path).toPath(read.fromLabel(), read.toLabel());
+                    scope.context.recordWork(result.size()); yield result;
                 }
                 case ReadLoops read -> getLoopCount(scope, read.loopName());
-                case ReadSack _ -> rows.getSack(index);
+                case ReadSack _ -> sack;
                 default ->
                     throw new AssertionError(
                             "Not a scalar step: " + node.getClass().getSimpleName());

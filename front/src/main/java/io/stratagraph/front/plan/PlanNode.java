@@ -99,6 +99,30 @@ public sealed interface PlanNode {
     record Bound(String key, Compare comparison, List<PlanNode> operand) {}
 
     /**
+     * Makes the one move of {@code source}, for later steps that use only distinct results. It omits the moves that fail
+     * {@code conditions}, and those that an earlier row with the same vertex and {@code history} has made and passed.
+     *
+     * @param conditions the step labels and filters that follow this node, and stay there
+     */
+    record ExpandDistinct(List<PlanNode> source, List<PlanNode> conditions, HistoryUse history) implements PlanNode {
+        @Override
+        public List<List<PlanNode>> children() {
+            return List.of(source, conditions);
+        }
+    }
+
+    /**
+     * Precedes an {@link Expand} with {@code bound}, for later steps that use only distinct results. It drops a row if
+     * the bound of an earlier row with the same vertex and {@code history} admits all edges that its own does.
+     */
+    record DropDominated(Bound bound, HistoryUse history) implements PlanNode {
+        @Override
+        public List<List<PlanNode>> children() {
+            return List.of(bound.operand);
+        }
+    }
+
+    /**
      * Passes the elements that satisfy {@code filter}, and loads {@code keys} of such vertices in the same read.
      *
      * @param testsExistence whether a vertex may be absent

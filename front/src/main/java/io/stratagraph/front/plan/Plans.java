@@ -1,5 +1,6 @@
 package io.stratagraph.front.plan;
 
+import io.stratagraph.front.plan.PlanNode.ExpandDistinct;
 import io.stratagraph.front.plan.PlanNode.Apply;
 import io.stratagraph.front.plan.PlanNode.Barrier;
 import io.stratagraph.front.plan.PlanNode.Branch;
@@ -121,8 +122,7 @@ public final class Plans {
             case Range range -> hasSingleInput || range.high() - range.low() <= 1;
             case Lookup lookup -> hasSingleInput && lookup.ids().size() <= 1;
             case ReadProperties read -> hasSingleInput && read.view() != PropertyView.VALUES;
-            case Expand _,
-                    Search _,
+            case Expand _, ExpandDistinct _, Search _,
                     EdgeLookup _,
                     Unfold _,
                     Apply _,

@@ -73,6 +73,9 @@ class QueryPlanTest {
             inE().as('e').filter(outV().has(id, eq(2)))                           | edges of one pair
             repeat(outE().has('n').inV().dedup()).until(hasId(2)).path()          | ShortestPath
             repeat(both().simplePath()).until(has(id, 2)).path().limit(1)         | ShortestPath
+            outE().as('e').inV().repeat(outE().where(gt('e')).by('at').as('e').inV()).times(2).dedup() | DropDominated
+            outE().as('e').inV().emit().repeat(local(outE().limit(9)).where(lt('e')).by('at').as('e').inV()).times(2).dedup() | ExpandDistinct
+            outE().as('e').inV().repeat(outE().filter(math('_ - e').by('n').is(gt(0))).as('e').inV()).times(2).toSet() | ExpandDistinct
             repeat(both()).times(4).count()                                       | MergeRows
             """)
     void plansAlikeWhateverTheSpelling(String steps, String expectedText) {

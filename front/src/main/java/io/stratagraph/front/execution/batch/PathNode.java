@@ -62,7 +62,7 @@ public final class PathNode {
     public @Nullable Object selectValue(String label, Pop pop) {
         List<@Nullable Object> values = null;
         for (PathNode node = this; node != null; node = node.parent) {
-            if (!node.labels.isEmpty() && node.labels.contains(label)) {
+            if (node.hasLabel(label)) {
                 if (pop == Pop.last) {
                     return node.value;
                 }
@@ -75,6 +75,24 @@ public final class PathNode {
         }
         Collections.reverse(values);
         return pop == Pop.first || (pop == Pop.mixed && values.size() == 1) ? values.getFirst() : values;
+    }
+
+    /** Returns the number of entries that have {@code label}. */
+    public int countValues(String label) {
+        int count = 0;
+        for (PathNode node = this; node != null; node = node.parent) {
+            count += node.hasLabel(label) ? 1 : 0;
+        }
+        return count;
+    }
+
+    private boolean hasLabel(String label) {
+        for (int index = 0; index < labels.size(); index++) {
+            if (labels.get(index).equals(label)) {
+                return true;
+            }
+        }
+        return false;
     }
 
     /** Returns whether no value occurs twice. */

@@ -1,5 +1,6 @@
 package io.stratagraph.front.plan.rewrite;
 
+import io.stratagraph.front.plan.PlanNode.ExpandDistinct;
 import io.stratagraph.front.plan.PlanNode;
 import io.stratagraph.front.plan.PlanNode.Apply;
 import io.stratagraph.front.plan.PlanNode.Branch;
@@ -53,7 +54,7 @@ final class FrontierRules {
                     plan.add(index++, reducer);
                 }
             } else if (node instanceof Repeat loop
-                    && !loop.body().isEmpty()
+                    && !loop.body().isEmpty() && loop.body().stream().noneMatch(DistinctPathRules::prunesRows)
                     && !removesDuplicates(loop.body().getLast())) {
                 PlanNode reducer = chooseReducer(
                         findObservation(plan, index, usage),
@@ -64,17 +65,27 @@ final class FrontierRules {
                     plan.set(index, new Repeat(loop.name(), body, loop.before(), loop.after(), loop.inputLimit()));
                 }
             }
-            if (node instanceof Expand
-                    || node instanceof Search
-                    || node instanceof Apply
-                    || node instanceof Branch
-                    || node instanceof Repeat) {
-                hopCount += node instanceof Repeat ? MIN_EARLIER_HOP_COUNT : 1;
-                isSequence = isSequence || definesSequence(node);
-            }
+            hopCount += countHops(node);
+            isSequence = isSequence || (countHops(node) > 0 && definesSequence(node));
             isSequence |= node instanceof Sort
                     || (node instanceof Unfold && !(index > 0 && plan.get(index - 1) instanceof Expand));
         }
+    }
+
+    /** Returns the index of the first node of {@code plan} whose input is likely to repeat vertices. */
+    static int findRepeatingFrontier(List<PlanNode> plan) {
+        int index = 0;
+        for (int hopCount = 0; index < plan.size() && hopCount < MIN_EARLIER_HOP_COUNT; index++) {
+            hopCount += countHops(plan.get(index));
+        }
+        return index;
+    }
+
+    private static int countHops(PlanNode node) {
+        if (node instanceof Repeat) {
+            return MIN_EARLIER_HOP_COUNT;
+        }
+        return node instanceof Expand || node instanceof ExpandDistinct || node instanceof Search || node instanceof Apply || node instanceof Branch ? 1 : 0;
     }
 
     private static @Nullable PlanNode chooseReducer(Observation observation, boolean isSequence, boolean mayMerge) {
@@ -112,7 +123,7 @@ final class FrontierRules {
     }
 
     private static boolean removesDuplicates(PlanNode node) {
-        return node instanceof MergeRows || node instanceof Dedup;
+        return node instanceof MergeRows || node instanceof Dedup || DistinctPathRules.prunesRows(node);
     }
 
     private static boolean definesSequence(PlanNode node) {

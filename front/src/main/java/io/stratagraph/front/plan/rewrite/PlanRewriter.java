@@ -25,6 +25,9 @@ public record PlanRewriter(PathMode pathMode, boolean distinguishesRows, boolean
             // A path would show a folded list of summaries.
             SummaryRule.summarizeEdges(plan);
         }
+        if (!isMutating && pathMode != PathMode.NONE) {
+            DistinctPathRules.pruneRows(plan, usage);
+        }
         int endIndex = isMutating ? WriteScheduler.findIndependentPrefix(plan) : plan.size();
         FrontierRules.reduceFrontiers(plan, endIndex, usage, pathMode != PathMode.FULL && !distinguishesRows);
         if (isMutating) {

@@ -1,0 +1,189 @@
+package io.stratagraph.front.plan.rewrite;
+
+import io.stratagraph.front.plan.HistoryUse;
+import io.stratagraph.front.plan.PlanNode;
+import io.stratagraph.front.plan.PlanNode.Apply;
+import io.stratagraph.front.plan.PlanNode.Bound;
+import io.stratagraph.front.plan.PlanNode.Combine;
+import io.stratagraph.front.plan.PlanNode.Compute;
+import io.stratagraph.front.plan.PlanNode.Dedup;
+import io.stratagraph.front.plan.PlanNode.Detach;
+import io.stratagraph.front.plan.PlanNode.DropDominated;
+import io.stratagraph.front.plan.PlanNode.Exists;
+import io.stratagraph.front.plan.PlanNode.Expand;
+import io.stratagraph.front.plan.PlanNode.ExpandDistinct;
+import io.stratagraph.front.plan.PlanNode.Filter;
+import io.stratagraph.front.plan.PlanNode.Label;
+import io.stratagraph.front.plan.PlanNode.Range;
+import io.stratagraph.front.plan.PlanNode.ReadPath;
+import io.stratagraph.front.plan.PlanNode.ReadProperties;
+import io.stratagraph.front.plan.PlanNode.ReadSack;
+import io.stratagraph.front.plan.PlanNode.Repeat;
+import io.stratagraph.front.plan.PlanNode.Scalar;
+import io.stratagraph.front.plan.PlanNode.Select;
+import io.stratagraph.front.plan.PlanNode.Sort;
+import io.stratagraph.front.plan.PlanNode.Test;
+import io.stratagraph.front.plan.PlanNode.TestPath;
+import io.stratagraph.front.plan.PlanNode.Where;
+import io.stratagraph.front.plan.Plans;
+import io.stratagraph.model.query.AdjacencyQuery;
+import java.util.ArrayList;
+import java.util.List;
+import org.apache.tinkerpop.gremlin.process.traversal.Compare;
+import org.apache.tinkerpop.gremlin.process.traversal.Pop;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Keeps the hops before a {@code dedup} from enumerating paths although they read step labels, as a comparison with the
+ * previous edge does.
+ *
+ * <p>A backward pass finds the {@link HistoryUse} at each hop. It is null if the later steps observe how often a row
+ * occurs, its whole path or its sack. The rules drop only rows whose results repeat those of an earlier row, so the
+ * {@code dedup} passes the same rows.
+ */
+final class DistinctPathRules {
+    private DistinctPathRules() {}
+
+    /** Rewrites {@code plan}, which must not write, in place. */
+    static void pruneRows(List<PlanNode> plan, PlanUsage usage) {
+        pruneRows(plan, null, usage.hasSingleInput() ? FrontierRules.findRepeatingFrontier(plan) : 0);
+    }
+
+    /** Returns whether {@code node} is a result of these rules. */
+    static boolean prunesRows(PlanNode node) {
+        return node instanceof ExpandDistinct || node instanceof DropDominated;
+    }
+
+    /** Rewrites the loops, and the hops from {@code firstHopIndex} on. */
+    private static void pruneRows(List<PlanNode> plan, @Nullable HistoryUse useAtEnd, int firstHopIndex) {
+        @Nullable HistoryUse[] usesAfter = new HistoryUse[plan.size()];
+        HistoryUse use = useAtEnd;
+        for (int index = plan.size() - 1; index >= 0; index--) {
+            usesAfter[index] = use;
+            use = findUseBefore(plan, index, use);
+        }
+        for (int index = 0, insertedCount = 0; index < usesAfter.length; index++) {
+            int position = index + insertedCount;
+            if (usesAfter[index] == null) {
+                continue;
+            }
+            if (plan.get(position) instanceof Repeat loop && !Plans.isStateful(loop)) {
+                List<PlanNode> body = new ArrayList<>(loop.body());
+                pruneRows(body, addUses(usesAfter[index], loop.children()), 0);
+                plan.set(position, new Repeat(loop.name(), body, loop.before(), loop.after(), loop.inputLimit()));
+            } else if (index >= firstHopIndex) {
+                List<PlanNode> conditions = findConditions(plan, position);
+                HistoryUse rowUse = overwriteLabels(usesAfter[index + conditions.size()], conditions);
+                insertedCount += rowUse != null && rewriteHop(plan, position, conditions, rowUse) ? 1 : 0;
+            }
+        }
+    }
+
+    /** Returns whether it has inserted a node. {@code use} is that of the steps after {@code conditions}. */
+    private static boolean rewriteHop(List<PlanNode> plan, int index, List<PlanNode> conditions, HistoryUse use) {
+        if (plan.get(index) instanceof Expand expand && expand.bound() != null) {
+            Bound bound = expand.bound();
+            boolean isMonotonic = conditions.stream().filter(Filter.class::isInstance).count() == 1
+                    && expand.getQuery().limit() == AdjacencyQuery.NO_LIMIT
+                    && bound.comparison() != Compare.eq
+                    && bound.comparison() != Compare.neq;
+            if (isMonotonic) {
+                plan.add(index, new DropDominated(bound, use));
+            }
+            return isMonotonic;
+        }
+        List<PlanNode> source = findSource(plan.get(index));
+        if (source != null && (!use.isEmpty() || Plans.containsNode(conditions, Select.class::isInstance))) {
+            plan.set(index, new ExpandDistinct(source, conditions, use));
+        }
+        return false;
+    }
+
+    /** Returns the steps of {@code node} if it makes one move that depends only on the vertex. */
+    private static @Nullable List<PlanNode> findSource(PlanNode node) {
+        List<PlanNode> steps = node instanceof Apply apply && apply.children().size() == 1
+                ? apply.children().getFirst()
+                : List.of(node);
+        if (steps.isEmpty()
+                || !(steps.getFirst() instanceof Expand expand)
+                || expand.getQuery().output() == AdjacencyQuery.Output.COUNT
+                || !Plans.dependsOnlyOnValue(node)
+                || Plans.containsNode(node, Label.class::isInstance)) {
+            return null;
+        }
+        return steps.stream().skip(1).allMatch(step -> step instanceof Filter || step instanceof Sort || step instanceof Range)
+                ? steps
+                : null;
+    }
+
+    /** Returns the step labels and the filters without reads that follow {@code index}, up to the last such filter. */
+    private static List<PlanNode> findConditions(List<PlanNode> plan, int index) {
+        int end = index + 1;
+        for (int next = index + 1; next < plan.size(); next++) {
+            PlanNode node = plan.get(next);
+            if (node instanceof Filter && !Plans.containsNode(node, nested -> !isExpression(nested))) {
+                end = next + 1;
+            } else if (!(node instanceof Label)) {
+                break;
+            }
+        }
+        return List.copyOf(plan.subList(index + 1, end));
+    }
+
+    private static boolean isExpression(PlanNode node) {
+        return node instanceof Scalar
+                || node instanceof Test
+                || node instanceof ReadProperties
+                || node instanceof Combine
+                || node instanceof Where
+                || node instanceof Exists
+                || node instanceof Detach;
+    }
+
+    private static @Nullable HistoryUse overwriteLabels(@Nullable HistoryUse useAfter, List<PlanNode> steps) {
+        HistoryUse use = useAfter;
+        for (PlanNode node : steps) {
+            use = use != null && node instanceof Label label ? use.overwriteLabels(label.labels()) : use;
+        }
+        return use;
+    }
+
+    private static @Nullable HistoryUse findUseBefore(List<PlanNode> plan, int index, @Nullable HistoryUse useAfter) {
+        PlanNode node = plan.get(index);
+        if (node instanceof Dedup) {
+            return addUses(HistoryUse.NONE, node.children());
+        }
+        if (useAfter == null || Plans.isStateful(node)) {
+            return null;
+        }
+        return node instanceof Label label ? useAfter.overwriteLabels(label.labels()) : addUse(useAfter, plan, index);
+    }
+
+    /** Adds the reads of {@code children}, also those of a step label that they set themselves. */
+    private static @Nullable HistoryUse addUses(@Nullable HistoryUse initial, List<List<PlanNode>> children) {
+        HistoryUse use = initial;
+        for (List<PlanNode> child : children) {
+            for (int index = 0; index < child.size() && use != null; index++) {
+                use = addUse(use, child, index);
+            }
+        }
+        return use;
+    }
+
+    private static @Nullable HistoryUse addUse(HistoryUse use, List<PlanNode> plan, int index) {
+        PlanNode node = plan.get(index);
+        if (node instanceof Select select) {
+            if (select.pop() == Pop.last) {
+                return use.addSelectedLabel(select.key());
+            }
+            boolean isCounted = select.pop() == Pop.all
+                    && index + 1 < plan.size()
+                    && plan.get(index + 1) instanceof Compute compute
+                    && compute.name().equals("count");
+            return isCounted ? use.addCountedLabel(select.key()) : null;
+        }
+        return node instanceof ReadPath || node instanceof TestPath || node instanceof ReadSack || Plans.isRandom(node)
+                ? null
+                : addUses(use, node.children());
+    }
+}
