@@ -185,7 +185,8 @@ final class DistinctExpandStep implements WindowOperator.Step {
         private boolean advanceList(Demand demand, Remainder remainder, TraverserBatch output) {
             if (itemIndex == items.size() && lists != null) {
                 // The output goes first, because an error of the read would discard it.
-                TraverserBatch next = output.isEmpty() ? lists.poll(index -> demand.getRowCount(window.getGroup(index))) : null;
+                TraverserBatch next =
+                        output.isEmpty() ? lists.poll(index -> demand.getRowCount(window.getGroup(index))) : null;
                 if (next == null) {
                     return false;
                 }

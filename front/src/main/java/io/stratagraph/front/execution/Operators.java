@@ -1,7 +1,5 @@
 package io.stratagraph.front.execution;
 
-import io.stratagraph.front.plan.PlanNode.DropDominated;
-import io.stratagraph.front.plan.PlanNode.ExpandDistinct;
 import io.stratagraph.front.execution.batch.TraverserBatch;
 import io.stratagraph.front.plan.PlanNode;
 import io.stratagraph.front.plan.PlanNode.Apply;
@@ -10,9 +8,11 @@ import io.stratagraph.front.plan.PlanNode.Combine;
 import io.stratagraph.front.plan.PlanNode.Dedup;
 import io.stratagraph.front.plan.PlanNode.Detach;
 import io.stratagraph.front.plan.PlanNode.Discard;
+import io.stratagraph.front.plan.PlanNode.DropDominated;
 import io.stratagraph.front.plan.PlanNode.EdgeLookup;
 import io.stratagraph.front.plan.PlanNode.Exists;
 import io.stratagraph.front.plan.PlanNode.Expand;
+import io.stratagraph.front.plan.PlanNode.ExpandDistinct;
 import io.stratagraph.front.plan.PlanNode.GroupBy;
 import io.stratagraph.front.plan.PlanNode.Has;
 import io.stratagraph.front.plan.PlanNode.Interleave;
@@ -66,7 +66,8 @@ final class Operators {
         return switch (node) {
             case Expand expand -> new WindowOperator(scope, input, new ExpandStep(scope, expand, false));
             case ExpandDistinct expand -> new WindowOperator(scope, input, new DistinctExpandStep(scope, expand));
-            case DropDominated filter -> ScalarOperator.createOperator(scope, filter.children(), input, new DominanceAction(scope, filter));
+            case DropDominated filter ->
+                ScalarOperator.createOperator(scope, filter.children(), input, new DominanceAction(scope, filter));
             case Has has -> createRecordReader(scope, input, window -> ElementSteps.filterElements(scope, has, window));
             case ReadProperties read ->
                 createRecordReader(scope, input, window -> ElementSteps.readProperties(scope, read, window));

@@ -72,8 +72,7 @@ final class RowActions {
                     }
                 };
             default ->
-                (rows, index, _, output) -> moveIfPresent(
-                        rows, index, evaluateRow(scope, node, rows, index), output);
+                (rows, index, _, output) -> moveIfPresent(rows, index, evaluateRow(scope, node, rows, index), output);
         };
     }
 

@@ -26,7 +26,8 @@ final class RowKey {
         this.history = history;
         int combined = 31 * group + vertex.hashCode();
         for (Object value : history) {
-            combined = 31 * combined + (hasExactEquality(value) ? Objects.hashCode(value) : System.identityHashCode(value));
+            combined = 31 * combined
+                    + (hasExactEquality(value) ? Objects.hashCode(value) : System.identityHashCode(value));
         }
         this.hash = combined;
     }
@@ -39,7 +40,8 @@ final class RowKey {
         }
         PathNode path = Objects.requireNonNullElse(rows.getPath(index), PathNode.EMPTY_LABELED);
         List<String> selected = use.selectedLabels();
-        @Nullable Object[] history = new Object[selected.size() + use.countedLabels().size()];
+        @Nullable
+        Object[] history = new Object[selected.size() + use.countedLabels().size()];
         for (int position = 0; position < history.length; position++) {
             history[position] = position < selected.size()
                     ? path.selectValue(selected.get(position), Pop.last)
@@ -61,7 +63,9 @@ final class RowKey {
         }
         for (int position = 0; position < history.length; position++) {
             Object value = history[position];
-            if (hasExactEquality(value) ? !Objects.equals(value, key.history[position]) : value != key.history[position]) {
+            if (hasExactEquality(value)
+                    ? !Objects.equals(value, key.history[position])
+                    : value != key.history[position]) {
                 return false;
             }
         }

@@ -1,10 +1,10 @@
 package io.stratagraph.front.execution;
 
-import io.stratagraph.front.execution.batch.Row;
-import io.stratagraph.front.execution.batch.PathNode;
 import static io.stratagraph.front.execution.ScalarSteps.NEEDS_OPERATORS;
 import static io.stratagraph.front.execution.ScalarSteps.needsOperators;
 
+import io.stratagraph.front.execution.batch.PathNode;
+import io.stratagraph.front.execution.batch.Row;
 import io.stratagraph.front.execution.batch.TraverserBatch;
 import io.stratagraph.front.plan.PlanNode;
 import io.stratagraph.front.plan.PlanNode.Apply;
@@ -106,12 +106,15 @@ final class ScalarPlans {
         return true;
     }
 
-    
     private static @Nullable Object evaluateSteps(
-            Scope scope, List<PlanNode> plan, @Nullable Object input, @Nullable PathNode inputPath, @Nullable Object inputSack) {
+            Scope scope,
+            List<PlanNode> plan,
+            @Nullable Object input,
+            @Nullable PathNode inputPath,
+            @Nullable Object inputSack) {
         Object value = input;
         PathNode path = inputPath;
-Object sack = inputSack;
+        Object sack = inputSack;
         for (int step = 0, stepCount = plan.size(); step < stepCount && !needsOperators(value); step++) {
             PlanNode node = plan.get(step);
             if (node instanceof Unfold || node instanceof Reduce) {
@@ -127,15 +130,15 @@ Object sack = inputSack;
             if (step + 1 < stepCount) {
                 // The later steps see a new traverser.
                 Row row = scope.context.createRow(value, 0);
-path = row.path();
-sack = row.sack();
+                path = row.path();
+                sack = row.sack();
             }
         }
         return value;
     }
 
     /** Applies one step of a plan that {@link #mayEvaluate} accepts, other than an {@link Unfold} or a reduction. */
-static @Nullable Object evaluateNode(
+    static @Nullable Object evaluateNode(
             Scope scope, PlanNode node, @Nullable Object value, @Nullable PathNode path, @Nullable Object sack) {
         if (node instanceof Combine || node instanceof Where) {
             return combineOperands(scope, node, value, path, sack);
@@ -178,7 +181,11 @@ static @Nullable Object evaluateNode(
     }
 
     private static @Nullable Object findFirstResult(
-            Scope scope, List<List<PlanNode>> children, @Nullable Object value, @Nullable PathNode path, @Nullable Object sack) {
+            Scope scope,
+            List<List<PlanNode>> children,
+            @Nullable Object value,
+            @Nullable PathNode path,
+            @Nullable Object sack) {
         Object result = Values.ABSENT;
         for (int child = 0; child < children.size() && Values.isAbsent(result); child++) {
             scope.context.recordWork(1);

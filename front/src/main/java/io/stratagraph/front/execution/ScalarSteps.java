@@ -1,7 +1,6 @@
 package io.stratagraph.front.execution;
 
 import io.stratagraph.front.execution.batch.PathNode;
-import io.stratagraph.front.execution.batch.TraverserBatch;
 import io.stratagraph.front.plan.PlanNode;
 import io.stratagraph.front.plan.PlanNode.Compute;
 import io.stratagraph.front.plan.PlanNode.Endpoint;
@@ -62,7 +61,8 @@ final class ScalarSteps {
                 case Test test -> test.predicate().test(value) ? value : Values.ABSENT;
                 case ReadPath read -> {
                     Path result = Objects.requireNonNull(path).toPath(read.fromLabel(), read.toLabel());
-                    scope.context.recordWork(result.size()); yield result;
+                    scope.context.recordWork(result.size());
+                    yield result;
                 }
                 case ReadLoops read -> getLoopCount(scope, read.loopName());
                 case ReadSack _ -> sack;

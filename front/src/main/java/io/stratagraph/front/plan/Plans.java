@@ -1,6 +1,5 @@
 package io.stratagraph.front.plan;
 
-import io.stratagraph.front.plan.PlanNode.ExpandDistinct;
 import io.stratagraph.front.plan.PlanNode.Apply;
 import io.stratagraph.front.plan.PlanNode.Barrier;
 import io.stratagraph.front.plan.PlanNode.Branch;
@@ -11,6 +10,7 @@ import io.stratagraph.front.plan.PlanNode.Discard;
 import io.stratagraph.front.plan.PlanNode.EdgeLookup;
 import io.stratagraph.front.plan.PlanNode.Endpoint;
 import io.stratagraph.front.plan.PlanNode.Expand;
+import io.stratagraph.front.plan.PlanNode.ExpandDistinct;
 import io.stratagraph.front.plan.PlanNode.GroupBy;
 import io.stratagraph.front.plan.PlanNode.Has;
 import io.stratagraph.front.plan.PlanNode.Identify;
@@ -122,7 +122,9 @@ public final class Plans {
             case Range range -> hasSingleInput || range.high() - range.low() <= 1;
             case Lookup lookup -> hasSingleInput && lookup.ids().size() <= 1;
             case ReadProperties read -> hasSingleInput && read.view() != PropertyView.VALUES;
-            case Expand _, ExpandDistinct _, Search _,
+            case Expand _,
+                    ExpandDistinct _,
+                    Search _,
                     EdgeLookup _,
                     Unfold _,
                     Apply _,

@@ -3,8 +3,8 @@ package io.stratagraph.model.graph;
 import io.stratagraph.model.ElementId;
 import io.stratagraph.model.codec.ByteReader;
 import io.stratagraph.model.codec.ByteWriter;
-import io.stratagraph.model.codec.typed.Codecs;
 import io.stratagraph.model.codec.MalformedDataException;
+import io.stratagraph.model.codec.typed.Codecs;
 import io.stratagraph.model.codec.typed.ValueCodec;
 import java.util.ArrayList;
 import java.util.List;
@@ -49,7 +49,12 @@ public final class EdgeRuns {
     /** Writes {@code edge} as a run of its own. */
     public static void writeEdge(ByteWriter writer, EdgeRecord edge) {
         EdgeKey key = edge.key();
-        beginRun(writer, Direction.OUT, key.outVertex(), key.label(), List.copyOf(edge.properties().keySet()));
+        beginRun(
+                writer,
+                Direction.OUT,
+                key.outVertex(),
+                key.label(),
+                List.copyOf(edge.properties().keySet()));
         beginEdge(writer, key.supplied());
         key.inVertex().writeTo(writer);
         key.localId().writeTo(writer);

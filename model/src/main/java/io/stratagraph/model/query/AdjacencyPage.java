@@ -1,12 +1,11 @@
 package io.stratagraph.model.query;
 
-import io.stratagraph.model.graph.EdgeRuns;
 import io.stratagraph.model.ElementId;
 import io.stratagraph.model.codec.ByteReader;
 import io.stratagraph.model.codec.ByteWriter;
 import io.stratagraph.model.codec.Codec;
-import io.stratagraph.model.codec.typed.Codecs;
 import io.stratagraph.model.graph.EdgeRecord;
+import io.stratagraph.model.graph.EdgeRuns;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -24,7 +23,6 @@ public record AdjacencyPage(
         List<EdgeRecord> edges,
         @Nullable NumberSummary summary,
         byte @Nullable [] cursor) {
-    
 
     public static final Codec<AdjacencyPage> CODEC = Codec.of(AdjacencyPage::write, AdjacencyPage::read);
 
@@ -44,7 +42,12 @@ public record AdjacencyPage(
 
     /** Ends the page at {@code offset}. */
     public static void endPage(
-            ByteWriter writer, int offset, int neighborCount, int count, @Nullable NumberSummary summary, byte @Nullable [] cursor) {
+            ByteWriter writer,
+            int offset,
+            int neighborCount,
+            int count,
+            @Nullable NumberSummary summary,
+            byte @Nullable [] cursor) {
         writer.setInt(offset, neighborCount);
         EdgeRuns.endEdges(writer);
         writer.writeVarInt(count);
@@ -67,7 +70,7 @@ public record AdjacencyPage(
     private static AdjacencyPage read(ByteReader reader) {
         List<ElementId> neighbors = ElementId.readList(reader, reader.readInt());
         List<EdgeRecord> edges = EdgeRuns.readEdges(reader);
-int count = reader.readVarInt();
+        int count = reader.readVarInt();
         int flags = reader.readByte();
         return new AdjacencyPage(
                 count,

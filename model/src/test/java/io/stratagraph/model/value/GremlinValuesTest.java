@@ -85,8 +85,21 @@ class GremlinValuesTest {
 
     @Test
     void comparesDoublesAsTinkerPopDoes() {
-        List<Object> values = List.of(0.0, 0.5, -1.0, 0x1p53, Double.NaN, Double.POSITIVE_INFINITY, Double.NEGATIVE_INFINITY,
-                0, -1, (byte) 1, (short) 0, (1L << 53) + 1, Long.MAX_VALUE, 0x1p63);
+        List<Object> values = List.of(
+                0.0,
+                0.5,
+                -1.0,
+                0x1p53,
+                Double.NaN,
+                Double.POSITIVE_INFINITY,
+                Double.NEGATIVE_INFINITY,
+                0,
+                -1,
+                (byte) 1,
+                (short) 0,
+                (1L << 53) + 1,
+                Long.MAX_VALUE,
+                0x1p63);
         for (Object left : values) {
             for (Object right : values) {
                 for (Compare comparison : Compare.values()) {

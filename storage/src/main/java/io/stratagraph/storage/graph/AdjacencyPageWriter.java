@@ -1,10 +1,10 @@
 package io.stratagraph.storage.graph;
 
+import io.stratagraph.model.ElementId;
 import io.stratagraph.model.codec.ByteReader;
 import io.stratagraph.model.codec.ByteWriter;
 import io.stratagraph.model.codec.typed.ValueCodec;
 import io.stratagraph.model.graph.EdgeRuns;
-import io.stratagraph.model.ElementId;
 import io.stratagraph.model.query.AdjacencyPage;
 import io.stratagraph.model.query.AdjacencyQuery;
 import io.stratagraph.model.query.NumberSummary;

@@ -158,8 +158,8 @@ final class AdjacencyReader {
                 AdjacencySnapshot snapshot =
                         new AdjacencySnapshot(groupKey, lists, labels, view.createOverlay(range), view.disk());
                 ByteWriter output = new ByteWriter();
-new AdjacencyScan(query, sharedFormat, snapshot, start, budget, output).writePage(epoch);
-return output.toByteArray();
+                new AdjacencyScan(query, sharedFormat, snapshot, start, budget, output).writePage(epoch);
+                return output.toByteArray();
             };
         }
 
@@ -211,16 +211,17 @@ return output.toByteArray();
             AdjacencySnapshot snapshot = new AdjacencySnapshot(groupKey, lists, labels, undone, null);
             int budget = progress.getVertexBudget();
             int pageOffset = output.getSize();
-AdjacencyScan scan = new AdjacencyScan(query, format, snapshot, decodeCursor(groupKey, cursor), budget, output);
-scan.writePage(edgeLayouts.getEpoch(groupKey));
-int examinedCount = budget - scan.getRemainingBudget();
+            AdjacencyScan scan =
+                    new AdjacencyScan(query, format, snapshot, decodeCursor(groupKey, cursor), budget, output);
+            scan.writePage(edgeLayouts.getEpoch(groupKey));
+            int examinedCount = budget - scan.getRemainingBudget();
             progress.workUnits += examinedCount + undone.size();
             if (snapshot.needsDisk()) {
-output.truncate(pageOffset);
+                output.truncate(pageOffset);
                 return Outcome.NEEDS_SCAN;
             }
             progress.recordExaminedEntries(examinedCount);
-            
+
             return Outcome.WRITTEN;
         }
 

@@ -1,19 +1,14 @@
 package io.stratagraph.storage.graph;
 
-import io.stratagraph.model.codec.ByteWriter;
 import io.stratagraph.model.ElementId;
 import io.stratagraph.model.codec.ByteReader;
+import io.stratagraph.model.codec.ByteWriter;
 import io.stratagraph.model.graph.Direction;
-import io.stratagraph.model.graph.EdgeRecord;
 import io.stratagraph.model.query.AdjacencyPage;
 import io.stratagraph.model.query.AdjacencyQuery;
-import io.stratagraph.model.query.NumberSummary;
 import io.stratagraph.model.query.PropertyFilter;
 import io.stratagraph.model.query.PropertyOrder;
 import io.stratagraph.model.query.ValuePredicate;
-import io.stratagraph.model.value.GremlinValues;
-import java.math.BigDecimal;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
@@ -51,7 +46,7 @@ final class AdjacencyScan {
     private final AdjacencyPageWriter page;
 
     private long candidateBytes;
-    
+
     private int budget;
     private byte[] scannedKey;
     /** Set when the rest of the current list cannot contribute to this page. */
@@ -61,7 +56,12 @@ final class AdjacencyScan {
     private @Nullable String orderProperty;
 
     AdjacencyScan(
-            AdjacencyQuery query, EdgeFormat format, AdjacencySnapshot snapshot, AdjacencyCursor start, int budget, ByteWriter output) {
+            AdjacencyQuery query,
+            EdgeFormat format,
+            AdjacencySnapshot snapshot,
+            AdjacencyCursor start,
+            int budget,
+            ByteWriter output) {
         this.query = query;
         this.format = format;
         this.snapshot = snapshot;
@@ -74,7 +74,6 @@ final class AdjacencyScan {
                 ? null
                 : decodeCandidate(start.lastReturned().getFirst());
         start.candidates().forEach(entry -> addCandidate(decodeCandidate(entry)));
-        
     }
 
     /** Writes the {@link AdjacencyPage}; its cursor, if any, has {@code epoch}. */
@@ -84,7 +83,8 @@ final class AdjacencyScan {
         }
         AdjacencyCursor next = null;
         if (!runPass()) {
-            List<StoredEntry> entries = candidates.stream().map(candidate -> candidate.entry).toList();
+            List<StoredEntry> entries =
+                    candidates.stream().map(candidate -> candidate.entry).toList();
             next = new AdjacencyCursor(epoch, getReturnedCount(), scannedKey, start.lastReturned(), entries);
         } else if (!candidates.isEmpty()) {
             candidates.forEach(candidate -> addToPage(candidate.entry));
@@ -94,9 +94,9 @@ final class AdjacencyScan {
             }
         }
         endPage(next);
-}
+    }
 
-int getRemainingBudget() {
+    int getRemainingBudget() {
         return budget;
     }
 
@@ -126,7 +126,9 @@ int getRemainingBudget() {
             }
             boolean isPastStart = lastReturned == null;
             AdjacencyCursor next = null;
-            for (SortedListMerge.Source source = merge.findFirstSource(); source != null; source = merge.findFirstSource()) {
+            for (SortedListMerge.Source source = merge.findFirstSource();
+                    source != null;
+                    source = merge.findFirstSource()) {
                 SortCandidate head = source.getHead();
                 isPastStart = isPastStart || compareCandidates(head, Objects.requireNonNull(lastReturned)) > 0;
                 budget--;
@@ -175,7 +177,7 @@ int getRemainingBudget() {
         boolean sorted = order != null && order.key().equals(orderProperty);
         boolean reverse = sorted && !Objects.requireNonNull(order).descending();
         KeyRange range = sorted ? selectSortedRange(list, reverse) : selectRange(list);
-if (resumesList) {
+        if (resumesList) {
             range = range.startAfter(start.scannedKey(), reverse);
         }
         listFinished = false;
@@ -246,7 +248,9 @@ if (resumesList) {
                 scannedKey = cursor.getKey();
                 budget--;
                 if (query.order() == null) {
-streamEdge(list, scannedKey, cursor); } else { examineOrdered(list, cursor, sorted);
+                    streamEdge(list, scannedKey, cursor);
+                } else {
+                    examineOrdered(list, cursor, sorted);
                 }
                 if (listFinished) {
                     return true;
@@ -277,7 +281,13 @@ streamEdge(list, scannedKey, cursor); } else { examineOrdered(list, cursor, sort
     /** The encoding of ids is prefix-free. */
     private boolean hasNeighbor(byte[] key, int neighborOffset) {
         return neighbor == null
-                || Arrays.equals(key, neighborOffset, Math.min(key.length, neighborOffset + neighbor.length), neighbor, 0, neighbor.length);
+                || Arrays.equals(
+                        key,
+                        neighborOffset,
+                        Math.min(key.length, neighborOffset + neighbor.length),
+                        neighbor,
+                        0,
+                        neighbor.length);
     }
 
     private boolean passesFilters(@Nullable Object orderValue, byte[] value) {
@@ -299,7 +309,9 @@ streamEdge(list, scannedKey, cursor); } else { examineOrdered(list, cursor, sort
         Object orderValue = list.orderType().decode(entryKey);
         byte[] value = readValue(cursor);
         Object sortValue = findProperty(Objects.requireNonNull(query.order()).key(), orderValue, value);
-        if (sortValue == null || !hasNeighbor(scannedKey, entryKey.getPosition()) || !passesFilters(orderValue, value)) {
+        if (sortValue == null
+                || !hasNeighbor(scannedKey, entryKey.getPosition())
+                || !passesFilters(orderValue, value)) {
             return;
         }
         SortCandidate candidate = new SortCandidate(new StoredEntry(scannedKey, value), sortValue);
@@ -349,7 +361,8 @@ streamEdge(list, scannedKey, cursor); } else { examineOrdered(list, cursor, sort
 
     private SortCandidate decodeCandidate(StoredEntry entry) {
         String sortKey = Objects.requireNonNull(query.order()).key();
-        return new SortCandidate(entry, Objects.requireNonNull(format.findProperty(entry.key(), entry.value(), sortKey)));
+        return new SortCandidate(
+                entry, Objects.requireNonNull(format.findProperty(entry.key(), entry.value(), sortKey)));
     }
 
     private int compareCandidates(SortCandidate left, SortCandidate right) {

@@ -1,6 +1,5 @@
 package io.stratagraph.storage.graph;
 
-import java.util.HashMap;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.stratagraph.model.ElementId;
@@ -20,6 +19,7 @@ import io.stratagraph.protocol.storage.ReadResult;
 import io.stratagraph.storage.AnswerDecoder;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -99,9 +99,12 @@ record SnapshotChecker(ReferenceGraph expected, RandomGraphData data) {
         for (EdgeRecord edge : edges) {
             returned.add(unreturned.remove(edge.key()));
             assertThat(returned.getLast()).as("%s in %s", edge, query).isNotNull();
-            Map<String, Object> expectedProperties = new HashMap<>(returned.getLast().properties());
-if (query.propertyKeys() != null) { expectedProperties.keySet().retainAll(query.propertyKeys()); }
-assertThat(edge.properties()).isEqualTo(expectedProperties);
+            Map<String, Object> expectedProperties =
+                    new HashMap<>(returned.getLast().properties());
+            if (query.propertyKeys() != null) {
+                expectedProperties.keySet().retainAll(query.propertyKeys());
+            }
+            assertThat(edge.properties()).isEqualTo(expectedProperties);
         }
         if (query.order() != null) {
             Comparator<EdgeRecord> ascending = Comparator.comparing(

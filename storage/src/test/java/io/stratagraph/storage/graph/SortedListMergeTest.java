@@ -7,16 +7,12 @@ import io.stratagraph.model.graph.Direction;
 import io.stratagraph.model.graph.EdgeKey;
 import io.stratagraph.model.graph.EdgeRecord;
 import io.stratagraph.model.graph.Mutation;
-import io.stratagraph.model.query.AdjacencyPage;
 import io.stratagraph.model.query.AdjacencyQuery;
 import io.stratagraph.model.query.AdjacencyQuery.Output;
-import io.stratagraph.model.query.NumberSummary;
 import io.stratagraph.model.query.Operator;
 import io.stratagraph.model.query.PropertyFilter;
 import io.stratagraph.model.query.PropertyOrder;
-import io.stratagraph.model.query.ValuePredicate;
 import io.stratagraph.model.schema.EdgeOrder;
-
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -43,7 +39,9 @@ class SortedListMergeTest {
             edges.add(createEdge(
                     random.nextBoolean() ? "paid" : "sent",
                     index,
-                    random.nextInt(4) == 0 ? Map.of("time", typedTime) : Map.of("time", typedTime, "amount", index % 7)));
+                    random.nextInt(4) == 0
+                            ? Map.of("time", typedTime)
+                            : Map.of("time", typedTime, "amount", index % 7)));
             fixture.commit(1, new Mutation.AddEdge(Direction.OUT, edges.getLast()));
         }
         fixture.writeBack();
@@ -62,13 +60,19 @@ class SortedListMergeTest {
                     trial < 2 ? DEGREE : 1 + random.nextInt(DEGREE / 4),
                     Output.EDGES,
                     null);
-            assertThat(fixture.readAllPages(query, HUB, timestamp[0], trial < 4 ? () -> {} : addUnsortedEdge).edges())
+            assertThat(fixture.readAllPages(query, HUB, timestamp[0], trial < 4 ? () -> {} : addUnsortedEdge)
+                            .edges())
                     .as("%s", query)
-                    .isEqualTo(edges.stream().filter(query::matches).sorted(order.createEdgeComparator()).limit(query.limit()).toList());
+                    .isEqualTo(edges.stream()
+                            .filter(query::matches)
+                            .sorted(order.createEdgeComparator())
+                            .limit(query.limit())
+                            .toList());
         }
     }
 
     private static EdgeRecord createEdge(String label, long index, Map<String, Object> properties) {
-        return new EdgeRecord(new EdgeKey(HUB, label, ElementId.of(index % 50), ElementId.of(index), index % 3 == 0), properties);
+        return new EdgeRecord(
+                new EdgeKey(HUB, label, ElementId.of(index % 50), ElementId.of(index), index % 3 == 0), properties);
     }
 }

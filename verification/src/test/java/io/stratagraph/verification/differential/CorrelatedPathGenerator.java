@@ -33,8 +33,15 @@ final class CorrelatedPathGenerator {
         switch (data.nextInt(5)) {
             case 0 -> traversal.repeat(addHop(__.start())).times(2);
             case 1 -> traversal.emit().repeat(addHop(__.start())).times(1 + data.nextInt(2));
-            case 2 -> traversal.repeat(addHop(__.start())).emit(__.select("previous").has("amount")).times(2);
-            case 3 -> traversal.repeat(addHop(__.start())).until(__.where(P.eq("start")).or().loops().is(2));
+            case 2 ->
+                traversal
+                        .repeat(addHop(__.start()))
+                        .emit(__.select("previous").has("amount"))
+                        .times(2);
+            case 3 ->
+                traversal
+                        .repeat(addHop(__.start()))
+                        .until(__.where(P.eq("start")).or().loops().is(2));
             default -> addHop(addHop(traversal));
         }
         return addResults(traversal);
@@ -51,7 +58,11 @@ final class CorrelatedPathGenerator {
         if (form == 2) {
             edges.order().by("time", data.nextOrder()).limit(1000);
         } else if (form == 3) {
-            edges.order().by("time", data.nextOrder()).by("amount").by(__.otherV().id()).limit(2 + data.nextInt(3));
+            edges.order()
+                    .by("time", data.nextOrder())
+                    .by("amount")
+                    .by(__.otherV().id())
+                    .limit(2 + data.nextInt(3));
         }
         return form < 2 ? traversal : traversal.local(edges);
     }
@@ -81,9 +92,16 @@ final class CorrelatedPathGenerator {
         return switch (data.nextInt(10)) {
             case 0 -> traversal.project("id", "hopCount").by(T.id).by(hopCount).dedup();
             case 1 -> traversal.as("end").map(hopCount).as("hopCount").dedup("end", "hopCount");
-            case 2 -> traversal.as("end").dedup("start", "end").select("start", "end").by(T.id);
-            case 3 -> traversal.map(selectTime(data.pickOne(Pop.last, Pop.first))).sum();
-            case 4 -> traversal.project("id", "time").by(T.id).by(selectTime(data.pickOne(Pop.last, Pop.first))).dedup();
+            case 2 ->
+                traversal.as("end").dedup("start", "end").select("start", "end").by(T.id);
+            case 3 ->
+                traversal.map(selectTime(data.pickOne(Pop.last, Pop.first))).sum();
+            case 4 ->
+                traversal
+                        .project("id", "time")
+                        .by(T.id)
+                        .by(selectTime(data.pickOne(Pop.last, Pop.first)))
+                        .dedup();
             case 5 -> traversal.dedup().limit(1 + data.nextInt(12)).count();
             case 6 -> traversal.where(P.neq("start")).out().dedup().id();
             case 7 -> traversal.groupCount().by(T.id);

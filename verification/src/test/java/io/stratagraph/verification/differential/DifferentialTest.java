@@ -190,7 +190,7 @@ class DifferentialTest {
 
     private static GraphTraversal<?, ?> generateRead(RandomData data, GraphTraversalSource g) {
         return switch (data.nextInt(18)) {
-case 16, 17 -> new CorrelatedPathGenerator(data).generateRead(g);
+            case 16, 17 -> new CorrelatedPathGenerator(data).generateRead(g);
             case 10, 11, 12, 13 -> new FlowGenerator(data).generateRead(g);
             case 14, 15 -> new ValueGenerator(data).generateRead(g);
             case 0, 1, 2 -> new SequenceGenerator(data).generateRead(g);

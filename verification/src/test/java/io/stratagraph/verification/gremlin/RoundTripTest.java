@@ -13,6 +13,7 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** No query shape makes a round trip per element. Nearly all of them touch at least 200 vertices, most thousands. */
 @Tag("cluster")
@@ -40,5 +41,12 @@ class RoundTripTest {
     @MethodSource("io.stratagraph.bench.shapes.QueryShape#readAll")
     void readsInFewBatches(QueryShape shape) {
         assertThat(shape.countRoundTrips(client, GRAPH)).isBetween(1L, MAX_ROUND_TRIPS);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"g.V(ids)", "g.V(ids).out()", "g.V().barrier()"})
+    void countsDegreesInFewBatches(String start) {
+        readsInFewBatches(
+                new QueryShape("degree", start + ".call('tinker.degree.centrality').with('direction', BOTH).sum()"));
     }
 }

@@ -1,19 +1,19 @@
 package io.stratagraph.front.fallback.structure;
 
 import io.stratagraph.model.StratagraphException;
+import io.stratagraph.model.query.AdjacencyQuery;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import org.apache.tinkerpop.gremlin.process.traversal.Traverser;
 import org.apache.tinkerpop.gremlin.structure.Direction;
-import org.apache.tinkerpop.gremlin.structure.Graph;
 import org.apache.tinkerpop.gremlin.structure.Vertex;
 import org.apache.tinkerpop.gremlin.structure.service.Service;
 import org.apache.tinkerpop.gremlin.structure.util.CloseableIterator;
 
 /** {@code call('tinker.degree.centrality')}: counts a vertex's edges, under the name and parameter of TinkerGraph's service. */
 @SuppressWarnings("rawtypes") // TinkerPop's service interfaces take raw maps.
-record DegreeService(Graph graph) implements Service<Object, Long>, Service.ServiceFactory<Object, Long> {
+record DegreeService(TransactionGraph graph) implements Service<Object, Long>, Service.ServiceFactory<Object, Long> {
     private static final String DIRECTION = "direction";
 
     @Override
@@ -50,11 +50,8 @@ record DegreeService(Graph graph) implements Service<Object, Long>, Service.Serv
         if (!(input.get() instanceof Vertex vertex)) {
             throw StratagraphException.invalidRequest("The input of service=%s must be a vertex".formatted(getName()));
         }
-        long degree = graph.traversal()
-                .V(vertex.id())
-                .toE(getDirection(parameters))
-                .count()
-                .next();
+        long degree = graph.countAdjacent(
+                vertex, AdjacencyRequest.of(getDirection(parameters), new String[0], AdjacencyQuery.Output.COUNT));
         return CloseableIterator.of(List.of(degree).iterator());
     }
 

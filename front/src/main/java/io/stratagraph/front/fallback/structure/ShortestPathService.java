@@ -2,11 +2,15 @@ package io.stratagraph.front.fallback.structure;
 
 import io.stratagraph.front.plan.build.ShortestPathCall;
 import io.stratagraph.front.plan.value.Values;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import org.apache.tinkerpop.gremlin.process.traversal.Path;
 import org.apache.tinkerpop.gremlin.process.traversal.Traverser;
+import org.apache.tinkerpop.gremlin.structure.Edge;
 import org.apache.tinkerpop.gremlin.structure.Element;
 import org.apache.tinkerpop.gremlin.structure.Vertex;
 import org.apache.tinkerpop.gremlin.structure.service.Service;
@@ -53,16 +57,18 @@ record ShortestPathService(TransactionGraph graph, Service.Type type)
         return CloseableIterator.of(paths.stream().map(this::attachPath).iterator());
     }
 
+    /** Reads all vertices of {@code path} in one batch, and all its edges in another. */
     private Path attachPath(@Nullable Object path) {
-        return Values.createPath(Values.getItems(path).stream()
-                .map(item -> attachElement((Element) item))
+        Collection<?> elements = Values.getItems(path);
+        Iterator<Vertex> vertices = graph.getSearch()
+                .getVertices(elements.stream().filter(Vertex.class::isInstance).toList());
+        List<?> pathEdges = elements.stream().filter(Edge.class::isInstance).toList();
+        Iterator<Edge> edges = pathEdges.isEmpty()
+                ? Collections.emptyIterator()
+                : graph.getSearch().getEdges(pathEdges);
+        return Values.createPath(elements.stream()
+                .<Element>map(element -> element instanceof Vertex ? vertices.next() : edges.next())
                 .toList());
-    }
-
-    private Element attachElement(Element element) {
-        return element instanceof Vertex
-                ? graph.vertices(element.id()).next()
-                : graph.edges(element.id()).next();
     }
 
     @Override

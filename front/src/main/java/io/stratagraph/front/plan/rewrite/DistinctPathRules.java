@@ -83,10 +83,11 @@ final class DistinctPathRules {
     private static boolean rewriteHop(List<PlanNode> plan, int index, List<PlanNode> conditions, HistoryUse use) {
         if (plan.get(index) instanceof Expand expand && expand.bound() != null) {
             Bound bound = expand.bound();
-            boolean isMonotonic = conditions.stream().filter(Filter.class::isInstance).count() == 1
-                    && expand.getQuery().limit() == AdjacencyQuery.NO_LIMIT
-                    && bound.comparison() != Compare.eq
-                    && bound.comparison() != Compare.neq;
+            boolean isMonotonic =
+                    conditions.stream().filter(Filter.class::isInstance).count() == 1
+                            && expand.getQuery().limit() == AdjacencyQuery.NO_LIMIT
+                            && bound.comparison() != Compare.eq
+                            && bound.comparison() != Compare.neq;
             if (isMonotonic) {
                 plan.add(index, new DropDominated(bound, use));
             }
@@ -111,7 +112,9 @@ final class DistinctPathRules {
                 || Plans.containsNode(node, Label.class::isInstance)) {
             return null;
         }
-        return steps.stream().skip(1).allMatch(step -> step instanceof Filter || step instanceof Sort || step instanceof Range)
+        return steps.stream()
+                        .skip(1)
+                        .allMatch(step -> step instanceof Filter || step instanceof Sort || step instanceof Range)
                 ? steps
                 : null;
     }

@@ -1,11 +1,11 @@
 package io.stratagraph.front.plan.rewrite;
 
-import io.stratagraph.front.plan.PlanNode.ExpandDistinct;
 import io.stratagraph.front.plan.PlanNode;
 import io.stratagraph.front.plan.PlanNode.Apply;
 import io.stratagraph.front.plan.PlanNode.Branch;
 import io.stratagraph.front.plan.PlanNode.Dedup;
 import io.stratagraph.front.plan.PlanNode.Expand;
+import io.stratagraph.front.plan.PlanNode.ExpandDistinct;
 import io.stratagraph.front.plan.PlanNode.GroupBy;
 import io.stratagraph.front.plan.PlanNode.MergeRows;
 import io.stratagraph.front.plan.PlanNode.Reduce;
@@ -54,7 +54,8 @@ final class FrontierRules {
                     plan.add(index++, reducer);
                 }
             } else if (node instanceof Repeat loop
-                    && !loop.body().isEmpty() && loop.body().stream().noneMatch(DistinctPathRules::prunesRows)
+                    && !loop.body().isEmpty()
+                    && loop.body().stream().noneMatch(DistinctPathRules::prunesRows)
                     && !removesDuplicates(loop.body().getLast())) {
                 PlanNode reducer = chooseReducer(
                         findObservation(plan, index, usage),
@@ -85,7 +86,13 @@ final class FrontierRules {
         if (node instanceof Repeat) {
             return MIN_EARLIER_HOP_COUNT;
         }
-        return node instanceof Expand || node instanceof ExpandDistinct || node instanceof Search || node instanceof Apply || node instanceof Branch ? 1 : 0;
+        return node instanceof Expand
+                        || node instanceof ExpandDistinct
+                        || node instanceof Search
+                        || node instanceof Apply
+                        || node instanceof Branch
+                ? 1
+                : 0;
     }
 
     private static @Nullable PlanNode chooseReducer(Observation observation, boolean isSequence, boolean mayMerge) {
