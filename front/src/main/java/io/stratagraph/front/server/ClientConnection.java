@@ -175,6 +175,10 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
         return isDraining;
     }
 
+    boolean hasSentClose() {
+        return hasSentClose;
+    }
+
     @Override
     public void channelReadComplete(ChannelHandlerContext context) {
         lastReadNanos = lane.loop().getNanos();

@@ -100,6 +100,10 @@ final class WebSocketHandler extends SimpleChannelInboundHandler<WebSocketFrame>
     }
 
     private void handleMessage(ChannelHandlerContext context, ByteBuf message, boolean text) {
+        if (connection.hasSentClose()) {
+            // No response can follow the close, and the client takes a request without one as not run.
+            return;
+        }
         WireFormat format = MessageHeader.isPresent(message) ? MessageHeader.readFormat(message) : GraphSonFormat.TYPED;
         if (format == null) {
             closeWithStatus(context, WebSocketCloseStatus.INVALID_MESSAGE_TYPE, "use GraphBinary 1 or GraphSON 3");

@@ -30,7 +30,7 @@ public final class TransactionLimits {
     static int measureName(String kind, String name) {
         if (name.isEmpty() || name.length() > MAX_NAME_LENGTH) {
             throw StratagraphException.invalidRequest(
-                    "A %s has length=%d, outside 1..%d".formatted(kind, name.length(), MAX_NAME_LENGTH));
+                    "The %s has length=%d, outside 1..%d".formatted(kind, name.length(), MAX_NAME_LENGTH));
         }
         return UnicodeText.requireWellFormed(name).length();
     }

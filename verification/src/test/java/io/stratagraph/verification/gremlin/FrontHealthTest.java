@@ -70,6 +70,26 @@ class FrontHealthTest {
         }
     }
 
+    /** A driver that spreads a session over its pool can send a commit on a connection that the server has just closed. */
+    @Test
+    void runsNoRequestThatArrivesAfterTheDrainingClose() throws Exception {
+        try (WebSocketProbe session = new WebSocketProbe(cluster.getEndpoint(0), "test");
+                WebSocketProbe idle = new WebSocketProbe(cluster.getEndpoint(0), "test");
+                ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor()) {
+            assertThat(session.submit("session", "g.tx().begin(); g.addV()")).isEqualTo(WebSocketProbe.OK);
+            Future<?> stopped = threads.submit(() -> {
+                cluster.getCluster().stopNode("front1");
+                return null;
+            });
+
+            assertThat(idle.submitAfterClose("session", "g.tx().commit()")).isEqualTo(1001);
+
+            stopped.get();
+            cluster.getCluster().startNode("front1");
+            assertThat(http.query("g.V().count()").get(0).asInt()).isZero();
+        }
+    }
+
     @Test
     void warmsUpBeforeItIsReadyAndStoresNothing() throws Exception {
         Path directory = cluster.getCluster().getDirectory();

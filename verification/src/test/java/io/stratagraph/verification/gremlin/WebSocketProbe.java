@@ -12,6 +12,7 @@ import java.net.http.WebSocket;
 import java.nio.ByteBuffer;
 import java.util.Map;
 import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
@@ -29,6 +30,7 @@ final class WebSocketProbe implements WebSocket.Listener, AutoCloseable {
 
     private final BlockingQueue<String> outcomes = new LinkedBlockingQueue<>();
     private final ByteBuf partialMessage = Unpooled.buffer();
+    private final CompletableFuture<Integer> closeStatus = new CompletableFuture<>();
     private final WebSocket socket;
 
     WebSocketProbe(NodeAddress endpoint, String userAgent) {
@@ -67,6 +69,13 @@ final class WebSocketProbe implements WebSocket.Listener, AutoCloseable {
         return outcomes.poll(TIMEOUT_SECONDS, TimeUnit.SECONDS);
     }
 
+    /** Waits for the server's close, and sends {@code gremlin} in place of the reply to it. Returns the close's status. */
+    int submitAfterClose(String sessionId, Object gremlin) throws IOException {
+        int status = closeStatus.join();
+        socket.sendBinary(ByteBuffer.wrap(encodeRequest(sessionId, gremlin)), true).join();
+        return status;
+    }
+
     String closeSession(String sessionId) throws IOException, InterruptedException {
         return submit(sessionId, null);
     }
@@ -85,7 +94,9 @@ final class WebSocketProbe implements WebSocket.Listener, AutoCloseable {
     @Override
     public CompletionStage<?> onClose(WebSocket source, int status, String reason) {
         outcomes.add("closed");
-        return null;
+        closeStatus.complete(status);
+        // The client replies to the close when this stage completes. The server does not wait for that.
+        return new CompletableFuture<>();
     }
 
     @Override
