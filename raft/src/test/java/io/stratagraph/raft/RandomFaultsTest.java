@@ -154,7 +154,7 @@ class RandomFaultsTest {
 
         private void loseData(Member member) {
             damagedMembers.removeIf(damaged -> damaged.node.isRunning()
-                    && damaged.host.getGroups().stream().allMatch(RaftGroup::hasRejoined));
+                    && damaged.host.getGroups().stream().allMatch(RaftGroup::isActive));
             if (!damagedMembers.contains(member) && damagedMembers.size() < cluster.voterCount / 2) {
                 damagedMembers.add(member);
             }

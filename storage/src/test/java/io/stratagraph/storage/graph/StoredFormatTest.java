@@ -19,7 +19,10 @@ import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 
-/** Pins the bytes of docs/formats.md. A change of an expected line needs a new {@link StoredMetadata#FORMAT_VERSION}. */
+/**
+ * Pins the bytes of docs/formats.md. A changed or removed line needs a new {@link StoredMetadata#FORMAT_VERSION}. An added line
+ * needs that or a new feature version, because an earlier release would open the store and not maintain the new key.
+ */
 class StoredFormatTest {
     private static final HexFormat HEX = HexFormat.of();
 

@@ -62,8 +62,9 @@ class DataLossConsentTest {
         SimulatedNode machine = cluster.machines.get("storage2");
         SimulatedNode.DiskImage disk = machine.captureDisk();
         restartEmpty("storage1", "storage2", "storage3");
-        assertThat(cluster.pollRecovery(List.of(), List.of()).listLostPartitions())
-                .contains(-1);
+        assertThat(cluster.pollRecovery(List.of(), List.of()).outages().getFirst())
+                .returns(List.of(-1, 0, 6), Outage::partitions)
+                .returns(Cause.MAJORITY_LOST, Outage::cause);
         assertThatThrownBy(() -> cluster.simulation.await(cluster.view.getTimestamp()))
                 .hasMessageStartingWith("RETRYABLE");
 

@@ -28,7 +28,7 @@ import org.apache.tinkerpop.gremlin.structure.util.empty.EmptyGraph;
  * Accounts with unique emails and edges, of whose writes any part may be lost. No history can predict what remains, so
  * the checks compare the ways in which a client can read it: by id, by claim, by index and from both ends of an edge.
  *
- * <p>A recovery may remove an email only from its second holder. Every other account therefore draws from emails of its own, and
+ * <p>A recovery may remove an email only from its second holder. Half of the accounts therefore draw from emails of their own, and
  * must always have one.
  */
 public final class LossyAccounts {
@@ -134,6 +134,14 @@ public final class LossyAccounts {
         List<List<String>> rows = new ArrayList<>(readAccounts(G.V(ids.toArray())));
         rows.addAll(readEdges(G.V(ids.toArray()).outE(LINK)));
         return rows;
+    }
+
+    /** Compares the accounts and edges with {@code expectedRows}, an earlier result of {@link #readState}. */
+    public List<Violation> findChanges(List<List<String>> expectedRows)
+            throws InterruptedException, ExecutionException, TimeoutException {
+        List<Violation> violations = new ArrayList<>();
+        compareRows(Promise.DURABILITY, "earlier and current rows", expectedRows, readState(), violations);
+        return violations;
     }
 
     /** Expects a cluster without faults, and no concurrent writes of these accounts. */

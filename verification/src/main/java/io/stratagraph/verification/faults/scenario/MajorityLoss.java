@@ -44,6 +44,9 @@ final class MajorityLoss implements Scenario {
     private final String keyPrefix;
     private Set<List<String>> emailAssignments = Set.of();
 
+    /** Accounts and edges that every replica had long before the loss, so the recovery must not change them. */
+    private List<List<String>> replicatedRows = List.of();
+
     private MajorityLoss(ClusterUnderTest cluster, EventLog log, Random random, Mode mode) {
         this.cluster = cluster;
         this.log = log;
@@ -75,6 +78,9 @@ final class MajorityLoss implements Scenario {
         log.printEvent("fault %s of majority=%s while minority=%s lags".formatted(mode, majority, minority));
         log.addCount("lost majorities " + mode, 1);
         try (FrontConnections connections = new FrontConnections(cluster)) {
+            LossyAccounts replicated = openReplicatedAccounts(connections);
+            replicated.writeRandomly(random, WRITES_PER_PHASE);
+            replicatedRows = replicated.readState();
             LossyAccounts accounts = new LossyAccounts(connections, keyPrefix);
             accounts.writeRandomly(random, WRITES_PER_PHASE);
             if (mode == Mode.OLD_DISKS) {
@@ -94,6 +100,10 @@ final class MajorityLoss implements Scenario {
         long startNanos = System.nanoTime();
         cluster.waitUntilReady(cluster.getAllNames());
         log.addFigure("seconds until ready after " + mode, EventLog.getSecondsSince(startNanos));
+    }
+
+    private LossyAccounts openReplicatedAccounts(FrontConnections connections) {
+        return new LossyAccounts(connections, "replicated-" + keyPrefix);
     }
 
     /** Returns the nodes of the metadata partition or, as often, of a data partition, in random order. */
@@ -160,6 +170,7 @@ final class MajorityLoss implements Scenario {
         String backupDirectory = directory.resolve("backup").toString();
         List<List<String>> expectedRows;
         try (FrontConnections connections = new FrontConnections(cluster)) {
+            openReplicatedAccounts(connections).findChanges(replicatedRows).forEach(log::reportViolation);
             LossyAccounts accounts = new LossyAccounts(connections, keyPrefix);
             accounts.findRemovedEmails(emailAssignments).forEach(log::reportViolation);
             accounts.findViolations().forEach(log::reportViolation);
