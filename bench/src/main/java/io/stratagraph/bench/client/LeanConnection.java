@@ -26,14 +26,14 @@ import io.netty.handler.codec.http.websocketx.WebSocketCloseStatus;
 import io.netty.handler.codec.http.websocketx.WebSocketFrame;
 import io.netty.handler.codec.http.websocketx.WebSocketFrameAggregator;
 import io.netty.handler.ssl.SslContext;
+import io.stratagraph.front.server.access.Credentials;
 import io.stratagraph.model.ErrorCode;
 import io.stratagraph.runtime.NodeAddress;
-import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
-import java.util.Base64;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
@@ -168,10 +168,9 @@ final class LeanConnection {
     private HttpHeaders createHandshakeHeaders() {
         HttpHeaders headers = new DefaultHttpHeaders();
         if (servers.user() != null) {
-            byte[] credentials = (servers.user() + ":" + servers.password()).getBytes(StandardCharsets.UTF_8);
             headers.set(
                     HttpHeaderNames.AUTHORIZATION,
-                    "Basic " + Base64.getEncoder().encodeToString(credentials));
+                    new Credentials(servers.user(), Objects.requireNonNull(servers.password())).toBasicHeader());
         }
         return headers;
     }

@@ -4,14 +4,14 @@ import io.netty.handler.ssl.JdkSslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.ssl.SslProvider;
 import io.stratagraph.client.AdminClient;
+import io.stratagraph.front.server.access.Credentials;
 import io.stratagraph.model.CommandException;
 import io.stratagraph.runtime.NodeAddress;
 import java.net.http.HttpClient;
-import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.util.ArrayList;
-import java.util.Base64;
 import java.util.List;
+import java.util.Objects;
 import javax.net.ssl.SSLException;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
@@ -83,10 +83,6 @@ public final class CredentialOptions {
     }
 
     private @Nullable String getAuthorization() {
-        return user == null
-                ? null
-                : "Basic "
-                        + Base64.getEncoder()
-                                .encodeToString((user + ":" + getPassword()).getBytes(StandardCharsets.UTF_8));
+        return user == null ? null : new Credentials(user, Objects.requireNonNull(getPassword())).toBasicHeader();
     }
 }

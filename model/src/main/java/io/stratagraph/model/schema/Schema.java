@@ -45,8 +45,12 @@ public record Schema(
 
     /** Returns the index with exactly {@code label} and {@code property} that reads use, once it is ready. */
     public @Nullable IndexDefinition findIndex(String label, String property) {
-        List<IndexDefinition> found = findIndexVersions(label, property);
-        return found.isEmpty() ? null : found.getFirst();
+        for (IndexDefinition index : indexes) {
+            if (index.covers(label, property)) {
+                return index;
+            }
+        }
+        return null;
     }
 
     /** Returns the indexes with exactly {@code label} and {@code property}: a ready one, its building replacement, and dropping ones. */

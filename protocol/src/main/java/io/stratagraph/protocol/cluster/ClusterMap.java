@@ -66,10 +66,14 @@ public record ClusterMap(
         return !partitions.isEmpty();
     }
 
-    /** Returns the later of two confirmed maps. Versions can repeat after a loss, so the recovery epoch decides first. */
+    /** Returns the later of two confirmed maps. */
     public static ClusterMap chooseNewer(ClusterMap first, ClusterMap second) {
-        int epochOrder = Long.compare(second.recovery.epoch(), first.recovery.epoch());
-        return epochOrder > 0 || (epochOrder == 0 && second.version > first.version) ? second : first;
+        return second.isNewerThan(first.recovery.epoch(), first.version) ? second : first;
+    }
+
+    /** Versions can repeat after a loss, so the recovery epoch decides first. */
+    public boolean isNewerThan(long otherEpoch, long otherVersion) {
+        return recovery.epoch() == otherEpoch ? version > otherVersion : recovery.epoch() > otherEpoch;
     }
 
     public int getPartitionCount() {

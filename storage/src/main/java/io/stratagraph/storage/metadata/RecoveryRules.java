@@ -39,10 +39,7 @@ final class RecoveryRules {
     static ClusterMap adoptIfNewer(ClusterMap map, ClusterMap stored) {
         Recovery recovery = map.recovery();
         long storedEpoch = stored.recovery().epoch();
-        boolean isNewer = storedEpoch == recovery.baseEpoch()
-                ? stored.version() > recovery.baseMapVersion()
-                : storedEpoch > recovery.baseEpoch();
-        if (recovery.isMapConfirmed() || !isNewer) {
+        if (recovery.isMapConfirmed() || !stored.isNewerThan(recovery.baseEpoch(), recovery.baseMapVersion())) {
             return map;
         }
         ClusterMap adopted = stored.withVersion(map.version())

@@ -72,7 +72,8 @@ final class WebSocketProbe implements WebSocket.Listener, AutoCloseable {
     /** Waits for the server's close, and sends {@code gremlin} in place of the reply to it. Returns the close's status. */
     int submitAfterClose(String sessionId, Object gremlin) throws IOException {
         int status = closeStatus.join();
-        socket.sendBinary(ByteBuffer.wrap(encodeRequest(sessionId, gremlin)), true).join();
+        socket.sendBinary(ByteBuffer.wrap(encodeRequest(sessionId, gremlin)), true)
+                .join();
         return status;
     }
 
