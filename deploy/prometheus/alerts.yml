@@ -7,7 +7,7 @@ groups:
         labels:
           severity: warning
         annotations:
-          summary: "{{ $labels.instance }} does not answer."
+          summary: "{{ $labels.instance }} does not respond."
           action: "Restart it. The replicas of a storage or index node are rebuilt elsewhere if a node has room."
       - alert: StratagraphPartitionLeaderless
         expr: stratagraph_raft_replicas_leaderless > 0

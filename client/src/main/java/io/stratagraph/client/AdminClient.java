@@ -38,7 +38,7 @@ public final class AdminClient {
     /** Credentials, role, a path that the server lacks, or another cluster: no other request body would fare better. */
     private static final Set<Integer> ACCESS_STATUSES = Set.of(401, 403, 404, 421);
 
-    /** What a load balancer answers when it has lost its front server. */
+    /** What a load balancer responds with when it has lost its front server. */
     private static final Set<Integer> GATEWAY_STATUSES = Set.of(502, 503, 504);
 
     /** Above the longest {@code evaluationTimeout} that a query can set. */
@@ -111,7 +111,7 @@ public final class AdminClient {
                         CLUSTER_ID_TIMEOUT),
                 StandardCharsets.UTF_8);
         if (!id.matches("\\p{XDigit}{16}")) {
-            throw new CommandException("endpoint=%s did not answer with a cluster id".formatted(endpoint));
+            throw new CommandException("endpoint=%s did not respond with a cluster id".formatted(endpoint));
         }
         return new AdminClient(http, scheme, endpoint, authorization, ClusterId.parse(id));
     }
@@ -229,7 +229,7 @@ public final class AdminClient {
                         code, message.substring(code.name().length() + 2));
             }
         }
-        String detail = "endpoint=%s answered status=%d: %s".formatted(endpoint, response.statusCode(), message);
+        String detail = "endpoint=%s responded with status=%d: %s".formatted(endpoint, response.statusCode(), message);
         return GATEWAY_STATUSES.contains(response.statusCode())
                 ? StratagraphException.unknownOutcome(detail)
                 : new CommandException(detail);
@@ -240,7 +240,7 @@ public final class AdminClient {
             return Json.readResponse(body, type);
         } catch (IOException e) {
             throw new CommandException(
-                    "endpoint=%s did not answer with JSON: %s".formatted(endpoint, e.getMessage()), e);
+                    "endpoint=%s did not respond with JSON: %s".formatted(endpoint, e.getMessage()), e);
         }
     }
 }

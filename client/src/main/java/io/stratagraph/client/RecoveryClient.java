@@ -23,7 +23,7 @@ import java.util.stream.Collectors;
 public final class RecoveryClient {
     private static final Duration POLL_INTERVAL = Duration.ofMillis(300);
 
-    /** Long enough for a node that is restarting to answer. */
+    /** Long enough for a node that is restarting to respond. */
     private static final Duration UNREACHABLE_TIMEOUT = Duration.ofSeconds(20);
 
     private final AdminClient client;

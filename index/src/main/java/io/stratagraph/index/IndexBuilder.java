@@ -92,7 +92,7 @@ final class IndexBuilder {
         return scannedPostingCount;
     }
 
-    /** Notes that the replica has answered a search from another index. */
+    /** Notes that the replica has served a search from another index. */
     void recordSearch() {
         servesSearches = true;
     }

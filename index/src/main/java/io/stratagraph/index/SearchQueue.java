@@ -31,7 +31,7 @@ final class SearchQueue {
         return waiters.isEmpty();
     }
 
-    /** Answers the searches whose snapshot is at most {@code freshTimestamp}, and fails those that have timed out. */
+    /** Serves the searches whose snapshot is at most {@code freshTimestamp}, and fails those that have timed out. */
     void serve(
             long freshTimestamp, long nowNanos, Function<SearchRequest, CompletableFuture<SearchResponse>> searcher) {
         for (int remaining = waiters.size(); remaining > 0; remaining--) {

@@ -30,8 +30,8 @@ import org.slf4j.LoggerFactory;
 /**
  * One replica of an index shard. It shares nothing with the other replicas and can be rebuilt from storage.
  *
- * <p>Freshness: it answers at snapshot {@code r} only when every partition's follower is fresh at {@code r} or later.
- * A posting that was live at {@code r} is then live, retired after {@code r} or pending, and the answer includes all
+ * <p>Freshness: it serves a search at snapshot {@code r} only when every partition's follower is fresh at {@code r} or later.
+ * A posting that was live at {@code r} is then live, retired after {@code r} or pending, and the result includes all
  * three kinds. The front server removes the others by reading storage at {@code r}.
  *
  * <p>An instance serves one recovery epoch. Its first pull from each partition shows whether the stored postings rest on
@@ -40,7 +40,7 @@ import org.slf4j.LoggerFactory;
 final class ShardReplica implements IntentPuller.Listener {
     private static final Logger LOG = LoggerFactory.getLogger(ShardReplica.class);
 
-    /** Above this the replica refuses searches, which another one answers sooner than it could catch up. */
+    /** Above this the replica refuses searches, which another one serves sooner than it could catch up. */
     private static final long MAX_SERVING_LAG = 16_384;
 
     private static final long WRITE_BACK_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(2);

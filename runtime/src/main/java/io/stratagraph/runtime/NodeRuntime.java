@@ -47,7 +47,7 @@ public interface NodeRuntime {
     MeterRegistry getMeterRegistry();
 
     /**
-     * Takes the node out of service because of a corrupt or full disk or a broken invariant: it stops answering and
+     * Takes the node out of service because of a corrupt or full disk or a broken invariant: it stops responding and
      * reports {@code message} to the operator. Returns normally. Thread-safe.
      */
     void failNode(String message, @Nullable Throwable cause);

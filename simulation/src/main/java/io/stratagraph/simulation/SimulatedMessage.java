@@ -61,7 +61,7 @@ public final class SimulatedMessage {
         return Optional.ofNullable(payload == null ? null : codec.fromBytes(payload));
     }
 
-    /** Returns this request, or the request that this response answers; empty for {@code Void}. */
+    /** Returns this request, or the request that this response belongs to; empty for {@code Void}. */
     public Optional<Object> decodeRequest() {
         return decodeRequest(method);
     }

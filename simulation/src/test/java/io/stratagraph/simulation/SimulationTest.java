@@ -49,7 +49,7 @@ class SimulationTest {
     }
 
     @Test
-    void pausedNodeAnswersAfterResuming() {
+    void pausedNodeRespondsAfterResuming() {
         startEcho(server);
         server.pause();
         CompletableFuture<String> call = callEcho();

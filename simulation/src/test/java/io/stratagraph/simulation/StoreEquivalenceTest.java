@@ -18,13 +18,13 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** The simulator's results carry over to production only if its store answers as RocksDB does. */
+/** The simulator's results carry over to production only if its store behaves as RocksDB does. */
 class StoreEquivalenceTest {
     private final SplittableRandom random = new SplittableRandom(1);
 
     @ParameterizedTest
     @ValueSource(ints = {0, 2})
-    void simulatedStoreAnswersLikeRocksDb(int prefixLength, @TempDir Path directory) {
+    void simulatedStoreBehavesLikeRocksDb(int prefixLength, @TempDir Path directory) {
         try (ProcessRuntime process = new ProcessRuntime(new RuntimeOptions(new byte[] {1}, null, 32 << 20))) {
             KeyValueStore real = process.createRuntime("real", directory).openStore("state", prefixLength);
             KeyValueStore simulated =

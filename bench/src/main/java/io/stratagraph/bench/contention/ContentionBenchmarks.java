@@ -31,11 +31,11 @@ public final class ContentionBenchmarks {
                 .getFirst();
         AtomicLong clock = new AtomicLong(1);
         // Element n is when the write of value n was acknowledged, or 0; value 0 is the initial one.
-        AtomicLongArray acknowledgedTicks = new AtomicLongArray(writes.getRequestCount() + 1);
-        acknowledgedTicks.set(0, 1);
-        AtomicLong latestAcknowledgedSendTick = new AtomicLong();
+        AtomicLongArray acknowledgedSequences = new AtomicLongArray(writes.getRequestCount() + 1);
+        acknowledgedSequences.set(0, 1);
+        AtomicLong latestAcknowledgedSendSequence = new AtomicLong();
         CompletableFuture<Summary> writeSummary = writes.start(index -> {
-            long sendTick = clock.incrementAndGet();
+            long sendSequence = clock.incrementAndGet();
             return vertex.sendWrite(
                             index,
                             vertex.startTraversal()
@@ -44,18 +44,18 @@ public final class ContentionBenchmarks {
                                     .from(__.V(sourceId))
                                     .count())
                     .thenRun(() -> {
-                        acknowledgedTicks.set(index + 1, clock.incrementAndGet());
-                        latestAcknowledgedSendTick.accumulateAndGet(sendTick, Math::max);
+                        acknowledgedSequences.set(index + 1, clock.incrementAndGet());
+                        latestAcknowledgedSendSequence.accumulateAndGet(sendSequence, Math::max);
                     });
         });
         CompletableFuture<Summary> readSummary = reads.start(index -> {
-            long overwrittenBeforeTick = latestAcknowledgedSendTick.get();
+            long overwrittenBeforeSequence = latestAcknowledgedSendSequence.get();
             return vertex.sendRead(index, vertex.startTraversal().values(VALUE_KEY))
                     .thenAccept(value -> {
-                        long tick = value >= 0 && value < acknowledgedTicks.length()
-                                ? acknowledgedTicks.get(value.intValue())
+                        long sequence = value >= 0 && value < acknowledgedSequences.length()
+                                ? acknowledgedSequences.get(value.intValue())
                                 : -1;
-                        if (tick != 0 && tick < overwrittenBeforeTick) {
+                        if (sequence != 0 && sequence < overwrittenBeforeSequence) {
                             vertex.reportWrongAnswer("a read returned the stale or unwritten value " + value);
                         }
                     });

@@ -24,11 +24,11 @@ import org.jspecify.annotations.Nullable;
  */
 final class SendLoop {
     /** Requests that fall due within this interval share a flush. */
-    private static final long MIN_TICK_MICROS = 500;
+    private static final long MIN_BURST_INTERVAL_MICROS = 500;
 
-    private static final long MAX_TICK_MICROS = 10_000;
+    private static final long MAX_BURST_INTERVAL_MICROS = 10_000;
     /** Lets a loop that is behind its schedule read answers between bursts. */
-    private static final int MAX_REQUESTS_PER_TICK = 128;
+    private static final int MAX_REQUESTS_PER_BURST = 128;
 
     private static final long FIRST_RETRY_DELAY_MICROS = 2_000;
     private static final int CHECK_BATCH_SIZE = 128;
@@ -92,7 +92,7 @@ final class SendLoop {
 
     /** Starts sending. The future completes when every call has an answer or has failed. */
     CompletableFuture<Measurements> start() {
-        loop.execute(() -> runGuarded(this::runTick));
+        loop.execute(() -> runGuarded(this::sendBurst));
         return result;
     }
 
@@ -104,11 +104,11 @@ final class SendLoop {
         }
     }
 
-    private void runTick() {
+    private void sendBurst() {
         Schedule schedule = writes.getLastSchedule();
         long nowMicros = EpochClock.getMicros();
         int sentCount = 0;
-        for (; sentCount < MAX_REQUESTS_PER_TICK && isDue(schedule, nowMicros); sentCount++) {
+        for (; sentCount < MAX_REQUESTS_PER_BURST && isDue(schedule, nowMicros); sentCount++) {
             nextEndpointIndex = (nextEndpointIndex + 1) & 0xFFFFFF;
             startCall(new Call(sampler.getRequest(nextIndex), schedule.getSendMicros(nextIndex), nextEndpointIndex));
             nextIndex += indexStride;
@@ -119,10 +119,13 @@ final class SendLoop {
             submitChecks();
             result.complete(measurements);
         } else if (!result.isDone()) {
-            long delayMicros = sentCount == MAX_REQUESTS_PER_TICK
+            long delayMicros = sentCount == MAX_REQUESTS_PER_BURST
                     ? 1
-                    : Math.clamp(schedule.getSendMicros(nextIndex) - nowMicros, MIN_TICK_MICROS, MAX_TICK_MICROS);
-            loop.schedule(() -> runGuarded(this::runTick), delayMicros, TimeUnit.MICROSECONDS);
+                    : Math.clamp(
+                            schedule.getSendMicros(nextIndex) - nowMicros,
+                            MIN_BURST_INTERVAL_MICROS,
+                            MAX_BURST_INTERVAL_MICROS);
+            loop.schedule(() -> runGuarded(this::sendBurst), delayMicros, TimeUnit.MICROSECONDS);
         }
     }
 

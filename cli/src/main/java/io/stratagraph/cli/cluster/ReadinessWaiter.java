@@ -14,7 +14,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 
-/** Waits for local nodes to answer {@code /health} with 200. */
+/** Waits for local nodes to respond to {@code /health} with 200. */
 final class ReadinessWaiter {
     private static final Duration TIMEOUT = Duration.ofMinutes(10);
     private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(2);

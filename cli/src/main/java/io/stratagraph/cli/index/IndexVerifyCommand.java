@@ -13,7 +13,7 @@ import picocli.CommandLine.Mixin;
 @Command(
         name = "verify",
         description =
-                "Compare every replica's live postings with storage in both directions. Exits with 1 if one differs or does not answer.")
+                "Compare every replica's live postings with storage in both directions. Exits with 1 if one differs or does not respond.")
 @SuppressWarnings("NullAway.Init")
 final class IndexVerifyCommand implements Callable<Integer> {
     @Mixin

@@ -36,7 +36,7 @@ final class ReportFormatter {
                 report.clean()
                         ? "Clean: %d replicas match the %d postings of storage."
                                 .formatted(report.replicas().size(), report.postingCount())
-                        : "Not clean: start the replicas that do not answer, and run `index repair` for those that"
+                        : "Not clean: start the replicas that do not respond, and run `index repair` for those that"
                                 + " differ.");
         return String.join("\n", lines);
     }

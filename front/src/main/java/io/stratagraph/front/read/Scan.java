@@ -95,7 +95,7 @@ public final class Scan<T> {
     private static String describeMissingIndex(VertexQuery query) {
         String property = query.filters().getFirst().key();
         return !query.labels().isEmpty()
-                ? "add the index %s with `schema apply`, and use a predicate that it answers"
+                ? "add the index %s with `schema apply`, and use a predicate that it serves"
                         .formatted(query.labels().stream()
                                 .map(label -> "{label: %s, property: %s}".formatted(label, property))
                                 .collect(Collectors.joining(" and ")))

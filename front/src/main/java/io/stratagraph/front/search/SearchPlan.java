@@ -10,7 +10,7 @@ import java.util.List;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
-/** How the index tier answers one search. It holds operands and index ids, so it serves one request. */
+/** How the index tier serves one search. It holds operands and index ids, so it serves one request. */
 public final class SearchPlan {
     private final VertexQuery conditions;
     private final Predicate<VertexRecord> termCondition;

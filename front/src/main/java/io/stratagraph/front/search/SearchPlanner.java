@@ -18,7 +18,7 @@ import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
-/** Chooses the indexes and key ranges that can answer a search by property values. */
+/** Chooses the indexes and key ranges that can serve a search by property values. */
 public final class SearchPlanner {
     private static final KeyRanges MULTI_VALUED = KeyRanges.ofTag(IndexKeys.MULTI_VALUED);
 

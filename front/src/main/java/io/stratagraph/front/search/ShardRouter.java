@@ -29,14 +29,14 @@ import org.jspecify.annotations.Nullable;
  * slice. Concurrent searches then share that replica's pulls, and over several slices the replicas have equal loads.
  *
  * <p>A replica that refuses is replaced at once, and one that is silent for several typical latencies is hedged. Either
- * is then avoided until it answers one of the copies of later searches that it is sent as probes, so no search waits
+ * is then avoided until it responds to one of the copies of later searches that it is sent as probes, so no search waits
  * for a replica that is known to be slow while another one serves.
  */
 final class ShardRouter {
     /** Above the time that a partition may be leaderless, during which no replica of its shard is fresh. */
     private static final long SEARCH_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(1500);
 
-    /** Applies from a timeout of a shard until its next answer, so that searches do not accumulate meanwhile. */
+    /** Applies from a timeout of a shard until its next response, so that searches do not accumulate meanwhile. */
     private static final long OUTAGE_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
     /** A search that starts this long after the last timeout has the full one: so few do not accumulate. */
@@ -142,7 +142,7 @@ final class ShardRouter {
             long elapsedNanos = loop.getNanos() - startNanos;
             if (elapsedNanos >= getTimeoutNanos(request.shardId(), startNanos)) {
                 lastTimeoutNanosByShard.put(request.shardId(), loop.getNanos());
-                awaited.forEach(replica -> failureReasons.put(replica.nodeName(), "no answer"));
+                awaited.forEach(replica -> failureReasons.put(replica.nodeName(), "no response"));
                 result.completeExceptionally(StratagraphException.retryable(
                         "No replica of index shard=%d served the search within elapsedMillis=%d: %s"
                                 .formatted(

@@ -41,7 +41,7 @@ final class CommitFailureGuard {
     }
 
     /**
-     * Answers a close so that the Python driver raises an exception with the message of {@code error}.
+     * Responds to a close so that the Python driver raises an exception with the message of {@code error}.
      *
      * <p>The driver then keeps the session's WebSocket, and repeats the close when the application closes its connection.
      * A second response, which waits in the driver's queue until then, lets that succeed although the socket has closed.

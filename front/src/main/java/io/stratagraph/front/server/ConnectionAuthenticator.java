@@ -32,7 +32,7 @@ final class ConnectionAuthenticator {
         channel.closeFuture().addListener(_ -> cancelTimeout());
     }
 
-    /** Restarts the timeout on the first call, so that a pooled connection has time to answer a late challenge. */
+    /** Restarts the timeout on the first call, so that a pooled connection has time to respond to a late challenge. */
     void extendTimeout() {
         if (!isTimeoutExtended) {
             isTimeoutExtended = true;

@@ -8,7 +8,7 @@ import io.stratagraph.model.StratagraphException;
 import java.util.UUID;
 import java.util.concurrent.TimeUnit;
 
-/** Answers the first request of a connection past the connection limit, and closes it. */
+/** Responds to the first request of a connection past the connection limit, and closes it. */
 final class ConnectionRefusalHandler extends SimpleChannelInboundHandler<Object> {
     private static final long CLOSE_DELAY_SECONDS = 5;
 

@@ -43,7 +43,7 @@ public final class GremlinServer implements AutoCloseable {
 
     private static final Duration MAX_ACCEPT_TIME = Duration.ofSeconds(2);
     private static final int ACCEPT_BACKLOG = 1_024;
-    /** Connections past the limit get an HTTP refusal; past this many of them, they are closed unanswered. */
+    /** Connections past the limit get an HTTP refusal; past this many of them, they are closed without a response. */
     private static final int MAX_REFUSED_CONNECTIONS = 256;
 
     private final ServerOptions options;

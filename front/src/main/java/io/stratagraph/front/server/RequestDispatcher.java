@@ -68,7 +68,7 @@ public final class RequestDispatcher {
         this.requests = new RequestTable(loop, memory, this::recordDelay);
     }
 
-    /** Answers {@code message} through {@code responder}, exactly once. */
+    /** Responds to {@code message} through {@code responder}, exactly once. */
     void dispatch(ClientConnection connection, Login login, WireRequest message, Responder responder) {
         if (message.operation().equals(Tokens.OPS_CLOSE)) {
             closeSession(connection, login, message, responder);

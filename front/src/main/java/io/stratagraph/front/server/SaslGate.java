@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Holds back the requests of a WebSocket until it has authenticated by SASL PLAIN.
  *
- * <p>The first request is answered with a challenge (status 407). The driver sends an {@code authentication} request,
+ * <p>The first request gets a challenge (status 407). The driver sends an {@code authentication} request,
  * which gets no response of its own: the held requests then run, or each fails with status 401.
  */
 final class SaslGate {

@@ -58,7 +58,7 @@ final class WebSocketHandler extends SimpleChannelInboundHandler<WebSocketFrame>
         this.gate = gate;
     }
 
-    /** Answers the handshake and replaces the HTTP handlers of {@code context}. */
+    /** Completes the handshake and replaces the HTTP handlers of {@code context}. */
     static void upgrade(
             ChannelHandlerContext context, FullHttpRequest request, ClientConnection connection, SaslGate gate) {
         try {
@@ -116,7 +116,7 @@ final class WebSocketHandler extends SimpleChannelInboundHandler<WebSocketFrame>
         }
     }
 
-    /** Decodes only the start of {@code message}, which suffices to answer it or to verify a password. */
+    /** Decodes only the start of {@code message}, which suffices to respond to it or to verify a password. */
     private void handleBeforeLogin(ChannelHandlerContext context, WireFormat format, ByteBuf message, boolean text) {
         UUID requestId;
         try {
@@ -155,7 +155,7 @@ final class WebSocketHandler extends SimpleChannelInboundHandler<WebSocketFrame>
         Responder responder = new FrameResponder(format, request.id(), bytecode, text);
         Login login = Objects.requireNonNull(gate.getLogin());
         if (!login.isValid()) {
-            // The Java driver cannot answer a second challenge, but it authenticates again on a new connection.
+            // The Java driver cannot respond to a second challenge, but it authenticates again on a new connection.
             responder.sendError(ClientError.UNAUTHENTICATED);
             closeWithStatus(context, WebSocketCloseStatus.POLICY_VIOLATION, "the user was changed or removed");
         } else {

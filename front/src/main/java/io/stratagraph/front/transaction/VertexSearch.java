@@ -16,7 +16,7 @@ public final class VertexSearch {
     final VertexQuery query;
     final @Nullable PropertyOrder order;
 
-    /** The claims whose owners are all possible matches, or null if claims do not answer the search. */
+    /** The claims whose owners are all possible matches, or null if claims do not serve the search. */
     final @Nullable List<ClaimKey> claims;
 
     /** Null for a search by claims and for a scan. */

@@ -10,7 +10,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One page of the answer to an {@link AdjacencyQuery} at one vertex. Only the list that the query's output names is
+ * One page of the result of an {@link AdjacencyQuery} at one vertex. Only the list that the query's output names is
  * filled.
  *
  * @param count the number of edges in this page, for every output

@@ -20,7 +20,7 @@ public record VerificationReport(
         EXACT,
         DIFFERENT,
         REBUILDING,
-        /** The replica did not answer, so nothing is known about it. */
+        /** The replica did not respond, so nothing is known about it. */
         UNREACHABLE
     }
 

@@ -125,7 +125,7 @@ public record PinnedSnapshot(long id, long timestamp, List<List<String>> holders
     public static <T> CompletableFuture<T> convertFailure(String nodeName, Throwable error) {
         return CompletableFuture.failedFuture(
                 Futures.unwrap(error) instanceof RpcException failure
-                        ? StratagraphException.retryable("Node=%s, which has the snapshot, did not answer: %s"
+                        ? StratagraphException.retryable("Node=%s, which has the snapshot, did not respond: %s"
                                 .formatted(nodeName, failure.getMessage()))
                         : error);
     }

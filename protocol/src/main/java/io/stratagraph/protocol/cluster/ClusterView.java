@@ -287,7 +287,7 @@ public final class ClusterView implements AutoCloseable {
                 .callLeader(method, request, timeoutNanos)
                 .exceptionallyCompose(error -> CompletableFuture.failedFuture(
                         Futures.unwrap(error) instanceof RpcException failure
-                                ? StratagraphException.retryable("Metadata leader=%s did not answer method=%s: %s"
+                                ? StratagraphException.retryable("Metadata leader=%s did not respond to method=%s: %s"
                                         .formatted(leaderName, method, failure.getMessage()))
                                 : error));
     }
@@ -337,7 +337,7 @@ public final class ClusterView implements AutoCloseable {
     }
 
     /**
-     * Makes {@code newMap} current. The {@code reachedNodes} have just answered at their known addresses, and keep those
+     * Makes {@code newMap} current. The {@code reachedNodes} have just responded at their known addresses, and keep those
      * until their entry in the map changes: if the voters have moved, they can register only through these addresses.
      */
     void install(ClusterMap newMap, List<String> reachedNodes) {

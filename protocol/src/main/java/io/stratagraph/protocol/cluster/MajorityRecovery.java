@@ -224,7 +224,7 @@ public final class MajorityRecovery {
                     .thenRun(() -> {});
         }
 
-        /** A node that fails to answer is unreachable, which is a finding and no error. */
+        /** A node that fails to respond is unreachable, which is a finding and no error. */
         @SuppressWarnings("NullAway") // null is the only value of Void.
         private <R> CompletableFuture<Void> callNode(String name, RpcMethod<Void, R> method, Consumer<R> handler) {
             return rpc.call(getAddress(name), method, null, CALL_TIMEOUT_NANOS)

@@ -9,7 +9,7 @@ import org.jspecify.annotations.Nullable;
 
 /** The calls that replicas of the metadata partition serve. */
 public final class MetadataProtocol {
-    /** Answered by every storage node; see {@link TimestampClient}. */
+    /** Served by every storage node; see {@link TimestampClient}. */
     public static final RpcMethod<TimestampRequest, TimestampResponse> GET_TIMESTAMP = RpcMethod.of(
                     20, "getTimestamp", TimestampRequest.class, TimestampResponse.class)
             .withWorkClass(WorkClass.CONSENSUS);
@@ -63,7 +63,7 @@ public final class MetadataProtocol {
     public record TimestampRequest(long floor, long mapVersion, long mapEpoch) {}
 
     /**
-     * One replica's answer.
+     * One replica's response.
      *
      * @param activationIndex the log entry that activated {@code incarnation}; 0 for a recovering replica, whose term confirms nothing
      * @param grant null unless the replica believes that it leads
@@ -81,7 +81,7 @@ public final class MetadataProtocol {
             long timestamp, List<Voter> voters, @Nullable ClusterMap map) {}
 
     /**
-     * A voter as the leader's log lists it. An answer from another process of that node confirms nothing.
+     * A voter as the leader's log lists it. A response from another process of that node confirms nothing.
      *
      * @param otherIndex the last entry that lists another incarnation of the node, which ends earlier activations
      */

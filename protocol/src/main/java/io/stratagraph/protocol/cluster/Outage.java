@@ -6,7 +6,7 @@ import java.util.List;
 /**
  * Partitions that have no serving leader for the same reason.
  *
- * @param unreachableNodes the nodes of their replicas that do not answer
+ * @param unreachableNodes the nodes of their replicas that do not respond
  * @param emptyNodes the running nodes whose replicas are empty or incomplete
  */
 public record Outage(List<Integer> partitions, Cause cause, List<String> unreachableNodes, List<String> emptyNodes) {

@@ -30,7 +30,7 @@ final class PartitionSurvey {
 
     private final List<String> unreachableNodes;
 
-    /** The placed nodes that answer and have not yet opened their replica. A stored metadata replica opens at once. */
+    /** The placed nodes that respond and have not yet opened their replica. A stored metadata replica opens at once. */
     private final List<String> startingNodes;
 
     /** The replica with the longest log among those that can lead. Of equal logs, Raft prefers the first voter's. */

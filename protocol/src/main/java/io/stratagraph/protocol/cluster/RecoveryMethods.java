@@ -64,7 +64,7 @@ public final class RecoveryMethods {
     /** Without a {@code step}, only asks for the report. */
     public record StepRequest(int partition, @Nullable Step step) {}
 
-    /** The answer to {@link #ADVANCE}. */
+    /** The response to {@link #ADVANCE}. */
     public sealed interface StepResponse {
         default @Nullable Redirect toRedirect() {
             return this instanceof NotLeader notLeader ? new Redirect(notLeader.leaderHint()) : null;

@@ -337,7 +337,7 @@ final class TimestampClient {
             }
             finishBatch();
             StratagraphException error = StratagraphException.retryable(
-                    "The metadata partition has no confirmed leader: of voters=%s, only %s answered. `cluster status` says what to do."
+                    "The metadata partition has no confirmed leader: of voters=%s, only %s responded. `cluster status` says what to do."
                             .formatted(
                                     view.getMetadataCandidates(),
                                     replies.stream().map(Reply::nodeName).toList()));

@@ -4,7 +4,7 @@ import io.stratagraph.model.graph.IntentRecord;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** Answers a {@link PostingScanRequest}. */
+/** The response to a {@link PostingScanRequest}. */
 public sealed interface PostingScanResponse permits PostingScanResponse.Page, PostingScanResponse.NotLeader {
 
     /**

@@ -4,7 +4,7 @@ import io.stratagraph.model.graph.IntentRecord;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** Answers a {@link PullRequest}, with one entry per requested partition in the same order. It never blocks. */
+/** The response to a {@link PullRequest}, with one entry per requested partition in the same order. It never blocks. */
 public record PullResponse(List<Partition> partitions) {
 
     /** The result for one partition. */

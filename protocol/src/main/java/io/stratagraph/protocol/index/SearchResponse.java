@@ -1,6 +1,6 @@
 package io.stratagraph.protocol.index;
 
-/** Answers a {@link SearchRequest}. */
+/** The response to a {@link SearchRequest}. */
 public sealed interface SearchResponse permits SearchPage, SearchResponse.SnapshotExpired {
 
     /** The replica will never serve this index at this snapshot: it is too old, or the index has been dropped. */

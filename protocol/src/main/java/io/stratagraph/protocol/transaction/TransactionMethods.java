@@ -20,7 +20,7 @@ public final class TransactionMethods {
             .withWorkClass(WorkClass.COMMIT)
             .withPartition(ResolveRequest::partition);
 
-    /** Like {@link #RESOLVE}, and answers with the intent records once the commit is applied. */
+    /** Like {@link #RESOLVE}, and responds with the intent records once the commit is applied. */
     public static final RpcMethod<ResolveRequest, TransactionStatus> RESOLVE_WITH_INTENTS = RpcMethod.of(
                     43, "transaction.resolveWithIntents", ResolveRequest.class, TransactionStatus.class)
             .withWorkClass(WorkClass.COMMIT)
@@ -33,15 +33,15 @@ public final class TransactionMethods {
             .withPartition(FenceRequest::partition);
 
     /**
-     * Takes a partition id. Any replica answers with a timestamp below which the partition has durably resolved every
-     * attempt and prepares no more; a node without a replica answers 0.
+     * Takes a partition id. Any replica responds with a timestamp below which the partition has durably resolved every
+     * attempt and prepares no more; a node without a replica responds with 0.
      */
     public static final RpcMethod<Integer, Long> GET_RESOLVED_TIMESTAMP = RpcMethod.of(
                     45, "transaction.getResolvedTimestamp", Integer.class, Long.class)
             .withWorkClass(WorkClass.COMMIT)
             .withPartition(partition -> partition);
 
-    /** Answers when the lock is granted, in arrival order. The caller goes on without it after any failure. */
+    /** Responds when the lock is granted, in arrival order. The caller goes on without it after any failure. */
     public static final RpcMethod<AdvisoryLock, Void> ACQUIRE_ADVISORY_LOCK = RpcMethod.of(
                     46, "transaction.acquireAdvisoryLock", AdvisoryLock.class, Void.class)
             .withWorkClass(WorkClass.COMMIT)

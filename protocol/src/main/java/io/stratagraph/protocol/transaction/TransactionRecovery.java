@@ -25,7 +25,7 @@ public final class TransactionRecovery {
      * until {@code partition} has resolved it. The caller must apply the result through its log, where it has no effect
      * if the caller's state was stale and the transaction is resolved already.
      *
-     * @return the commit timestamp or {@link ResolveRequest#ABORTED}; empty if a participant did not answer in time
+     * @return the commit timestamp or {@link ResolveRequest#ABORTED}; empty if a participant did not respond in time
      */
     public CompletableFuture<OptionalLong> decide(
             PrepareRecord record, int partition, long minCommitTimestamp, long deadlineNanos) {

@@ -6,7 +6,7 @@ import io.stratagraph.protocol.index.IntentBatch;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One participant's answer about a transaction. Every answer but {@link NotLeader} reports applied, and therefore
+ * One participant's response about a transaction. Every response but {@link NotLeader} reports applied, and therefore
  * durable, state.
  */
 public sealed interface TransactionStatus
@@ -24,7 +24,7 @@ public sealed interface TransactionStatus
     /** The participant has a prepare record, and accepts any commit timestamp from {@code minCommitTimestamp} on. */
     record Prepared(long minCommitTimestamp) implements TransactionStatus {}
 
-    /** The participant has applied the transaction. {@code intents} are present only in the first answer that asks. */
+    /** The participant has applied the transaction. {@code intents} are present only in the first response that asks. */
     record Committed(long commitTimestamp, @Nullable IntentBatch intents) implements TransactionStatus {}
 
     /** The participant has an abort record, and will never prepare the transaction. */

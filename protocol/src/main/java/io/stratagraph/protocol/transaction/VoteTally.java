@@ -7,7 +7,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A transaction is committed exactly when every participant has a prepare record, at the highest {@code
  * minCommitTimestamp}. It is aborted exactly when some participant has an abort record instead. A participant never
- * replaces one by the other on its own, so every server that decides reaches the same decision. A missing answer proves
+ * replaces one by the other on its own, so every server that decides reaches the same decision. A missing response proves
  * nothing.
  */
 final class VoteTally {
@@ -20,7 +20,7 @@ final class VoteTally {
         this.participantCount = participantCount;
     }
 
-    /** Counts one participant's answer; each participant is counted at most once. */
+    /** Counts one participant's response; each participant is counted at most once. */
     void add(TransactionStatus status) {
         if (decision != null) {
             return;

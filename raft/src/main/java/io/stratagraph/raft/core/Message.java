@@ -63,7 +63,7 @@ public record Message(int groupId, long term, long fromIncarnation, long toIncar
     public record VoteRequest(boolean isPreVote, LogPosition lastPosition, boolean isDataLossAccepted)
             implements Body {}
 
-    /** Answers a {@link VoteRequest}; see {@link HardState#isIntact}. */
+    /** The response to a {@link VoteRequest}; see {@link HardState#isIntact}. */
     public record VoteResponse(boolean isPreVote, boolean isGranted, long activationIndex, boolean isIntact)
             implements Body {}
 

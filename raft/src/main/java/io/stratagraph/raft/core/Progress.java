@@ -13,7 +13,7 @@ final class Progress {
 
     final String name;
 
-    /** {@link Message#ANY_INCARNATION} until the follower has answered. */
+    /** {@link Message#ANY_INCARNATION} until the follower has responded. */
     long incarnation;
 
     /** The follower has durably stored the leader's log through this index. Invariant: {@code matchIndex < nextIndex}. */

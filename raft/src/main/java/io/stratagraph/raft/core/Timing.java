@@ -12,7 +12,7 @@ public final class Timing {
     /** All groups of a node send their heartbeats in the same tick, so that each peer gets one message. */
     public static final int HEARTBEAT_TICKS = 3;
 
-    /** A follower answers a heartbeat only when the leader has heard nothing from it for this long. */
+    /** A follower responds to a heartbeat only when the leader has heard nothing from it for this long. */
     static final int RESPONSE_REQUEST_TICKS = 4;
 
     /** A follower denies pre-votes for this long after a message from its leader. */

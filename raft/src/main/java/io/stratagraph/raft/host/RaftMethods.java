@@ -28,7 +28,7 @@ final class RaftMethods {
      * One message. Groups share no envelope, because the receiver may run them on different loops.
      *
      * @param receiver guards against another node that now has the receiver's address
-     * @param senderAddress lets a node with an empty disk answer a leader that it has never heard of
+     * @param senderAddress lets a node with an empty disk respond to a leader that it has never heard of
      * @param stallTicks the sender's {@link StallMonitor#getStallTicks}
      * @param featureVersion bounds the formats of the entries; see {@link io.stratagraph.runtime.FormatGate}
      */

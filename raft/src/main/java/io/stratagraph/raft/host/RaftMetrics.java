@@ -46,7 +46,7 @@ final class RaftMetrics {
                         .sum());
         registerSum(
                 "followers.unresponsive",
-                "Followers of this node's leaders that do not answer",
+                "Followers of this node's leaders that do not respond",
                 status -> status.followers().stream()
                         .filter(follower -> !follower.isResponsive())
                         .count());

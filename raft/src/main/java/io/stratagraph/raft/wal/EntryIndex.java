@@ -31,7 +31,7 @@ final class EntryIndex {
     private int count;
     private long baseIndex;
 
-    /** A copy of the last element of {@code terms}, which answers nearly all look-ups. */
+    /** A copy of the last element of {@code terms}, which serves nearly all look-ups. */
     private long lastTermIndex;
 
     private long lastTerm;

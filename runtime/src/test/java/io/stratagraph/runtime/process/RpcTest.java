@@ -119,10 +119,10 @@ class RpcTest {
         client.getRpc().addOutboundCloseListener(closed::complete);
         assertFailsAs(RpcException.Kind.NOT_SENT, callServer(client, address, TIMEOUT_NANOS));
         server.getRpc().register(ECHO, (peer, request) -> new CompletableFuture<>());
-        CompletableFuture<byte[]> unanswered = callServer(client, address, TIMEOUT_NANOS);
+        CompletableFuture<byte[]> pendingCall = callServer(client, address, TIMEOUT_NANOS);
         assertFailsAs(RpcException.Kind.TIMEOUT, callServer(client, address, 1));
         server.failNode("disk is full", null);
-        assertFailsAs(RpcException.Kind.CONNECTION_LOST, unanswered);
+        assertFailsAs(RpcException.Kind.CONNECTION_LOST, pendingCall);
         assertThat(closed.join()).isEqualTo(address);
         assertFailsAs(RpcException.Kind.NOT_SENT, callServer(client, address, TIMEOUT_NANOS));
     }

@@ -12,7 +12,7 @@ import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Answers adjacency reads. Neighbors and counts without a filter or an order come straight from the cached {@link
+ * Serves adjacency reads. Neighbors and counts without a filter or an order come straight from the cached {@link
  * AdjacencyHead} when it suffices; every other read is an {@link AdjacencyScan}, over the cached lists or else on disk.
  */
 final class AdjacencyReader {
@@ -225,7 +225,7 @@ final class AdjacencyReader {
             return Outcome.WRITTEN;
         }
 
-        /** Writes nothing and returns false if the answer extends beyond the cached entries. */
+        /** Writes nothing and returns false if the result extends beyond the cached entries. */
         private boolean tryWriteFromHead(Slice head, ByteWriter output) {
             boolean returnsNeighbors = query.output() == AdjacencyQuery.Output.NEIGHBORS;
             int pageOffset = AdjacencyPage.beginPage(output);

@@ -31,7 +31,7 @@ import java.util.function.ObjLongConsumer;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
-/** Answers the reads of {@link GraphAuditMethods} from a {@link GraphSnapshot}. */
+/** Serves the reads of {@link GraphAuditMethods} from a {@link GraphSnapshot}. */
 final class AuditReader {
     private static final int MAX_PAGE_ENTRIES = 8192;
 

@@ -10,7 +10,7 @@ import io.stratagraph.runtime.work.RequestContext;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 
-/** Answers the reads of one {@link ReadBatch} at a time, from the request's bytes to the response's. */
+/** Serves the reads of one {@link ReadBatch} at a time, from the request's bytes to the response's. */
 public final class BatchReader {
     /** A read that takes more slices' worth of work than this is left to {@link #readLater}. */
     private static final int MAX_SLICE_COUNT = 4;

@@ -49,7 +49,7 @@ public final class GraphSnapshot implements AutoCloseable {
             case ReadOperation.VertexScan scan -> scanner.scanVertices(scan);
             case ReadOperation.EdgeScan scan -> scanner.scanEdges(scan, scan.cursor());
             default ->
-                throw new IllegalArgumentException("A pinned snapshot cannot answer operation="
+                throw new IllegalArgumentException("A pinned snapshot cannot serve operation="
                         + operation.getClass().getSimpleName());
         };
     }

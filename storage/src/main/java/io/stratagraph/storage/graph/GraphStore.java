@@ -450,7 +450,7 @@ public final class GraphStore implements AutoCloseable {
     private CompletableFuture<ReadResult> readKeys(ReadOperation operation, long timestamp, RequestContext context) {
         KeyReader reader = compileTemplate(operation);
         return PendingRead.start(engine.getLoop(), store, reader, createGroups(reader, operation), timestamp, context)
-                .thenApply(answers -> answers);
+                .thenApply(results -> results);
     }
 
     private ProbedGroups createGroups(KeyReader reader, ReadOperation operation) {

@@ -9,7 +9,7 @@ import java.util.List;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
-/** Answers a {@link VertexQuery} in the format of {@link VertexResults}. Returned values are copied, not decoded. */
+/** Serves a {@link VertexQuery} in the format of {@link VertexResults}. Returned values are copied, not decoded. */
 final class VertexReader extends KeyReader {
     private final VersionedStore store;
     private final NameDictionary names;
@@ -74,7 +74,7 @@ final class VertexReader extends KeyReader {
         boolean isMatch = matcher.matches(row);
         output.writeBoolean(isMatch);
         if (isMatch && returnsRecord) {
-            VertexRow.writeAnswer(row, dictionary, propertyKeys, output);
+            VertexRow.writeResult(row, dictionary, propertyKeys, output);
         }
     }
 

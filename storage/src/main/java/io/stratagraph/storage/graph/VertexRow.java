@@ -69,7 +69,7 @@ final class VertexRow {
     }
 
     /** Like {@link #decode}, to the format of {@link VertexResults}. {@code keys} are encoded names. */
-    static void writeAnswer(Slice row, NameDictionary names, byte @Nullable [][] keys, ByteWriter output) {
+    static void writeResult(Slice row, NameDictionary names, byte @Nullable [][] keys, ByteWriter output) {
         ByteReader reader = row.newReader();
         names.copyName(reader, output);
         VertexRow fields = new VertexRow(reader);

@@ -187,7 +187,7 @@ final class RecoveryCoordinator {
                 : view.getTimestamp();
     }
 
-    /** A node that does not answer is left out, which {@link RecoveryRules#placeVoters} makes safe. */
+    /** A node that does not respond is left out, which {@link RecoveryRules#placeVoters} makes safe. */
     @SuppressWarnings("NullAway") // null is the only value of Void.
     private CompletableFuture<Void> adoptStoredMaps() {
         ClusterMap current = mapSupplier.get();

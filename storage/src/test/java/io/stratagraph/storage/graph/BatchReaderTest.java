@@ -19,7 +19,7 @@ import io.stratagraph.protocol.storage.ReadBatchDecoder;
 import io.stratagraph.protocol.storage.ReadOperation;
 import io.stratagraph.protocol.storage.ReadResult;
 import io.stratagraph.runtime.work.RequestContext;
-import io.stratagraph.storage.AnswerDecoder;
+import io.stratagraph.storage.ResultDecoder;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
@@ -36,7 +36,7 @@ import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import net.jqwik.api.ShrinkingMode;
 
-/** The shortcuts of a batch: probed cache addresses, compiled templates, and answers from a head that has later changes. */
+/** The shortcuts of a batch: probed cache addresses, compiled templates, and results from a head that has later changes. */
 class BatchReaderTest {
     private static final ElementId HUB = ElementId.of("hub");
     private static final List<String> LABELS = List.of("paid", "uses", "owns");
@@ -46,7 +46,7 @@ class BatchReaderTest {
 
     /** The rows are about twice the size of the cache, so the misses of a batch overwrite entries that it has probed. */
     @Property(tries = 20, seed = "1", shrinking = ShrinkingMode.OFF)
-    void answersBatchThatEvictsItsOwnEntries(@ForAll long seed) {
+    void readsBatchThatEvictsItsOwnEntries(@ForAll long seed) {
         Random random = new Random(seed);
         StoreFixture fixture = new StoreFixture(seed, 64 << 10);
         List<ElementId> ids = IntStream.range(0, 200)
@@ -78,7 +78,7 @@ class BatchReaderTest {
                             .toList());
 
             for (int index = 0; index < reads.size(); index++) {
-                assertThat(AnswerDecoder.decodeVertices(results.get(index), reads.get(index)))
+                assertThat(ResultDecoder.decodeVertices(results.get(index), reads.get(index)))
                         .isEqualTo(reads.get(index).stream().map(expected::get).toList());
             }
         }
@@ -91,14 +91,14 @@ class BatchReaderTest {
                 new ReadOperation.Vertices(
                         new VertexQuery(List.of("card"), List.of(), true, List.of("status")), List.of(HUB)),
                 createNeighborRead(List.of("paid"), 10));
-        assertThat(AnswerDecoder.decodeVertices(readBatch(fixture, 1, reads).getFirst(), List.of(HUB)))
+        assertThat(ResultDecoder.decodeVertices(readBatch(fixture, 1, reads).getFirst(), List.of(HUB)))
                 .isEmpty();
 
         VertexRecord card = new VertexRecord(HUB, "card", Map.of("status", List.of(PropertyValue.of("new"))));
         fixture.commit(2, new Mutation.CreateVertex(card), new Mutation.AddEdge(Direction.OUT, createEdge("paid", 7)));
 
         List<ReadResult> results = readBatch(fixture, 2, reads);
-        assertThat(AnswerDecoder.decodeVertices(results.getFirst(), List.of(HUB)))
+        assertThat(ResultDecoder.decodeVertices(results.getFirst(), List.of(HUB)))
                 .containsExactly(card);
         assertThat(decodeNeighbors(results.getLast())).containsExactly(ElementId.of(7));
     }
@@ -193,7 +193,7 @@ class BatchReaderTest {
     }
 
     private static List<ElementId> decodeNeighbors(ReadResult result) {
-        return AnswerDecoder.decodeAnswers(result, AdjacencyPage.CODEC)
+        return ResultDecoder.decodeResults(result, AdjacencyPage.CODEC)
                 .getFirst()
                 .neighbors();
     }

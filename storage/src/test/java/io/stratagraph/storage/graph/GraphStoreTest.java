@@ -23,7 +23,7 @@ import io.stratagraph.model.schema.IndexDefinition;
 import io.stratagraph.model.schema.IndexType;
 import io.stratagraph.protocol.storage.ReadOperation;
 import io.stratagraph.protocol.storage.ReadResult;
-import io.stratagraph.storage.AnswerDecoder;
+import io.stratagraph.storage.ResultDecoder;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -259,7 +259,7 @@ class GraphStoreTest {
 
     private List<PropertyValue> readStatus(long timestamp) {
         ReadResult result = fixture.read(new ReadOperation.Vertices(VertexQuery.WHOLE, List.of(CARD)), timestamp);
-        return AnswerDecoder.decodeVertices(result, List.of(CARD)).getFirst().getValues("status");
+        return ResultDecoder.decodeVertices(result, List.of(CARD)).getFirst().getValues("status");
     }
 
     private static Mutation createCard(ElementId id) {

@@ -17,7 +17,7 @@ import io.stratagraph.model.query.VertexQuery;
 import io.stratagraph.model.schema.EdgeOrder;
 import io.stratagraph.protocol.storage.ReadOperation;
 import io.stratagraph.protocol.storage.ReadResult;
-import io.stratagraph.storage.AnswerDecoder;
+import io.stratagraph.storage.ResultDecoder;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Predicate;
@@ -105,7 +105,7 @@ class HotKeyCostTest {
 
     private Map<String, List<PropertyValue>> readProperties(VertexQuery query, long timestamp) {
         ReadResult result = fixture.read(new ReadOperation.Vertices(query, List.of(ACCOUNT)), timestamp);
-        return AnswerDecoder.decodeVertices(result, List.of(ACCOUNT)).getFirst().properties();
+        return ResultDecoder.decodeVertices(result, List.of(ACCOUNT)).getFirst().properties();
     }
 
     private List<ElementId> readNeighbors(AdjacencyQuery query, long timestamp) {

@@ -16,7 +16,7 @@ import io.stratagraph.model.query.VertexQuery;
 import io.stratagraph.model.schema.EdgeOrder;
 import io.stratagraph.protocol.storage.ReadOperation;
 import io.stratagraph.protocol.storage.ReadResult;
-import io.stratagraph.storage.AnswerDecoder;
+import io.stratagraph.storage.ResultDecoder;
 import java.util.List;
 import java.util.Map;
 import java.util.function.IntFunction;
@@ -139,7 +139,7 @@ class LargeCommitTest {
 
     private VertexRecord readHub(long timestamp) {
         ReadResult result = fixture.read(new ReadOperation.Vertices(VertexQuery.WHOLE, List.of(HUB)), timestamp);
-        return AnswerDecoder.decodeVertices(result, List.of(HUB)).getFirst();
+        return ResultDecoder.decodeVertices(result, List.of(HUB)).getFirst();
     }
 
     private List<EdgeRecord> findEdges(ElementId neighbor, long timestamp) {

@@ -10,7 +10,7 @@ import io.stratagraph.model.graph.VertexRecord;
 import io.stratagraph.model.query.VertexQuery;
 import io.stratagraph.protocol.storage.ReadOperation;
 import io.stratagraph.protocol.storage.ReadResult;
-import io.stratagraph.storage.AnswerDecoder;
+import io.stratagraph.storage.ResultDecoder;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -130,7 +130,7 @@ class LargeRowTest {
 
     private static Map<String, List<PropertyValue>> readProperties(StoreFixture fixture, long timestamp) {
         ReadResult result = fixture.read(new ReadOperation.Vertices(VertexQuery.WHOLE, List.of(ID)), timestamp);
-        return AnswerDecoder.decodeVertices(result, List.of(ID)).getFirst().properties();
+        return ResultDecoder.decodeVertices(result, List.of(ID)).getFirst().properties();
     }
 
     private static Mutation setProperty(String key, Object value) {

@@ -20,7 +20,7 @@ import io.stratagraph.protocol.storage.ReadOperation;
 import io.stratagraph.protocol.storage.ReadResult;
 import io.stratagraph.runtime.Futures;
 import io.stratagraph.runtime.work.RequestContext;
-import io.stratagraph.storage.AnswerDecoder;
+import io.stratagraph.storage.ResultDecoder;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -67,7 +67,7 @@ class MissPathTest {
     void readsFrontierThatIsLargerThanCache() {
         StoreFixture fixture = createColdStore(0, 5000);
         List<ElementId> ids = IDS.subList(0, 5000);
-        assertThat(AnswerDecoder.decodeVertices(fixture.simulation.await(startRead(fixture, ids)), ids))
+        assertThat(ResultDecoder.decodeVertices(fixture.simulation.await(startRead(fixture, ids)), ids))
                 .isEqualTo(ids.stream().map(MissPathTest::createVertex).toList());
         assertThat(fixture.disk.loopAccessCount).isZero();
     }

@@ -16,7 +16,7 @@ import io.stratagraph.model.query.VertexQuery;
 import io.stratagraph.model.value.GremlinValues;
 import io.stratagraph.protocol.storage.ReadOperation;
 import io.stratagraph.protocol.storage.ReadResult;
-import io.stratagraph.storage.AnswerDecoder;
+import io.stratagraph.storage.ResultDecoder;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -27,15 +27,15 @@ import java.util.Map;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 
-/** Compares the answers of a store with those of the reference graph at the same timestamp. */
+/** Compares the results of a store with those of the reference graph at the same timestamp. */
 record SnapshotChecker(ReferenceGraph expected, RandomGraphData data) {
     void checkPointReads(Function<ReadOperation, ReadResult> reader) {
         VertexQuery query = data.createVertexQuery();
         ReadResult result = reader.apply(new ReadOperation.Vertices(query, RandomGraphData.IDS));
-        assertThat(AnswerDecoder.decodeVertices(result, RandomGraphData.IDS))
+        assertThat(ResultDecoder.decodeVertices(result, RandomGraphData.IDS))
                 .containsExactlyInAnyOrderElementsOf(selectVertices(query));
         ReadResult claims = reader.apply(new ReadOperation.Claims(RandomGraphData.CLAIMS));
-        assertThat(AnswerDecoder.decodeAnswers(claims, Codecs.forType(byte[].class)))
+        assertThat(ResultDecoder.decodeResults(claims, Codecs.forType(byte[].class)))
                 .containsExactlyElementsOf(RandomGraphData.CLAIMS.stream()
                         .map(key -> expected.claims.getOrDefault(key, new byte[0]))
                         .toList());

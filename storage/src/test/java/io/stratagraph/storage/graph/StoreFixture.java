@@ -19,7 +19,7 @@ import io.stratagraph.runtime.WriteBatch;
 import io.stratagraph.runtime.work.RequestContext;
 import io.stratagraph.runtime.work.WorkClass;
 import io.stratagraph.simulation.Simulation;
-import io.stratagraph.storage.AnswerDecoder;
+import io.stratagraph.storage.ResultDecoder;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
@@ -135,7 +135,7 @@ final class StoreFixture {
 
     AdjacencyPage readPage(AdjacencyQuery query, ElementId vertex, byte[] cursor, long timestamp) {
         ReadResult result = read(new ReadOperation.Adjacency(query, List.of(vertex), cursor), timestamp);
-        return AnswerDecoder.decodeAnswers(result, AdjacencyPage.CODEC).getFirst();
+        return ResultDecoder.decodeResults(result, AdjacencyPage.CODEC).getFirst();
     }
 
     /** Returns all pages as one, and runs {@code betweenPages} after each but the last. */

@@ -120,7 +120,7 @@ class AtomicCommitTest {
     }
 
     @Test
-    void reportsUnknownOutcomeWhenNoParticipantAnswers() {
+    void reportsUnknownOutcomeWhenNoParticipantResponds() {
         long startTimestamp = client.getTimestamp();
         cluster.nodes.forEach(node -> cluster.simulation.getNetwork().block(node, client.node));
 
@@ -146,7 +146,7 @@ class AtomicCommitTest {
 
     /** TiKV 12615: a resent prewrite committed a key twice. */
     @Test
-    void answersResentPrepareFromItsOutcome() {
+    void respondsToResentPrepareFromItsOutcome() {
         TransactionKey key = client.createKey();
         TransactionStatus original = client.prepare(key, new int[] {0}, setValue(first, 11));
         client.commit(setValue(first, 12));

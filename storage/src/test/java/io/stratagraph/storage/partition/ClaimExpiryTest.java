@@ -10,7 +10,7 @@ import io.stratagraph.protocol.storage.ReadOperation;
 import io.stratagraph.protocol.storage.ReadRequest;
 import io.stratagraph.protocol.storage.ReadResult;
 import io.stratagraph.protocol.storage.StorageMethods;
-import io.stratagraph.storage.AnswerDecoder;
+import io.stratagraph.storage.ResultDecoder;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -43,9 +43,9 @@ class ClaimExpiryTest {
     private long countStoredClaims(List<ClaimKey> keys) {
         ReadRequest request =
                 new ReadRequest(PARTITION, client.getEpoch(), client.getTimestamp(), new ReadOperation.Claims(keys));
-        ReadResult result = AnswerDecoder.getFirstResult(
+        ReadResult result = ResultDecoder.getFirstResult(
                 cluster.await(client.call(cluster.getLeader(PARTITION), StorageMethods.READ, request)));
-        return AnswerDecoder.decodeAnswers(result, Codecs.forType(byte[].class)).stream()
+        return ResultDecoder.decodeResults(result, Codecs.forType(byte[].class)).stream()
                 .filter(value -> value.length > 0)
                 .count();
     }

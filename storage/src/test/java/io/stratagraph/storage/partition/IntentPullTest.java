@@ -108,7 +108,7 @@ class IntentPullTest {
     }
 
     @Test
-    void deposedLeaderAnswersNoPullAboveItsLease() {
+    void deposedLeaderServesNoPullAboveItsLease() {
         SimulatedNode deposed = cluster.getLeader(0);
         pullFresh();
         deposed.pause();

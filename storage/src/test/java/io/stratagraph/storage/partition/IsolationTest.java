@@ -26,7 +26,7 @@ import io.stratagraph.protocol.transaction.TransactionMethods;
 import io.stratagraph.protocol.transaction.TransactionStatus;
 import io.stratagraph.runtime.Futures;
 import io.stratagraph.simulation.SimulatedNode;
-import io.stratagraph.storage.AnswerDecoder;
+import io.stratagraph.storage.ResultDecoder;
 import io.stratagraph.storage.partition.StorageCluster.HeldMessages;
 import java.util.ArrayList;
 import java.util.List;
@@ -121,7 +121,7 @@ class IsolationTest {
                 new ReadOperation.Vertices(VertexQuery.WHOLE, List.of(first)));
         cluster.simulation.getNetwork().partition(List.of(deposed), cluster.getOtherNodes(deposed));
         CompletableFuture<ReadResult> read =
-                client.call(deposed, StorageMethods.READ, request).thenApply(AnswerDecoder::getFirstResult);
+                client.call(deposed, StorageMethods.READ, request).thenApply(ResultDecoder::getFirstResult);
         cluster.runForMillis(10);
         deposed.resume();
 

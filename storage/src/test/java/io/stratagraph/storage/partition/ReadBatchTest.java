@@ -17,7 +17,7 @@ import io.stratagraph.protocol.storage.ReadResult;
 import io.stratagraph.protocol.transaction.TransactionKey;
 import io.stratagraph.protocol.transaction.TransactionStatus;
 import io.stratagraph.simulation.SimulatedNode;
-import io.stratagraph.storage.AnswerDecoder;
+import io.stratagraph.storage.ResultDecoder;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -59,7 +59,7 @@ class ReadBatchTest {
         assertThat(readBatch(isLeader, readNeighbors(3), first)).isEmpty();
         assertThat(readBatch(isLeader, readNeighbors(4), first)).isEmpty();
         ReadResult result = readBatch(isLeader, readNeighbors(2), first).get(0);
-        assertThat(AnswerDecoder.decodeAnswers(result, AdjacencyPage.CODEC)
+        assertThat(ResultDecoder.decodeResults(result, AdjacencyPage.CODEC)
                         .getFirst()
                         .neighbors())
                 .containsExactly(ElementId.of(100), ElementId.of(200));

@@ -33,7 +33,7 @@ import io.stratagraph.runtime.Futures;
 import io.stratagraph.runtime.NodeRuntime;
 import io.stratagraph.runtime.RpcMethod;
 import io.stratagraph.simulation.SimulatedNode;
-import io.stratagraph.storage.AnswerDecoder;
+import io.stratagraph.storage.ResultDecoder;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -82,7 +82,7 @@ final class StorageClient {
     /** Returns the value of the single vertex of {@code result}, or null if it does not exist. */
     static Long extractValue(ReadResult result) {
 
-        List<VertexRecord> records = AnswerDecoder.decodeVertices(result, List.of(ElementId.of(0)));
+        List<VertexRecord> records = ResultDecoder.decodeVertices(result, List.of(ElementId.of(0)));
         return records.isEmpty()
                 ? null
                 : (Long) records.getFirst().getValues(KEY).getFirst().value();
@@ -139,7 +139,7 @@ final class StorageClient {
         int partition = StorageCluster.getPartition(id);
         ReadRequest request =
                 new ReadRequest(partition, getEpoch(), readTimestamp, new ReadOperation.Vertices(query, List.of(id)));
-        return submit(() -> AnswerDecoder.readFromLeader(view, request, getDeadlineNanos()));
+        return submit(() -> ResultDecoder.readFromLeader(view, request, getDeadlineNanos()));
     }
 
     CompletableFuture<ReadResult> startRead(ElementId id, long readTimestamp) {

@@ -31,7 +31,7 @@ import io.stratagraph.runtime.NodeAddress;
 import io.stratagraph.runtime.NodeRuntime;
 import io.stratagraph.simulation.SimulatedNode;
 import io.stratagraph.simulation.Simulation;
-import io.stratagraph.storage.AnswerDecoder;
+import io.stratagraph.storage.ResultDecoder;
 import io.stratagraph.storage.StorageNode;
 import io.stratagraph.storage.partition.state.PartitionOptions;
 import java.time.Duration;
@@ -186,8 +186,8 @@ final class ElasticCluster {
         idsByPartition.forEach((partition, ids) -> {
             ReadRequest request = new ReadRequest(
                     partition, view.getEpoch(timestamp), timestamp, new ReadOperation.Vertices(VertexQuery.WHOLE, ids));
-            ReadResult result = simulation.await(AnswerDecoder.readFromLeader(view, request, getDeadlineNanos()));
-            assertThat(AnswerDecoder.decodeVertices(result, ids)).hasSameSizeAs(ids);
+            ReadResult result = simulation.await(ResultDecoder.readFromLeader(view, request, getDeadlineNanos()));
+            assertThat(ResultDecoder.decodeVertices(result, ids)).hasSameSizeAs(ids);
         });
     }
 

@@ -113,7 +113,7 @@ final class IndexChecker {
         SearchResponse response = callFront(front ->
                 front.runtime().getRpc().call(address, IndexMethods.SEARCH, request, CONVERGENCE_TIMEOUT.toNanos()));
         if (!(response instanceof SearchPage page)) {
-            throw StratagraphException.retryable(replica + " answered " + response);
+            throw StratagraphException.retryable(replica + " responded with " + response);
         }
         return page.postings().stream()
                 .map(posting -> formatPosting(Postings.getKey(posting), Postings.getVertexId(posting)))

@@ -163,7 +163,7 @@ class IndexUpgradeTest {
     }
 
     @Test
-    void listsNoticesWhileStorageDoesNotAnswer() {
+    void listsNoticesWhileStorageDoesNotRespond() {
         front.installLiteralSchema(Front.createIndex(KEY, IndexType.IP, true));
         front.run(front.view::getTimestamp);
         cluster.hold(StorageMethods.READ_BATCH, _ -> true);

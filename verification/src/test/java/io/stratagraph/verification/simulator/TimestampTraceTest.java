@@ -55,14 +55,14 @@ class TimestampTraceTest {
                         List.of(restored, cluster.getNode("front2").getMachine()));
         cluster.getNode("storage2").start();
         silence.cancel();
-        Map<String, MetadataProtocol.TimestampResponse> answers = recordAnswersTo("front2");
+        Map<String, MetadataProtocol.TimestampResponse> responses = recordResponsesTo("front2");
         CompletableFuture<Long> timestamp =
                 misledFront.call(front -> front.view().getTimestamp());
         simulation.runFor(Duration.ofSeconds(1));
 
-        assertThat(answers.get("storage1").grant().timestamp()).isLessThan(latest);
-        assertThat(answers.get("storage2").term())
-                .isEqualTo(answers.get("storage1").term());
+        assertThat(responses.get("storage1").grant().timestamp()).isLessThan(latest);
+        assertThat(responses.get("storage2").term())
+                .isEqualTo(responses.get("storage1").term());
         assertThat(timestamp).isNotDone();
 
         deposed.adjustClock(Duration.ZERO, 1);
@@ -94,13 +94,13 @@ class TimestampTraceTest {
                                 cluster.getNode("front1").getMachine()));
         long latest = simulation.await(informedFront.call(front -> front.view().getTimestamp()));
         restored.resume();
-        Map<String, MetadataProtocol.TimestampResponse> answers = recordAnswersTo("front2");
+        Map<String, MetadataProtocol.TimestampResponse> responses = recordResponsesTo("front2");
         CompletableFuture<Long> timestamp =
                 misledFront.call(front -> front.view().getTimestamp());
         simulation.runFor(Duration.ofSeconds(1));
 
-        assertThat(answers.get("storage1").grant().timestamp()).isLessThan(latest);
-        assertThat(answers.get("storage2").activationIndex()).isPositive();
+        assertThat(responses.get("storage1").grant().timestamp()).isLessThan(latest);
+        assertThat(responses.get("storage2").activationIndex()).isPositive();
         assertThat(timestamp).isNotDone();
     }
 
@@ -116,7 +116,7 @@ class TimestampTraceTest {
                 .addInterceptor(message -> message.getMethod().name().startsWith("raft."));
         restored.crash();
         cluster.getNode("storage2").start();
-        Map<String, MetadataProtocol.TimestampResponse> answers = recordAnswersTo("front2");
+        Map<String, MetadataProtocol.TimestampResponse> responses = recordResponsesTo("front2");
         simulation.getNetwork().block(misled, deposed);
 
         CompletableFuture<Long> timestamp =
@@ -125,19 +125,19 @@ class TimestampTraceTest {
         simulation.getNetwork().unblock(misled, deposed);
         simulation.runFor(Duration.ofSeconds(1));
 
-        assertThat(answers.get("storage1").grant()).isNotNull();
+        assertThat(responses.get("storage1").grant()).isNotNull();
         assertThat(timestamp).isNotDone();
     }
 
-    private Map<String, MetadataProtocol.TimestampResponse> recordAnswersTo(String frontName) {
-        Map<String, MetadataProtocol.TimestampResponse> answers = new HashMap<>();
+    private Map<String, MetadataProtocol.TimestampResponse> recordResponsesTo(String frontName) {
+        Map<String, MetadataProtocol.TimestampResponse> responses = new HashMap<>();
         simulation.getNetwork().addInterceptor(message -> {
             if (message.getTarget().getName().equals(frontName)
-                    && message.decodeBody().orElse(null) instanceof MetadataProtocol.TimestampResponse answer) {
-                answers.put(message.getSource().getName(), answer);
+                    && message.decodeBody().orElse(null) instanceof MetadataProtocol.TimestampResponse response) {
+                responses.put(message.getSource().getName(), response);
             }
             return false;
         });
-        return answers;
+        return responses;
     }
 }

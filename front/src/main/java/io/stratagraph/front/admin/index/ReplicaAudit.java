@@ -15,7 +15,7 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The caller's side of {@link AuditMethods} for one replica. No step fails: a replica that does not answer, or is
+ * The caller's side of {@link AuditMethods} for one replica. No step fails: a replica that does not respond, or is
  * rebuilding, takes no part in the later steps and is reported as such.
  */
 final class ReplicaAudit implements AutoCloseable {

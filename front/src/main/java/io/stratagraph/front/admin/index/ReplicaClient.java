@@ -27,7 +27,7 @@ public final class ReplicaClient {
         this.view = view;
     }
 
-    /** Returns the statuses of those replicas of {@code shard} that answer. */
+    /** Returns the statuses of those replicas of {@code shard} that respond. */
     public CompletableFuture<List<ReplicaStatus>> getStatuses(ShardPlacement shard) {
         return Futures.collectAll(shard.replicas().stream()
                         .map(nodeName -> getStatus(nodeName, shard.id())
@@ -41,7 +41,7 @@ public final class ReplicaClient {
         return call(nodeName, IndexMethods.GET_STATUS, shardId, STATUS_TIMEOUT_NANOS);
     }
 
-    /** Calls an idempotent method. A node that does not answer gives a retryable failure. */
+    /** Calls an idempotent method. A node that does not respond gives a retryable failure. */
     <Q, R> CompletableFuture<R> call(String nodeName, RpcMethod<Q, R> method, Q request) {
         return call(nodeName, method, request, CALL_TIMEOUT_NANOS);
     }
@@ -62,7 +62,7 @@ public final class ReplicaClient {
                 .exceptionallyCompose(error -> CompletableFuture.failedFuture(
                         Futures.unwrap(error) instanceof RpcException failure
                                 ? StratagraphException.retryable(
-                                        "Index node=%s did not answer: %s".formatted(nodeName, failure.getMessage()))
+                                        "Index node=%s did not respond: %s".formatted(nodeName, failure.getMessage()))
                                 : error));
     }
 }

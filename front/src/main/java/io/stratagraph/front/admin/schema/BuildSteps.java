@@ -38,7 +38,7 @@ final class BuildSteps {
         this.replicas = new ReplicaClient(runtime, view);
     }
 
-    /** Returns the statuses of the replicas that answer. */
+    /** Returns the statuses of the replicas that respond. */
     CompletableFuture<List<List<ReplicaStatus>>> getStatusesByShard() {
         return Futures.collectAll(
                 view.getMap().shards().stream().map(replicas::getStatuses).toList());

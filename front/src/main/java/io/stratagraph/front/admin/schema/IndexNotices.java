@@ -17,7 +17,7 @@ import java.util.stream.Collectors;
 public final class IndexNotices {
     private static final int MAX_NAMED_COUNT = 20;
 
-    /** The commands that show the notices must also answer while a partition is unavailable. */
+    /** The commands that show the notices must also respond while a partition is unavailable. */
     private static final long READ_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(1);
 
     private final ClusterView view;
@@ -51,7 +51,7 @@ public final class IndexNotices {
                 throw new CompletionException(Futures.unwrap(error));
             } else {
                 notices.add(
-                        "Unique indexes were not checked for kept duplicates, because storage did not answer in time.");
+                        "Unique indexes were not checked for kept duplicates, because storage did not respond in time.");
             }
             return notices;
         });

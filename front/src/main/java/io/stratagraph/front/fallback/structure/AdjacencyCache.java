@@ -24,9 +24,9 @@ import org.jspecify.annotations.Nullable;
 /**
  * The adjacency lists and degrees that a request has read, by query and vertex, and their batch loading.
  *
- * <p>Invariant: a cached answer reflects every write of the transaction. A change of an edge evicts the answers at
+ * <p>Invariant: a cached result reflects every write of the transaction. A change of an edge evicts the results at
  * both of its ends. The neighbors of a dropped vertex are unknown, so its edges are filtered out when a list is
- * iterated, and the answers that cannot be corrected that way (counts and limited lists) are evicted.
+ * iterated, and the results that cannot be corrected that way (counts and limited lists) are evicted.
  */
 final class AdjacencyCache {
     private static final int MAX_CACHED_ITEMS = 500_000;
@@ -34,24 +34,24 @@ final class AdjacencyCache {
     /** Bounds the items in the pages after the first of each list. */
     private static final int MAX_LATER_ITEMS = 100_000;
 
-    /** The answers to one query: a {@code Long}, or the first {@link CachedPage}. */
-    private static final class Answers {
+    /** The results of one query: a {@code Long}, or the first {@link CachedPage}. */
+    private static final class QueryResults {
         final Map<ElementId, Object> byVertex = new HashMap<>();
         final BatchSize batchSize = new BatchSize();
-        /** Set once drops evict these answers, which would waste each read-ahead. */
-        boolean volatileAnswers;
+        /** Set once drops evict these results, which would waste each read-ahead. */
+        boolean isVolatile;
     }
 
-    /** The edges that an answer depends on; a null {@code neighbor} means any. */
+    /** The edges that a result depends on; a null {@code neighbor} means any. */
     private record Range(
             ElementId vertex, Direction direction, @Nullable ElementId neighbor) {}
 
     private final TransactionGraph graph;
     private final TransactionBridge bridge;
     private final ElementCache elements;
-    private final Map<AdjacencyQuery, Answers> answersByQuery = new HashMap<>();
-    /** The queries that have an answer for a range, so that an eviction does not visit every query. */
-    private final Map<Range, List<Answers>> answersByRange = new HashMap<>();
+    private final Map<AdjacencyQuery, QueryResults> resultsByQuery = new HashMap<>();
+    /** The queries that have a result for a range, so that an eviction does not visit every query. */
+    private final Map<Range, List<QueryResults>> resultsByRange = new HashMap<>();
 
     private long cachedItemCount;
     private int laterItemCount;
@@ -62,14 +62,14 @@ final class AdjacencyCache {
         this.elements = elements;
     }
 
-    /** Answers {@code query}, which is one of those of {@code request}. */
+    /** Serves {@code query}, which is one of those of {@code request}. */
     long countEdges(StoredVertex vertex, AdjacencyQuery query, AdjacencyRequest request) {
-        return (Long) getAnswer(vertex, query, request);
+        return (Long) getResult(vertex, query, request);
     }
 
-    /** Answers {@code query}, which is one of those of {@code request}. */
+    /** Serves {@code query}, which is one of those of {@code request}. */
     Iterator<? extends Element> getAdjacent(StoredVertex vertex, AdjacencyQuery query, AdjacencyRequest request) {
-        CachedPage<?> firstPage = (CachedPage<?>) getAnswer(vertex, query, request);
+        CachedPage<?> firstPage = (CachedPage<?>) getResult(vertex, query, request);
         if (query.output() == AdjacencyQuery.Output.NEIGHBORS) {
             Iterator<StoredVertex> neighbors = firstPage.iterate(
                     (id, cohort, index) -> elements.getVertex((ElementId) id).joinCohort(cohort, index));
@@ -102,55 +102,55 @@ final class AdjacencyCache {
     void handleVertexDrop(ElementId vertex) {
         evictRange(new Range(vertex, Direction.OUT, null));
         evictRange(new Range(vertex, Direction.IN, null));
-        answersByQuery.forEach((query, answers) -> {
+        resultsByQuery.forEach((query, results) -> {
             if (query.output() == AdjacencyQuery.Output.COUNT || query.limit() != AdjacencyQuery.NO_LIMIT) {
-                answers.volatileAnswers = true;
-                answers.byVertex.clear();
+                results.isVolatile = true;
+                results.byVertex.clear();
             }
         });
     }
 
     void clear() {
-        answersByQuery.clear();
-        answersByRange.clear();
+        resultsByQuery.clear();
+        resultsByRange.clear();
         cachedItemCount = 0;
         laterItemCount = 0;
     }
 
     /** Reads the edges between each of {@code pairs} in one batch, as {@code mergeE} will ask for them. */
     void loadPairs(List<EdgeLookup> pairs) {
-        List<List<?>> results = bridge.read(reader -> Futures.collectAll(pairs.stream()
-                .map(pair -> readAnswers(reader, List.of(pair.outVertex()), pair.toQuery()))
+        List<List<?>> lists = bridge.read(reader -> Futures.collectAll(pairs.stream()
+                .map(pair -> readResults(reader, List.of(pair.outVertex()), pair.toQuery()))
                 .toList()));
         Cohort cohort = new Cohort();
         for (int index = 0; index < pairs.size(); index++) {
-            putAnswer(
+            putResult(
                     pairs.get(index).toQuery(),
                     pairs.get(index).outVertex(),
-                    results.get(index).getFirst(),
+                    lists.get(index).getFirst(),
                     cohort);
         }
     }
 
     /** Caches {@code result}, a count or a page whose vertices then join {@code cohort}. */
-    private void putAnswer(AdjacencyQuery query, ElementId vertex, Object result, Cohort cohort) {
-        Object answer = result;
+    private void putResult(AdjacencyQuery query, ElementId vertex, Object result, Cohort cohort) {
+        Object cached = result;
         if (result instanceof Page<?> page) {
             cachedItemCount += page.items().size();
-            answer = new CachedPage<>(
+            cached = new CachedPage<>(
                     graph,
                     page,
                     (members, item) -> members.add(getNeighbor(item, query)),
                     this::tryReserveLaterItems,
                     cohort);
         }
-        Answers answers = answersByQuery.computeIfAbsent(query, _ -> new Answers());
-        answers.byVertex.put(vertex, answer);
+        QueryResults results = resultsByQuery.computeIfAbsent(query, _ -> new QueryResults());
+        results.byVertex.put(vertex, cached);
         cachedItemCount++;
         if (!bridge.isReadOnly()) {
-            answersByRange
+            resultsByRange
                     .computeIfAbsent(new Range(vertex, query.direction(), query.neighbor()), _ -> new ArrayList<>(1))
-                    .add(answers);
+                    .add(results);
         }
     }
 
@@ -163,20 +163,20 @@ final class AdjacencyCache {
     }
 
     private void evictRange(Range range) {
-        List<Answers> holders = answersByRange.remove(range);
+        List<QueryResults> holders = resultsByRange.remove(range);
         if (holders != null) {
-            holders.forEach(answers -> answers.byVertex.remove(range.vertex()));
+            holders.forEach(results -> results.byVertex.remove(range.vertex()));
         }
     }
 
-    private Object getAnswer(StoredVertex vertex, AdjacencyQuery query, AdjacencyRequest request) {
+    private Object getResult(StoredVertex vertex, AdjacencyQuery query, AdjacencyRequest request) {
         ElementId id = vertex.getId();
         if (!bridge.isReadOnly()) {
             query.forEachReadCondition(id, bridge::registerRead);
         }
-        Answers answers = answersByQuery.get(query);
-        Object answer = answers == null ? null : answers.byVertex.get(id);
-        return answer != null ? answer : loadWithCohort(vertex, query, request);
+        QueryResults results = resultsByQuery.get(query);
+        Object result = results == null ? null : results.byVertex.get(id);
+        return result != null ? result : loadWithCohort(vertex, query, request);
     }
 
     /** Reads all directions of {@code request} together: separate cohorts would double in number with each hop. */
@@ -184,24 +184,24 @@ final class AdjacencyCache {
         if (cachedItemCount > MAX_CACHED_ITEMS) {
             clear();
         }
-        Answers answers = answersByQuery.computeIfAbsent(missedQuery, _ -> new Answers());
+        QueryResults results = resultsByQuery.computeIfAbsent(missedQuery, _ -> new QueryResults());
         // The starts of a loop have not passed the guard at the end of its body.
         VertexQuery guard = mayPassGuard(missed.getId(), request.guard()) ? request.guard() : null;
         List<ElementId> ids = missed.selectBatch(
-                answers.volatileAnswers ? 1 : answers.batchSize.get(),
-                id -> !answers.byVertex.containsKey(id) && mayPassGuard(id, guard));
-        answers.batchSize.recordBatch(ids.size());
+                results.isVolatile ? 1 : results.batchSize.get(),
+                id -> !results.byVertex.containsKey(id) && mayPassGuard(id, guard));
+        results.batchSize.recordBatch(ids.size());
         graph.getBudget().charge(ids.size());
         List<AdjacencyQuery> queries = request.queries();
-        List<List<?>> results = bridge.read(reader -> Futures.collectAll(
-                queries.stream().map(query -> readAnswers(reader, ids, query)).toList()));
+        List<List<?>> lists = bridge.read(reader -> Futures.collectAll(
+                queries.stream().map(query -> readResults(reader, ids, query)).toList()));
         Cohort cohort = new Cohort();
         for (int index = 0; index < ids.size(); index++) {
             for (int half = 0; half < queries.size(); half++) {
-                putAnswer(queries.get(half), ids.get(index), results.get(half).get(index), cohort);
+                putResult(queries.get(half), ids.get(index), lists.get(half).get(index), cohort);
             }
         }
-        return Objects.requireNonNull(answers.byVertex.get(missed.getId()));
+        return Objects.requireNonNull(results.byVertex.get(missed.getId()));
     }
 
     private boolean mayPassGuard(ElementId id, @Nullable VertexQuery guard) {
@@ -209,7 +209,7 @@ final class AdjacencyCache {
         return guard == null || vertex == null || vertex.mayMatch(guard);
     }
 
-    private static CompletableFuture<List<?>> readAnswers(
+    private static CompletableFuture<List<?>> readResults(
             GraphReader reader, List<ElementId> ids, AdjacencyQuery query) {
         return switch (query.output()) {
             case COUNT ->

@@ -11,7 +11,7 @@ import java.util.concurrent.TimeUnit;
  *
  * <p>Within the term, each read raises {@code maxTimestamp} and each prepare chooses a timestamp above it. Across terms,
  * a leader serves a read only under an applied lease of its own term, and prepares only after it has obtained a
- * timestamp above all earlier leases. A deposed leader that still serves therefore answers correctly.
+ * timestamp above all earlier leases. A deposed leader that still serves therefore returns correct results.
  *
  * <p>Leases are renewed by reads, so an idle partition logs nothing.
  */

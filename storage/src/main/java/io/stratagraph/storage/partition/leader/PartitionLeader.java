@@ -53,7 +53,7 @@ public final class PartitionLeader {
         return term.batcher.findProposed(index);
     }
 
-    /** Applies the entry at {@code index} from the objects that were proposed, and answers their requests. */
+    /** Applies the entry at {@code index} from the objects that were proposed, and responds to their requests. */
     public void applyEntry(long index) {
         List<Command> commands = term.batcher.takeProposed(index);
         if (commands == null) {

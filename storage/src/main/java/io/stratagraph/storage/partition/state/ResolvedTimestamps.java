@@ -8,8 +8,8 @@ import java.util.List;
 import java.util.concurrent.TimeUnit;
 
 /**
- * What this node knows of other partitions' resolved timestamps. It asks only while an outcome waits for the answer,
- * and may ask any replica, because a stale answer is merely too low.
+ * What this node knows of other partitions' resolved timestamps. It asks only while an outcome waits for the response,
+ * and may ask any replica, because a stale response is merely too low.
  */
 public final class ResolvedTimestamps implements OutcomeTable.ResolutionOracle {
     private static final long POLL_PERIOD_NANOS = TimeUnit.SECONDS.toNanos(2);
@@ -18,7 +18,7 @@ public final class ResolvedTimestamps implements OutcomeTable.ResolutionOracle {
         long resolvedTimestamp;
         long nextPollNanos;
 
-        /** Selects the replica to ask; it changes when an answer is missing or brings no progress. */
+        /** Selects the replica to ask; it changes when a response is missing or brings no progress. */
         int replicaIndex;
     }
 

@@ -78,12 +78,14 @@ public final class Probe implements AutoCloseable {
 
     private void scheduleRequests() {
         long startNanos = System.nanoTime();
-        for (int tick = 0; !isClosed; tick++) {
-            long intendedNanos = startNanos + tick * Duration.ofSeconds(1).toNanos() / RATE_PER_CLASS;
+        for (int requestIndex = 0; !isClosed; requestIndex++) {
+            long intendedNanos =
+                    startNanos + requestIndex * Duration.ofSeconds(1).toNanos() / RATE_PER_CLASS;
             LockSupport.parkNanos(intendedNanos - System.nanoTime());
             for (RequestClass requestClass : RequestClass.values()) {
                 // Reads are offset from writes, so that they do not always meet a pending write.
-                int position = requestClass == RequestClass.WRITE ? tick : tick + Requests.REGISTER_COUNT / 2;
+                int position =
+                        requestClass == RequestClass.WRITE ? requestIndex : requestIndex + Requests.REGISTER_COUNT / 2;
                 var _ = executor.submit(() -> samples.add(measureRequest(requestClass, position, intendedNanos)));
             }
         }

@@ -87,7 +87,7 @@ public final class CommitObserver implements SimulatedNetwork.Interceptor {
         return false;
     }
 
-    /** Looks up the transactions whose decision no message has carried, as when both ends died before the answer. */
+    /** Looks up the transactions whose decision no message has carried, as when both ends died before the response. */
     public void inspectReplicas(List<StorageNode> nodes) {
         undecided.keySet().removeIf(id -> getTransaction(id).isAborted || getTransaction(id).commitTimestamp != 0);
         for (PrepareRecord record : undecided.values()) {

@@ -17,13 +17,13 @@ import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 
-/** Decodes the answers of keyed reads for tests. */
-public final class AnswerDecoder {
-    private AnswerDecoder() {}
+/** Decodes the results of keyed reads for tests. */
+public final class ResultDecoder {
+    private ResultDecoder() {}
 
     /** Returns the matching vertices of a read of {@code ids} whose query returns records. */
     public static List<VertexRecord> decodeVertices(ReadResult result, List<ElementId> ids) {
-        ByteReader reader = openAnswers(result);
+        ByteReader reader = openResults(result);
         List<VertexRecord> records = ids.stream()
                 .map(id -> VertexResults.readRecord(reader, id))
                 .filter(Objects::nonNull)
@@ -32,13 +32,13 @@ public final class AnswerDecoder {
         return records;
     }
 
-    /** Returns all answers of {@code result}, each of which has the format of {@code codec}. */
-    public static <T> List<T> decodeAnswers(ReadResult result, Codec<T> codec) {
-        List<T> answers = new ArrayList<>();
-        for (ByteReader reader = openAnswers(result); reader.hasRemaining(); ) {
-            answers.add(codec.decode(reader));
+    /** Returns all results of {@code result}, each of which has the format of {@code codec}. */
+    public static <T> List<T> decodeResults(ReadResult result, Codec<T> codec) {
+        List<T> results = new ArrayList<>();
+        for (ByteReader reader = openResults(result); reader.hasRemaining(); ) {
+            results.add(codec.decode(reader));
         }
-        return answers;
+        return results;
     }
 
     /** Returns the first result in {@code response}. */
@@ -58,10 +58,10 @@ public final class AnswerDecoder {
                         request,
                         deadlineNanos,
                         response -> getFirstResult(response) instanceof ReadResult.Refused ? null : response.redirect())
-                .thenApply(AnswerDecoder::getFirstResult);
+                .thenApply(ResultDecoder::getFirstResult);
     }
 
-    private static ByteReader openAnswers(ReadResult result) {
+    private static ByteReader openResults(ReadResult result) {
         assertThat(result).isInstanceOf(ReadResult.KeyResults.class);
         return ((ReadResult.KeyResults) result).newReader();
     }
