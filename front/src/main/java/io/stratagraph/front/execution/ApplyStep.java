@@ -25,16 +25,18 @@ final class ApplyStep implements WindowOperator.Step {
     @Override
     public Operator openWindow(TraverserBatch window) {
         Scope sortScope = scope.openChild(window.size());
-        Operator unordered = new Alternatives(window.splitIntoGroups());
+        Operator unordered = new Alternatives(window.splitIntoInvocations());
         Operator results = window.size() == 1 || node.children().size() == 1
                 ? unordered
-                : SortOperator.sortByGroup(sortScope, unordered);
+                : SortOperator.sortByInvocation(sortScope, unordered);
         return demand -> {
-            TraverserBatch rows = results.poll(index -> demand.getRowCount(window.getGroup(index)));
+            TraverserBatch rows = results.poll(index -> demand.getRowCount(window.getInvocation(index)));
             if (rows != null && rows.isEmpty()) {
                 sortScope.close();
             }
-            return rows == null || rows.isEmpty() ? rows : ChildRun.restoreGroups(rows, window, node.keepsHistory());
+            return rows == null || rows.isEmpty()
+                    ? rows
+                    : ChildRun.restoreInvocations(rows, window, node.keepsHistory());
         };
     }
 
@@ -66,7 +68,7 @@ final class ApplyStep implements WindowOperator.Step {
                     return null;
                 }
                 for (int index = 0; index < rows.size(); index++) {
-                    hasResult[rows.getGroup(index)] = true;
+                    hasResult[rows.getInvocation(index)] = true;
                 }
                 if (!rows.isEmpty()) {
                     return rows;

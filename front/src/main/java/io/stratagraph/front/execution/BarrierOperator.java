@@ -75,20 +75,21 @@ abstract class BarrierOperator implements Operator {
         return position == batch.size();
     }
 
-    /** Returns the operator that emits {@code resultOf(group)}, unless that is absent, as a new traverser of each group. */
-    final Operator emitPerGroup(IntFunction<@Nullable Object> resultOf) {
+    /** Returns the operator that emits {@code resultOf(invocation)}, unless that is absent, as a new traverser of each invocation. */
+    final Operator emitPerInvocation(IntFunction<@Nullable Object> resultOf) {
         return new Operator() {
-            private int group;
+            private int invocation;
 
             @Override
             public TraverserBatch poll(Demand demand) {
-                TraverserBatch rows = new TraverserBatch(Math.min(scope.groupCount - group, TraverserBatch.MAX_SIZE));
-                for (; group < scope.groupCount && !rows.isFull(); group++) {
-                    Object result = (demand.isSatisfied(group) || !scope.isActive(group))
+                TraverserBatch rows =
+                        new TraverserBatch(Math.min(scope.invocationCount - invocation, TraverserBatch.MAX_SIZE));
+                for (; invocation < scope.invocationCount && !rows.isFull(); invocation++) {
+                    Object result = (demand.isSatisfied(invocation) || !scope.isActive(invocation))
                             ? Values.ABSENT
-                            : resultOf.apply(group);
+                            : resultOf.apply(invocation);
                     if (!Values.isAbsent(result)) {
-                        rows.addRow(scope.context.createRow(result, group));
+                        rows.addRow(scope.context.createRow(result, invocation));
                     }
                 }
                 return rows;

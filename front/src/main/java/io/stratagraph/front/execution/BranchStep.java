@@ -72,21 +72,23 @@ final class BranchStep implements WindowOperator.Step {
                     if (!operands.poll()) {
                         return null;
                     }
-                    results = startOptions(routeRows(node, window.splitIntoGroups(), operands), window.size());
+                    results = startOptions(routeRows(node, window.splitIntoInvocations(), operands), window.size());
                 }
-                TraverserBatch rows = results.poll(index -> demand.getRowCount(window.getGroup(index)));
-                return rows == null || rows.isEmpty() ? rows : ChildRun.restoreGroups(rows, window, true);
+                TraverserBatch rows = results.poll(index -> demand.getRowCount(window.getInvocation(index)));
+                return rows == null || rows.isEmpty() ? rows : ChildRun.restoreInvocations(rows, window, true);
             }
         };
     }
 
-    private Operator startOptions(List<TraverserBatch> inputs, int groupCount) {
+    private Operator startOptions(List<TraverserBatch> inputs, int invocationCount) {
         List<Operator> runs = new ArrayList<>(inputs.size());
         for (int index = 0; index < inputs.size(); index++) {
             if (!inputs.get(index).isEmpty()) {
-                runs.add(ChildRun.startOrdered(scope, node.options().get(index), inputs.get(index), groupCount));
+                runs.add(ChildRun.startOrdered(scope, node.options().get(index), inputs.get(index), invocationCount));
             }
         }
-        return runs.size() == 1 ? runs.getFirst() : new UnionOperator(runs, groupCount > 1, !isSequential(scope, node));
+        return runs.size() == 1
+                ? runs.getFirst()
+                : new UnionOperator(runs, invocationCount > 1, !isSequential(scope, node));
     }
 }

@@ -10,16 +10,16 @@ import java.util.BitSet;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** {@code union} and {@code choose} with a barrier in an option: each option takes all its rows of a group together. */
+/** {@code union} and {@code choose} with a barrier in an option: each option takes all its rows of an invocation together. */
 final class CollectingBranchOperator extends BarrierOperator {
     /** The input of one option. */
     private static final class OptionInput {
         final ArrayDeque<TraverserBatch> batches = new ArrayDeque<>(1);
-        final BitSet groups = new BitSet();
+        final BitSet invocations = new BitSet();
 
         void addRow(TraverserBatch rows, int index) {
             rows.appendTo(batches, index);
-            groups.set(rows.getGroup(index));
+            invocations.set(rows.getInvocation(index));
         }
     }
 
@@ -50,7 +50,7 @@ final class CollectingBranchOperator extends BarrierOperator {
             OptionInput input = inputs.get(index);
             if (!input.batches.isEmpty()) {
                 outputs.add(Operators.createPipeline(
-                        scope.openSubset(input.groups),
+                        scope.openSubset(input.invocations),
                         node.options().get(index),
                         Operator.emitBatches(input.batches)));
             }

@@ -12,7 +12,7 @@ import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
-/** {@code dedup}: passes the first row of each key in each group, with a bulk of one. */
+/** {@code dedup}: passes the first row of each key in each invocation, with a bulk of one. */
 final class DedupAction implements RowOperator.Action {
     private static final int KEY_OVERHEAD_BYTES = 32;
 
@@ -41,19 +41,23 @@ final class DedupAction implements RowOperator.Action {
         long byteCount = scope.context.measureValue(value);
         Object key = vertexId == null ? Values.canonicalize(value) : vertexId;
         if (getSeenKeys(rows.size(), vertexId != null)
-                .add((scope.hasOneGroup() && key != null) ? key : new GroupedValue(rows.getGroup(index), key))) {
+                .add(
+                        (scope.hasOneInvocation() && key != null)
+                                ? key
+                                : new InvocationValue(rows.getInvocation(index), key))) {
             owner.changeMemory(byteCount + KEY_OVERHEAD_BYTES);
             if (vertexId == null && owner.isRoot()) {
                 Values.markCharged(value);
             }
-            output.addCopy(rows, index, rows.getGroup(index), 1);
+            output.addCopy(rows, index, rows.getInvocation(index), 1);
         }
     }
 
     @Override
     public @Nullable TraverserBatch tryProcessBatch(TraverserBatch rows) {
-        List<ElementId> ids =
-                (node.children().isEmpty() && scope.hasOneGroup() && !rows.hasBulks()) ? rows.findVertexIds() : null;
+        List<ElementId> ids = (node.children().isEmpty() && scope.hasOneInvocation() && !rows.hasBulks())
+                ? rows.findVertexIds()
+                : null;
         if (ids == null) {
             return null;
         }

@@ -8,13 +8,13 @@ interface Demand {
     Demand ALL = _ -> PlanNode.UNBOUNDED;
 
     /** Returns 0 if no further row of {@code group} can change the outcome. Any other value is only an estimate. */
-    long getRowCount(int group);
+    long getRowCount(int invocation);
 
-    default boolean isSatisfied(int group) {
-        return getRowCount(group) == 0;
+    default boolean isSatisfied(int invocation) {
+        return getRowCount(invocation) == 0;
     }
 
-    default boolean isBounded(int group) {
-        return getRowCount(group) != PlanNode.UNBOUNDED;
+    default boolean isBounded(int invocation) {
+        return getRowCount(invocation) != PlanNode.UNBOUNDED;
     }
 }

@@ -97,7 +97,7 @@ final class DistinctExpandStep implements WindowOperator.Step {
         private final TraverserBatch window;
         private final Remainder[] rowRemainders;
 
-        /** The rows whose items come from {@code lists}, in which the group of an item is the index of its row. */
+        /** The rows whose items come from {@code lists}, in which the invocation of an item is the index of its row. */
         private final BitSet readingRows = new BitSet();
 
         private @Nullable ChildRun lists;
@@ -161,7 +161,7 @@ final class DistinctExpandStep implements WindowOperator.Step {
         /** Returns false if the operator must return first. */
         private boolean advanceRow(Demand demand, TraverserBatch output) {
             Remainder remainder = rowRemainders[row];
-            if (demand.isSatisfied(window.getGroup(row))) {
+            if (demand.isSatisfied(window.getInvocation(row))) {
                 finishRow();
             } else if (readingRows.get(row)) {
                 return advanceList(demand, remainder, output);
@@ -186,7 +186,7 @@ final class DistinctExpandStep implements WindowOperator.Step {
             if (itemIndex == items.size() && lists != null) {
                 // The output goes first, because an error of the read would discard it.
                 TraverserBatch next =
-                        output.isEmpty() ? lists.poll(index -> demand.getRowCount(window.getGroup(index))) : null;
+                        output.isEmpty() ? lists.poll(index -> demand.getRowCount(window.getInvocation(index))) : null;
                 if (next == null) {
                     return false;
                 }
@@ -194,13 +194,13 @@ final class DistinctExpandStep implements WindowOperator.Step {
                 itemIndex = 0;
                 lists = next.isEmpty() ? null : lists;
             }
-            for (; itemIndex < items.size() && items.getGroup(itemIndex) <= row && !output.isFull(); itemIndex++) {
+            for (; itemIndex < items.size() && items.getInvocation(itemIndex) <= row && !output.isFull(); itemIndex++) {
                 Object item = Objects.requireNonNull(items.getValue(itemIndex));
-                if (items.getGroup(itemIndex) == row && emitItem(item, output) != Verdict.PASSES) {
+                if (items.getInvocation(itemIndex) == row && emitItem(item, output) != Verdict.PASSES) {
                     retainItem(remainder, item);
                 }
             }
-            if (itemIndex < items.size() ? items.getGroup(itemIndex) > row : lists == null) {
+            if (itemIndex < items.size() ? items.getInvocation(itemIndex) > row : lists == null) {
                 remainder.isComplete |= !hasDroppedItem;
                 finishRow();
             }
@@ -242,7 +242,7 @@ final class DistinctExpandStep implements WindowOperator.Step {
             PathNode path = rowPath == null ? null : rowPath.moveTo(item);
             Verdict verdict = testItem(item, path, window.getSack(row));
             if (verdict != Verdict.FAILS) {
-                output.addRow(item, window.getGroup(row), window.getBulk(row), path, window.getSack(row));
+                output.addRow(item, window.getInvocation(row), window.getBulk(row), path, window.getSack(row));
             }
             return verdict;
         }

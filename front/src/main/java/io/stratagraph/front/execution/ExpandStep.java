@@ -129,7 +129,10 @@ final class ExpandStep implements WindowOperator.Step {
                 }
                 if (degree > 0) {
                     output.addCopy(
-                            window, index, window.getGroup(index), Bulks.multiplyBulks(window.getBulk(index), degree));
+                            window,
+                            index,
+                            window.getInvocation(index),
+                            Bulks.multiplyBulks(window.getBulk(index), degree));
                 }
             }
             return output;

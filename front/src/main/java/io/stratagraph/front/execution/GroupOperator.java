@@ -11,30 +11,30 @@ import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
- * {@code group} and {@code groupCount}. Each distinct key becomes a group of the value plan, so all keys share its round
+ * {@code group} and {@code groupCount}. Each distinct key becomes an invocation of the value plan, so all keys share its round
  * trips, and rows stream into it. A row without a key and a key without a result are left out.
  */
 final class GroupOperator extends BarrierOperator {
     private static final int KEY_OVERHEAD_BYTES = 128;
 
-    /** The keys in the order of their first rows. The index of a key is its group in the value plan. */
+    /** The keys in the order of their first rows. The index of a key is its invocation in the value plan. */
     private static final class KeyTable {
         final Scope scope;
         final Scope valueScope;
-        final List<GroupedValue> keys = new ArrayList<>();
-        final Map<GroupedValue, Integer> indexes = new HashMap<>();
+        final List<InvocationValue> keys = new ArrayList<>();
+        final Map<InvocationValue, Integer> indexes = new HashMap<>();
 
         KeyTable(Scope scope) {
             this.scope = scope;
             this.valueScope = scope.openChild(0);
         }
 
-        int getIndex(int group, @Nullable Object key) {
+        int getIndex(int invocation, @Nullable Object key) {
             scope.context.measureValue(key);
-            return indexes.computeIfAbsent(new GroupedValue(group, Values.canonicalize(key)), _ -> {
+            return indexes.computeIfAbsent(new InvocationValue(invocation, Values.canonicalize(key)), _ -> {
                 scope.retainValue(key, KEY_OVERHEAD_BYTES);
-                keys.add(new GroupedValue(group, key));
-                return valueScope.groupCount++;
+                keys.add(new InvocationValue(invocation, key));
+                return valueScope.invocationCount++;
             });
         }
 
@@ -44,7 +44,10 @@ final class GroupOperator extends BarrierOperator {
                     ScalarOperator.createOperator(scope, List.of(node.key()), input, (window, index, key, output) -> {
                         if (Values.areAllPresent(key)) {
                             output.addCopy(
-                                    window, index, getIndex(window.getGroup(index), key[0]), window.getBulk(index));
+                                    window,
+                                    index,
+                                    getIndex(window.getInvocation(index), key[0]),
+                                    window.getBulk(index));
                         }
                     });
             return new RangeOperator(
@@ -68,12 +71,12 @@ final class GroupOperator extends BarrierOperator {
 
     @Override
     void addRow(TraverserBatch rows, int index, @Nullable Object[] operands) {
-        GroupedValue key = table.keys.get(rows.getGroup(index));
-        maps.computeIfAbsent(key.group(), _ -> new HashMap<>()).put(key.value(), rows.getValue(index));
+        InvocationValue key = table.keys.get(rows.getInvocation(index));
+        maps.computeIfAbsent(key.invocation(), _ -> new HashMap<>()).put(key.value(), rows.getValue(index));
     }
 
     @Override
     Operator finishInput() {
-        return emitPerGroup(group -> maps.computeIfAbsent(group, _ -> new HashMap<>()));
+        return emitPerInvocation(invocation -> maps.computeIfAbsent(invocation, _ -> new HashMap<>()));
     }
 }

@@ -69,7 +69,7 @@ final class MergeOperator implements Operator {
                 if (hasInputEnded) {
                     finishChunk();
                 }
-            } else if (unmergedCount < UNMERGED_ROW_COUNT && demand.isBounded(batch.getGroup(position))) {
+            } else if (unmergedCount < UNMERGED_ROW_COUNT && demand.isBounded(batch.getInvocation(position))) {
                 return passRows();
             } else {
                 mergeRows();

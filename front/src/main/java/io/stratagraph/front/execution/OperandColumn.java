@@ -44,8 +44,8 @@ final class OperandColumn implements Demand {
     }
 
     @Override
-    public long getRowCount(int group) {
-        return group < scalarCount || hasValue(group) ? 0 : 1;
+    public long getRowCount(int invocation) {
+        return invocation < scalarCount || hasValue(invocation) ? 0 : 1;
     }
 
     /** Returns whether all results are known. If not, the query must suspend. */
@@ -70,7 +70,7 @@ final class OperandColumn implements Demand {
 
     private void startRun() {
         Arrays.fill(values, scalarCount, values.length, Values.ABSENT);
-        run = new ChildRun(scope, plan, window.splitIntoGroups(), values.length);
+        run = new ChildRun(scope, plan, window.splitIntoInvocations(), values.length);
     }
 
     private boolean pollRun(ChildRun results) {
@@ -81,8 +81,8 @@ final class OperandColumn implements Demand {
             }
             missingCount = rows.isEmpty() ? 0 : missingCount;
             for (int index = 0; index < rows.size(); index++) {
-                if (!isSatisfied(rows.getGroup(index))) {
-                    values[rows.getGroup(index)] = rows.getValue(index);
+                if (!isSatisfied(rows.getInvocation(index))) {
+                    values[rows.getInvocation(index)] = rows.getValue(index);
                     missingCount--;
                 }
             }

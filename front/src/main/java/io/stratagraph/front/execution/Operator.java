@@ -4,7 +4,7 @@ import io.stratagraph.front.execution.batch.TraverserBatch;
 import java.util.Queue;
 import org.jspecify.annotations.Nullable;
 
-/** One step of a running plan. Rows of one group stay in traversal order. */
+/** One step of a running plan. Rows of one invocation stay in traversal order. */
 @FunctionalInterface
 interface Operator {
     /** An empty batch, which ends an output. */

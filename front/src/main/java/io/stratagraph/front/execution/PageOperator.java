@@ -14,7 +14,7 @@ import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Moves each row of a window to the items of its paged lists, in input order. It abandons a list once the row's group is
+ * Moves each row of a window to the items of its paged lists, in input order. It abandons a list once the row's invocation is
  * satisfied. Only a few lists read ahead, by one page each, so a window of supernodes neither floods storage nor fills the heap.
  */
 final class PageOperator implements Operator {
@@ -105,7 +105,7 @@ final class PageOperator implements Operator {
     private boolean advanceList(Demand demand, TraverserBatch output) {
         int row = getRow(listIndex);
         Page<Object> page = getPage(listIndex);
-        long rowCount = demand.getRowCount(window.getGroup(row));
+        long rowCount = demand.getRowCount(window.getInvocation(row));
         if (rowCount > 0) {
             List<Object> items = page.items();
             int end = Math.min(items.size(), itemIndex + TraverserBatch.MAX_SIZE - output.size());
@@ -145,14 +145,14 @@ final class PageOperator implements Operator {
 
     private void readAhead(Demand demand) {
         startRead(listIndex);
-        int currentGroup = window.getGroup(getRow(listIndex));
+        int currentInvocation = window.getInvocation(getRow(listIndex));
         for (readAheadIndex = Math.max(readAheadIndex, listIndex + 1);
                 readAheadIndex < pages.size() && nextPages.size() < MAX_PENDING_PAGE_COUNT;
                 readAheadIndex++) {
             Page<Object> page = pages.get(readAheadIndex);
-            int group = window.getGroup(getRow(readAheadIndex));
-            boolean isNeeded = !demand.isBounded(group)
-                    || (group != currentGroup && page.items().isEmpty() && !demand.isSatisfied(group));
+            int invocation = window.getInvocation(getRow(readAheadIndex));
+            boolean isNeeded = !demand.isBounded(invocation)
+                    || (invocation != currentInvocation && page.items().isEmpty() && !demand.isSatisfied(invocation));
             if (page.hasNext() && isNeeded) {
                 startRead(readAheadIndex);
             }

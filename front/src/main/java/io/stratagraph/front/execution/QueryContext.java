@@ -56,9 +56,9 @@ final class QueryContext {
     }
 
     /** Returns a traverser without history at {@code value}. */
-    Row createRow(@Nullable Object value, int group) {
+    Row createRow(@Nullable Object value, int invocation) {
         PathNode path = getEmptyPath();
-        return new Row(value, group, 1, path == null ? null : path.moveTo(value), plan.initialSack());
+        return new Row(value, invocation, 1, path == null ? null : path.moveTo(value), plan.initialSack());
     }
 
     private @Nullable PathNode getEmptyPath() {

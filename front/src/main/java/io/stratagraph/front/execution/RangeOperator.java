@@ -6,13 +6,13 @@ import io.stratagraph.front.plan.PlanNode.Range;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
-/** {@code range}, {@code limit} and {@code skip}. With one group, it takes no input after the last row of the range. */
+/** {@code range}, {@code limit} and {@code skip}. With one invocation, it takes no input after the last row of the range. */
 final class RangeOperator implements Operator, Demand {
     private final Scope scope;
     private final long low;
     private final long high;
     private final Operator input;
-    /** The traversers of each group so far, up to {@code high}. */
+    /** The traversers of each invocation so far, up to {@code high}. */
     private long[] counts;
 
     private Demand consumer = Demand.ALL;
@@ -22,13 +22,13 @@ final class RangeOperator implements Operator, Demand {
         this.low = range.low();
         this.high = range.high();
         this.input = input;
-        this.counts = new long[scope.groupCount];
+        this.counts = new long[scope.invocationCount];
     }
 
     @Override
     public @Nullable TraverserBatch poll(Demand demand) {
         consumer = demand;
-        while (!(scope.hasOneGroup() && counts[0] >= high)) {
+        while (!(scope.hasOneInvocation() && counts[0] >= high)) {
             TraverserBatch rows = input.poll(this);
             if (rows == null || rows.isEmpty()) {
                 return rows;
@@ -42,9 +42,9 @@ final class RangeOperator implements Operator, Demand {
     }
 
     @Override
-    public long getRowCount(int group) {
-        long count = group < counts.length ? counts[group] : 0;
-        long consumerCount = count >= high ? 0 : consumer.getRowCount(group);
+    public long getRowCount(int invocation) {
+        long count = invocation < counts.length ? counts[invocation] : 0;
+        long consumerCount = count >= high ? 0 : consumer.getRowCount(invocation);
         if (consumerCount == 0 || (consumerCount == PlanNode.UNBOUNDED && high == PlanNode.UNBOUNDED)) {
             return consumerCount;
         }
@@ -53,21 +53,21 @@ final class RangeOperator implements Operator, Demand {
     }
 
     private TraverserBatch selectRows(TraverserBatch rows) {
-        if (scope.hasOneGroup() && low == 0 && !rows.hasBulks() && rows.size() <= high - counts[0]) {
+        if (scope.hasOneInvocation() && low == 0 && !rows.hasBulks() && rows.size() <= high - counts[0]) {
             counts[0] += rows.size();
             return rows;
         }
-        if (counts.length < scope.groupCount) {
-            counts = Arrays.copyOf(counts, 2 * scope.groupCount);
+        if (counts.length < scope.invocationCount) {
+            counts = Arrays.copyOf(counts, 2 * scope.invocationCount);
         }
         TraverserBatch output = new TraverserBatch(rows.size());
         for (int index = 0; index < rows.size(); index++) {
-            int group = rows.getGroup(index);
-            long start = counts[group];
+            int invocation = rows.getInvocation(index);
+            long start = counts[invocation];
             long end = start + Math.min(rows.getBulk(index), high - start);
-            counts[group] = high == PlanNode.UNBOUNDED ? Math.min(end, low) : end;
+            counts[invocation] = high == PlanNode.UNBOUNDED ? Math.min(end, low) : end;
             if (end > Math.max(start, low)) {
-                output.addCopy(rows, index, group, end - Math.max(start, low));
+                output.addCopy(rows, index, invocation, end - Math.max(start, low));
             }
         }
         return output;

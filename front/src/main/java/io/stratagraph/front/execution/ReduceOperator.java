@@ -8,7 +8,7 @@ import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** Reduces the rows of each group as they arrive. */
+/** Reduces the rows of each invocation as they arrive. */
 final class ReduceOperator extends BarrierOperator {
     private static final int ACCUMULATOR_BYTES = 64;
 
@@ -18,20 +18,20 @@ final class ReduceOperator extends BarrierOperator {
     ReduceOperator(Scope scope, Reduction reduction, Operator input) {
         super(scope, List.of(), input);
         this.reduction = reduction;
-        this.accumulators = new ArrayList<>(scope.groupCount);
+        this.accumulators = new ArrayList<>(scope.invocationCount);
     }
 
     @Override
     void addRow(TraverserBatch rows, int index, @Nullable Object[] operands) {
-        int group = rows.getGroup(index);
-        while (accumulators.size() <= group) {
+        int invocation = rows.getInvocation(index);
+        while (accumulators.size() <= invocation) {
             accumulators.add(null);
         }
-        Reduction.Accumulator accumulator = accumulators.get(group);
+        Reduction.Accumulator accumulator = accumulators.get(invocation);
         if (accumulator == null) {
             accumulator = reduction.createAccumulator();
-            accumulators.set(group, accumulator);
-            scope.changeMemory(group == 0 ? 0 : ACCUMULATOR_BYTES);
+            accumulators.set(invocation, accumulator);
+            scope.changeMemory(invocation == 0 ? 0 : ACCUMULATOR_BYTES);
         }
         if (reduction == Reduction.FOLD) {
             scope.retainValue(rows.getValue(index), Long.BYTES * Math.min(rows.getBulk(index), 1L << 40));
@@ -41,8 +41,8 @@ final class ReduceOperator extends BarrierOperator {
 
     @Override
     Operator finishInput() {
-        return emitPerGroup(
-                group -> getResult(reduction, group < accumulators.size() ? accumulators.get(group) : null));
+        return emitPerInvocation(invocation ->
+                getResult(reduction, invocation < accumulators.size() ? accumulators.get(invocation) : null));
     }
 
     /** Returns the result, which may be absent. {@code accumulator} is null for an empty input. */

@@ -70,7 +70,7 @@ final class RepeatOperator implements Operator {
         pathBytes += lastingBytes;
         nextFrontierBytes += byteCount - lastingBytes;
         for (int index = 0; index < rows.size(); index++) {
-            if (!demand.isSatisfied(rows.getGroup(index))) {
+            if (!demand.isSatisfied(rows.getInvocation(index))) {
                 rows.appendTo(nextFrontier, index);
             }
         }

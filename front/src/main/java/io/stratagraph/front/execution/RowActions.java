@@ -33,7 +33,7 @@ final class RowActions {
                 (rows, index, _, output) -> {
                     Object value = rows.getValue(index);
                     PathNode path = Objects.requireNonNull(rows.getPath(index)).addLabels(value, label.labels());
-                    output.addRow(value, rows.getGroup(index), rows.getBulk(index), path, rows.getSack(index));
+                    output.addRow(value, rows.getInvocation(index), rows.getBulk(index), path, rows.getSack(index));
                 };
             case Combine combine ->
                 (rows, index, operands, output) ->
@@ -58,14 +58,14 @@ final class RowActions {
                 };
             case Detach _ ->
                 (rows, index, _, output) ->
-                        output.addRow(scope.context.createRow(rows.getValue(index), rows.getGroup(index)));
+                        output.addRow(scope.context.createRow(rows.getValue(index), rows.getInvocation(index)));
             case UpdateSack update ->
                 (rows, index, operands, output) -> {
                     if (Values.areAllPresent(operands)) {
                         Object sack = applyOperator(update, rows.getSack(index), operands[0]);
                         output.addRow(
                                 rows.getValue(index),
-                                rows.getGroup(index),
+                                rows.getInvocation(index),
                                 rows.getBulk(index),
                                 rows.getPath(index),
                                 sack);

@@ -10,21 +10,21 @@ import java.util.Objects;
 import org.apache.tinkerpop.gremlin.process.traversal.Pop;
 import org.jspecify.annotations.Nullable;
 
-/** The group and the vertex of a row, and the part of its history that a {@link HistoryUse} names. */
+/** The invocation and the vertex of a row, and the part of its history that a {@link HistoryUse} names. */
 final class RowKey {
     /** The approximate heap size of a key and its entry in a map. */
     static final int BYTE_COUNT = 192;
 
-    private final int group;
+    private final int invocation;
     private final ElementId vertex;
     private final @Nullable Object[] history;
     private final int hash;
 
-    private RowKey(int group, ElementId vertex, @Nullable Object[] history) {
-        this.group = group;
+    private RowKey(int invocation, ElementId vertex, @Nullable Object[] history) {
+        this.invocation = invocation;
         this.vertex = vertex;
         this.history = history;
-        int combined = 31 * group + vertex.hashCode();
+        int combined = 31 * invocation + vertex.hashCode();
         for (Object value : history) {
             combined = 31 * combined
                     + (hasExactEquality(value) ? Objects.hashCode(value) : System.identityHashCode(value));
@@ -47,7 +47,7 @@ final class RowKey {
                     ? path.selectValue(selected.get(position), Pop.last)
                     : (Object) path.countValues(use.countedLabels().get(position - selected.size()));
         }
-        return new RowKey(rows.getGroup(index), vertex, history);
+        return new RowKey(rows.getInvocation(index), vertex, history);
     }
 
     /** Equal collections can differ in their order, and comparing them could cost more than it saves. */
@@ -58,7 +58,7 @@ final class RowKey {
     @Override
     @SuppressWarnings("ReferenceEquality") // See hasExactEquality.
     public boolean equals(@Nullable Object other) {
-        if (!(other instanceof RowKey key) || group != key.group || !vertex.equals(key.vertex)) {
+        if (!(other instanceof RowKey key) || invocation != key.invocation || !vertex.equals(key.vertex)) {
             return false;
         }
         for (int position = 0; position < history.length; position++) {

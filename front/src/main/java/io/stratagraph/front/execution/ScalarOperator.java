@@ -98,7 +98,7 @@ final class ScalarOperator implements Operator {
                 if (!rows.isEmpty()) {
                     break;
                 }
-                if (!demand.isSatisfied(batch.getGroup(position))) {
+                if (!demand.isSatisfied(batch.getInvocation(position))) {
                     throw EvaluationException.convert(e);
                 }
             }

@@ -6,7 +6,7 @@ import java.util.IdentityHashMap;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
-/** One run of a plan or child plan: its groups, its loop counters, and the memory that its operators hold. */
+/** One run of a plan or child plan: its invocations, its loop counters, and the memory that its operators hold. */
 final class Scope {
     /**
      * The iteration of a loop. Loops are breadth first, so all rows of a scope have the same counters.
@@ -21,17 +21,17 @@ final class Scope {
     final boolean isInterleaved;
 
     final @Nullable Iteration iteration;
-    /** All groups are below this number. It grows with the keys of a {@code group} step until that step's input ends. */
-    int groupCount;
+    /** All invocations are below this number. It grows with the keys of a {@code group} step until that step's input ends. */
+    int invocationCount;
 
-    private final boolean hasOneGroup;
+    private final boolean hasOneInvocation;
     private final @Nullable Scope parent;
-    /** The scope whose lifetime a {@code dedup} in this one has: the outermost that has the same groups. */
+    /** The scope whose lifetime a {@code dedup} in this one has: the outermost that has the same invocations. */
     private final Scope stateOwner;
 
     private @Nullable IdentityHashMap<Dedup, Set<Object>> seenKeys;
-    /** The groups for which the plan runs; null for all. */
-    private @Nullable BitSet activeGroups;
+    /** The invocations for which the plan runs; null for all. */
+    private @Nullable BitSet activeInvocations;
     /** Includes the bytes of all open descendants. */
     private long reservedBytes;
 
@@ -42,44 +42,45 @@ final class Scope {
     private Scope(
             QueryContext context,
             @Nullable Scope parent,
-            int groupCount,
-            boolean keepsGroups,
+            int invocationCount,
+            boolean keepsInvocations,
             boolean isInterleaved,
             @Nullable Iteration iteration) {
         this.context = context;
         this.parent = parent;
-        this.groupCount = groupCount;
-        this.hasOneGroup = (keepsGroups && parent != null) ? parent.hasOneGroup : (groupCount == 1);
-        this.stateOwner = keepsGroups && parent != null ? parent.stateOwner : this;
-        this.activeGroups = (keepsGroups && parent != null) ? parent.activeGroups : null;
+        this.invocationCount = invocationCount;
+        this.hasOneInvocation = (keepsInvocations && parent != null) ? parent.hasOneInvocation : (invocationCount == 1);
+        this.stateOwner = keepsInvocations && parent != null ? parent.stateOwner : this;
+        this.activeInvocations = (keepsInvocations && parent != null) ? parent.activeInvocations : null;
         this.isInterleaved = isInterleaved;
         this.iteration = iteration;
     }
 
-    /** Opens the scope of a child plan that has {@code childGroupCount} groups of its own. */
-    Scope openChild(int childGroupCount) {
-        return new Scope(context, this, childGroupCount, false, isInterleaved, iteration);
+    /** Opens the scope of a child plan that has {@code childInvocationCount} invocations of its own. */
+    Scope openChild(int childInvocationCount) {
+        return new Scope(context, this, childInvocationCount, false, isInterleaved, iteration);
     }
 
-    /** Opens a scope with the same groups in which the loop {@code loopName} has completed {@code count} iterations. */
+    /** Opens a scope with the same invocations in which the loop {@code loopName} has completed {@code count} iterations. */
     Scope openIteration(@Nullable String loopName, int count) {
-        return new Scope(context, this, groupCount, true, isInterleaved, new Iteration(loopName, count, iteration));
+        return new Scope(
+                context, this, invocationCount, true, isInterleaved, new Iteration(loopName, count, iteration));
     }
 
-    /** Opens a scope with the same groups that runs only for {@code groups}. */
-    Scope openSubset(BitSet groups) {
-        Scope subset = new Scope(context, this, groupCount, true, isInterleaved, iteration);
-        subset.activeGroups = groups;
+    /** Opens a scope with the same invocations that runs only for {@code invocations}. */
+    Scope openSubset(BitSet invocations) {
+        Scope subset = new Scope(context, this, invocationCount, true, isInterleaved, iteration);
+        subset.activeInvocations = invocations;
         return subset;
     }
 
     /** Returns whether the plan runs for {@code group}. If so, a reduction has a result for it even without a row. */
-    boolean isActive(int group) {
-        return activeGroups == null || activeGroups.get(group);
+    boolean isActive(int invocation) {
+        return activeInvocations == null || activeInvocations.get(invocation);
     }
 
     Scope openInterleaved() {
-        return new Scope(context, this, groupCount, true, true, iteration);
+        return new Scope(context, this, invocationCount, true, true, iteration);
     }
 
     /** Returns whether this is the scope of a statement, which lasts until the query ends. */
@@ -87,8 +88,8 @@ final class Scope {
         return parent == null;
     }
 
-    boolean hasOneGroup() {
-        return hasOneGroup;
+    boolean hasOneInvocation() {
+        return hasOneInvocation;
     }
 
     Scope getStateOwner() {

@@ -47,8 +47,8 @@ final class SearchStep implements WindowOperator.Step {
     @Override
     public Operator openWindow(TraverserBatch window) {
         return Operator.defer(demand -> {
-            CompletableFuture<Page<Object>> firstPage =
-                    scope.context.graph.searchOnce(node, () -> findVertices(demand.getRowCount(window.getGroup(0))));
+            CompletableFuture<Page<Object>> firstPage = scope.context.graph.searchOnce(
+                    node, () -> findVertices(demand.getRowCount(window.getInvocation(0))));
             return new PageOperator(scope, window, firstPage.thenApply(List::of), _ -> {});
         });
     }

@@ -15,7 +15,7 @@ import org.apache.tinkerpop.gremlin.process.traversal.Order;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Sorts by group and then by the operands. It sorts short runs as the rows arrive and merges them as the output is taken,
+ * Sorts by invocation and then by the operands. It sorts short runs as the rows arrive and merges them as the output is taken,
  * so no slice sorts more than one run. With a limit, a run keeps only the rows that can be within it.
  */
 final class SortOperator extends BarrierOperator {
@@ -28,7 +28,7 @@ final class SortOperator extends BarrierOperator {
     private final boolean isRandom;
     private final List<Queue<Entry>> runs = new ArrayList<>();
     private List<Entry> buffer = new ArrayList<>();
-    /** With one group and a limit, an entry that at least that many entries precede or equal. */
+    /** With one invocation and a limit, an entry that at least that many entries precede or equal. */
     private @Nullable Entry threshold;
 
     private long entryCount;
@@ -39,8 +39,8 @@ final class SortOperator extends BarrierOperator {
         this.isRandom = Plans.isRandom(node);
     }
 
-    static Operator sortByGroup(Scope scope, Operator input) {
-        return new SortOperator(scope, ChildRun.SORT_BY_GROUP, input);
+    static Operator sortByInvocation(Scope scope, Operator input) {
+        return new SortOperator(scope, ChildRun.SORT_BY_INVOCATION, input);
     }
 
     /** Returns the sort keys for {@code operands}. Gremlin sorts a token by its name. */
@@ -126,7 +126,7 @@ final class SortOperator extends BarrierOperator {
         List<Entry> retained = new ArrayList<>();
         for (int index = 0, rank = 0; index < buffer.size(); index++) {
             Entry entry = buffer.get(index);
-            rank = index > 0 && buffer.get(index - 1).row.group() == entry.row.group() ? rank + 1 : 0;
+            rank = index > 0 && buffer.get(index - 1).row.invocation() == entry.row.invocation() ? rank + 1 : 0;
             if (rank < node.limit()) {
                 retained.add(entry);
             } else {
@@ -134,11 +134,11 @@ final class SortOperator extends BarrierOperator {
             }
         }
         buffer = retained;
-        threshold = scope.hasOneGroup() && !retained.isEmpty() ? retained.getLast() : null;
+        threshold = scope.hasOneInvocation() && !retained.isEmpty() ? retained.getLast() : null;
     }
 
     private int compareEntries(Entry left, Entry right) {
-        int comparison = Integer.compare(left.row.group(), right.row.group());
+        int comparison = Integer.compare(left.row.invocation(), right.row.invocation());
         if (comparison == 0) {
             comparison = compareKeys(node.orders(), left.keys, right.keys);
         }

@@ -10,9 +10,9 @@ import java.util.Map;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
-/** Keeps the last {@code count} traversers of each group. */
+/** Keeps the last {@code count} traversers of each invocation. */
 final class TailOperator extends BarrierOperator {
-    /** The last rows of one group, whose bulks total {@code bulk <= count}. */
+    /** The last rows of one invocation, whose bulks total {@code bulk <= count}. */
     private static final class Suffix {
         final ArrayDeque<Row> rows = new ArrayDeque<>();
         long bulk;
@@ -31,7 +31,7 @@ final class TailOperator extends BarrierOperator {
         if (count == 0) {
             return;
         }
-        Suffix suffix = suffixes.computeIfAbsent(rows.getGroup(index), _ -> new Suffix());
+        Suffix suffix = suffixes.computeIfAbsent(rows.getInvocation(index), _ -> new Suffix());
         Row row = rows.getRow(index).withBulk(Math.min(count, rows.getBulk(index)));
         scope.retainValue(row.value(), Row.OVERHEAD_BYTES);
         suffix.rows.add(row);

@@ -33,7 +33,7 @@ final class UnbatchOperator implements Operator {
             }
             batch = rows;
             position = 0;
-            if (rows.size() > 1 && demand.getRowCount(rows.getGroup(0)) >= rows.size()) {
+            if (rows.size() > 1 && demand.getRowCount(rows.getInvocation(0)) >= rows.size()) {
                 startPrefetches();
             }
         }
@@ -42,7 +42,7 @@ final class UnbatchOperator implements Operator {
             return null;
         }
         TraverserBatch traverser = new TraverserBatch(1);
-        traverser.addCopy(batch, position, batch.getGroup(position), 1);
+        traverser.addCopy(batch, position, batch.getInvocation(position), 1);
         if (++emittedBulk == batch.getBulk(position)) {
             emittedBulk = 0;
             position++;
@@ -54,7 +54,7 @@ final class UnbatchOperator implements Operator {
     private void startPrefetches() {
         for (List<PlanNode> plan : prefetchPlans) {
             scope.context.graph.getAdjacency().enableCache();
-            prefetches.add(new ChildRun(scope, plan, batch.splitIntoGroups(), batch.size()));
+            prefetches.add(new ChildRun(scope, plan, batch.splitIntoInvocations(), batch.size()));
         }
     }
 

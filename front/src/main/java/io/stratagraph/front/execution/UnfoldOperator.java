@@ -25,7 +25,7 @@ final class UnfoldOperator implements Operator {
 
     @Override
     public TraverserBatch poll(Demand demand) {
-        if (items.hasNext() && demand.isSatisfied(window.getGroup(position))) {
+        if (items.hasNext() && demand.isSatisfied(window.getInvocation(position))) {
             items = Collections.emptyIterator();
         }
         if (!items.hasNext() && position + 1 == window.size()) {

@@ -5,7 +5,7 @@ import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** Concatenates several outputs, or merges them by group if each is sorted by group. */
+/** Concatenates several outputs, or merges them by invocation if each is sorted by invocation. */
 final class UnionOperator implements Operator {
     /** One output, and the part of its last batch that has not been emitted. */
     private static final class Source {
@@ -35,13 +35,13 @@ final class UnionOperator implements Operator {
     }
 
     private final List<Source> sources = new ArrayList<>();
-    private final boolean mergesByGroup;
+    private final boolean mergesByInvocation;
     private final boolean readsAhead;
 
     /** With {@code readsAhead}, later operators run while an earlier one waits for a read. */
-    UnionOperator(List<Operator> operators, boolean mergesByGroup, boolean readsAhead) {
+    UnionOperator(List<Operator> operators, boolean mergesByInvocation, boolean readsAhead) {
         operators.forEach(operator -> sources.add(new Source(operator)));
-        this.mergesByGroup = mergesByGroup;
+        this.mergesByInvocation = mergesByInvocation;
         this.readsAhead = readsAhead;
     }
 
@@ -50,7 +50,7 @@ final class UnionOperator implements Operator {
         boolean isReady = true;
         for (Source source : sources) {
             isReady &= source.fillBuffer(demand);
-            if (isReady ? source.hasRow() && !mergesByGroup : !readsAhead) {
+            if (isReady ? source.hasRow() && !mergesByInvocation : !readsAhead) {
                 break;
             }
         }
@@ -61,7 +61,7 @@ final class UnionOperator implements Operator {
         if (sources.isEmpty()) {
             return END;
         }
-        if (mergesByGroup) {
+        if (mergesByInvocation) {
             return mergeRows();
         }
         Source first = sources.getFirst();
@@ -76,7 +76,9 @@ final class UnionOperator implements Operator {
         do {
             next = sources.getFirst();
             for (Source source : sources) {
-                next = source.batch.getGroup(source.position) < next.batch.getGroup(next.position) ? source : next;
+                next = source.batch.getInvocation(source.position) < next.batch.getInvocation(next.position)
+                        ? source
+                        : next;
             }
             output.addCopy(next.batch, next.position++);
         } while (next.hasRow() && !output.isFull());

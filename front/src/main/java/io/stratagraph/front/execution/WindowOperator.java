@@ -7,7 +7,7 @@ import java.util.function.IntSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Runs a step without state on one window of its input after another. It skips the rows of satisfied groups, and before
+ * Runs a step without state on one window of its input after another. It skips the rows of satisfied invocations, and before
  * a limit it starts with a small window, so that it can stop early.
  *
  * <p>Lazy evaluation never processes a row past a limit. So if a window fails before a limit, its rows are processed
@@ -136,7 +136,7 @@ final class WindowOperator implements Operator {
         return !scope.context.isMutating()
                 && pendingRows.findVertexId(pendingRows.size() - 1) != null
                 && pendingRows.size() < step.getMaxWindowSize(false) / 2
-                && !demand.isBounded(pendingRows.getGroup(pendingRows.size() - 1));
+                && !demand.isBounded(pendingRows.getInvocation(pendingRows.size() - 1));
     }
 
     private @Nullable TraverserBatch pollWindow(Demand demand) {
@@ -157,22 +157,22 @@ final class WindowOperator implements Operator {
 
     private TraverserBatch takeWindow(Demand demand) {
         int start = position;
-        long rowCount = demand.getRowCount(batch.getGroup(start));
+        long rowCount = demand.getRowCount(batch.getInvocation(start));
         boolean isBounded = rowCount != PlanNode.UNBOUNDED;
         windowSize = Math.min(
                 step.getMaxWindowSize(isBounded),
                 windowSize > 0
                         ? WINDOW_GROWTH * windowSize
-                        : step.getFirstWindowSize(scope.hasOneGroup() ? rowCount : PlanNode.UNBOUNDED));
+                        : step.getFirstWindowSize(scope.hasOneInvocation() ? rowCount : PlanNode.UNBOUNDED));
         int maxSize = start < retryEnd ? 1 : windowSize;
         TraverserBatch window;
         if (start == 0 && batch.size() <= maxSize) {
-            window = isBounded ? batch.retainRows(index -> !demand.isSatisfied(batch.getGroup(index))) : batch;
+            window = isBounded ? batch.retainRows(index -> !demand.isSatisfied(batch.getInvocation(index))) : batch;
             position = batch.size();
         } else {
             window = new TraverserBatch(Math.min(maxSize, batch.size() - start));
             for (; position < batch.size() && window.size() < maxSize; position++) {
-                if (!demand.isSatisfied(batch.getGroup(position))) {
+                if (!demand.isSatisfied(batch.getInvocation(position))) {
                     window.addCopy(batch, position);
                 }
             }

@@ -28,8 +28,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * One step of a logical plan. A plan is a list of nodes, each of which consumes the rows of the one before it.
  *
- * <p>A row is a traverser. A child plan runs for many inputs at once, and the rows that descend from one input form a
- * <em>group</em>; limits, sorts and reductions keep separate state per group. An <em>operand</em> is a child plan of
+ * <p>A row is a traverser. A child plan runs for many inputs at once, and the rows that descend from one input form an
+ * <em>invocation</em>; limits, sorts and reductions keep separate state per invocation. An <em>operand</em> is a child plan of
  * which only the first result per input is used.
  */
 public sealed interface PlanNode {
@@ -218,7 +218,7 @@ public sealed interface PlanNode {
     /**
      * {@code union}, or with a selector {@code choose}.
      *
-     * @param collectsInput whether an option has a barrier, and therefore takes all rows of a group together
+     * @param collectsInput whether an option has a barrier, and therefore takes all rows of an invocation together
      */
     record Branch(@Nullable Selector selector, List<List<PlanNode>> options, boolean collectsInput)
             implements PlanNode {
@@ -276,7 +276,7 @@ public sealed interface PlanNode {
         }
     }
 
-    /** Passes the rows of each group with an index in [low, high). */
+    /** Passes the rows of each invocation with an index in [low, high). */
     record Range(long low, long high) implements PlanNode {}
 
     /**
@@ -296,7 +296,7 @@ public sealed interface PlanNode {
     /**
      * A stable sort with one order per operand. It drops the rows for which an operand has no result.
      *
-     * @param limit how many rows per group the later steps use at most
+     * @param limit how many rows per invocation the later steps use at most
      */
     record Sort(
             List<List<PlanNode>> children,
@@ -307,10 +307,10 @@ public sealed interface PlanNode {
     /** {@code tail}. */
     record Tail(long count) implements Barrier {}
 
-    /** Emits at most one row per group. */
+    /** Emits at most one row per invocation. */
     record Reduce(Reduction reduction) implements Barrier {}
 
-    /** Emits one map per group, from each result of the operand {@code key} to the first result of {@code value} on its rows. */
+    /** Emits one map per invocation, from each result of the operand {@code key} to the first result of {@code value} on its rows. */
     record GroupBy(List<PlanNode> key, List<PlanNode> value) implements Barrier {
         @Override
         public List<List<PlanNode>> children() {

@@ -82,7 +82,7 @@ public final class Plans {
         return containsNode(node, nested -> nested instanceof Write);
     }
 
-    /** Returns whether the output for a row can depend on other rows of its group. */
+    /** Returns whether the output for a row can depend on other rows of its invocation. */
     public static boolean isStateful(PlanNode node) {
         return node instanceof Range || node instanceof Dedup || consumesAllInput(node);
     }
@@ -115,7 +115,7 @@ public final class Plans {
         };
     }
 
-    /** Returns whether {@code node} emits at most one traverser per group, given whether its input has at most one. */
+    /** Returns whether {@code node} emits at most one traverser per invocation, given whether its input has at most one. */
     public static boolean hasSingleOutput(PlanNode node, boolean hasSingleInput) {
         return switch (node) {
             case Reduce _, GroupBy _, Discard _ -> true;
@@ -169,8 +169,8 @@ public final class Plans {
         return node instanceof Sort sort && sort.orders().contains(Order.shuffle);
     }
 
-    /** Returns whether the output of {@code plan} can alternate among groups although its input is sorted by group. */
-    public static boolean interleavesGroups(List<PlanNode> plan) {
+    /** Returns whether the output of {@code plan} can alternate among invocations although its input is sorted by invocation. */
+    public static boolean interleavesInvocations(List<PlanNode> plan) {
         for (int index = plan.size() - 1; index >= 0 && !(plan.get(index) instanceof Barrier); index--) {
             PlanNode node = plan.get(index);
             if (node instanceof Repeat || (node instanceof Branch branch && branch.collectsInput())) {

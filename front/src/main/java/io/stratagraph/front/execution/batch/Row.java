@@ -5,7 +5,7 @@ import org.jspecify.annotations.Nullable;
 /** One row of a {@link TraverserBatch}, for an operator that keeps it longer than its batch. */
 public record Row(
         @Nullable Object value,
-        int group,
+        int invocation,
         long bulk,
         @Nullable PathNode path,
         @Nullable Object sack) {
@@ -13,6 +13,6 @@ public record Row(
     public static final int OVERHEAD_BYTES = 96;
 
     public Row withBulk(long newBulk) {
-        return newBulk == bulk ? this : new Row(value, group, newBulk, path, sack);
+        return newBulk == bulk ? this : new Row(value, invocation, newBulk, path, sack);
     }
 }

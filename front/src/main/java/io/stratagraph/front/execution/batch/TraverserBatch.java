@@ -20,7 +20,7 @@ public final class TraverserBatch {
     /** A vertex stays an {@link ElementId} until a step asks for it as a value; moves, tests and counts do not. */
     private @Nullable Object[] values;
     /** The input of the enclosing child plan from which each row descends; 0 by default. */
-    private int @Nullable [] groups;
+    private int @Nullable [] invocations;
     /** The number of equal traversers that each row stands for; 1 by default. */
     private long @Nullable [] bulks;
 
@@ -76,8 +76,8 @@ public final class TraverserBatch {
         return Arrays.asList(ids);
     }
 
-    public int getGroup(int index) {
-        return groups == null ? 0 : groups[index];
+    public int getInvocation(int index) {
+        return invocations == null ? 0 : invocations[index];
     }
 
     /** Returns false if every row is one traverser. */
@@ -98,7 +98,7 @@ public final class TraverserBatch {
     }
 
     public Row getRow(int index) {
-        return new Row(getValue(index), getGroup(index), getBulk(index), getPath(index), getSack(index));
+        return new Row(getValue(index), getInvocation(index), getBulk(index), getPath(index), getSack(index));
     }
 
     /** Returns the approximate heap size of the rows, for an operator that keeps them. */
@@ -111,7 +111,7 @@ public final class TraverserBatch {
     }
 
     public void addRow(Row row) {
-        addRow(row.value(), row.group(), row.bulk(), row.path(), row.sack());
+        addRow(row.value(), row.invocation(), row.bulk(), row.path(), row.sack());
     }
 
     /** Adds all rows of {@code source}, and returns this batch. */
@@ -123,26 +123,26 @@ public final class TraverserBatch {
     }
 
     public void addCopy(TraverserBatch source, int index) {
-        addCopy(source, index, source.getGroup(index), source.getBulk(index));
+        addCopy(source, index, source.getInvocation(index), source.getBulk(index));
     }
 
-    public void addCopy(TraverserBatch source, int index, int group, long bulk) {
-        addRow(source.values[index], group, bulk, source.getPath(index), source.getSack(index));
+    public void addCopy(TraverserBatch source, int index, int invocation, long bulk) {
+        addRow(source.values[index], invocation, bulk, source.getPath(index), source.getSack(index));
     }
 
     /** Adds the results of a step from row {@code index} of {@code source} to the {@code items} in [start, end). */
     public void addMoves(TraverserBatch source, int index, List<?> items, int start, int end) {
-        int group = source.getGroup(index);
+        int invocation = source.getInvocation(index);
         long bulk = source.getBulk(index);
         PathNode path = source.getPath(index);
         Object sack = source.getSack(index);
         for (int itemIndex = start; itemIndex < end; itemIndex++) {
             Object item = items.get(itemIndex);
             if (path == null) {
-                addRow(item, group, bulk, null, sack);
+                addRow(item, invocation, bulk, null, sack);
             } else {
                 Object value = item instanceof ElementId id ? new VertexValue(id) : item;
-                addRow(value, group, bulk, path.moveTo(value), sack);
+                addRow(value, invocation, bulk, path.moveTo(value), sack);
             }
         }
     }
@@ -156,20 +156,21 @@ public final class TraverserBatch {
         PathNode path = source.getPath(index);
         addRow(
                 newValue,
-                source.getGroup(index),
+                source.getInvocation(index),
                 bulk,
                 path == null ? null : path.moveTo(newValue),
                 source.getSack(index));
     }
 
-    public void addRow(@Nullable Object value, int group, long bulk, @Nullable PathNode path, @Nullable Object sack) {
+    public void addRow(
+            @Nullable Object value, int invocation, long bulk, @Nullable PathNode path, @Nullable Object sack) {
         if (size == values.length) {
             growColumns(2 * size + 4);
         }
         values[size] = value;
-        if (group != 0) {
-            groups = groups == null ? new int[values.length] : groups;
-            groups[size] = group;
+        if (invocation != 0) {
+            invocations = invocations == null ? new int[values.length] : invocations;
+            invocations[size] = invocation;
         }
         if (bulks == null && bulk != 1) {
             bulks = new long[values.length];
@@ -197,9 +198,9 @@ public final class TraverserBatch {
         batches.getLast().addCopy(this, index);
     }
 
-    /** Returns the rows as the input of a child plan: each is one traverser, and its index is its group. */
-    public TraverserBatch splitIntoGroups() {
-        if (size == 1 && groups == null && bulks == null) {
+    /** Returns the rows as the input of a child plan: each is one traverser, and its index is its invocation. */
+    public TraverserBatch splitIntoInvocations() {
+        if (size == 1 && invocations == null && bulks == null) {
             return this;
         }
         TraverserBatch inputs = new TraverserBatch(0);
@@ -207,8 +208,8 @@ public final class TraverserBatch {
         inputs.paths = paths;
         inputs.sacks = sacks;
         inputs.size = size;
-        inputs.groups = new int[size];
-        Arrays.setAll(inputs.groups, index -> index);
+        inputs.invocations = new int[size];
+        Arrays.setAll(inputs.invocations, index -> index);
         return inputs;
     }
 
@@ -232,7 +233,7 @@ public final class TraverserBatch {
 
     private void growColumns(int capacity) {
         values = Arrays.copyOf(values, capacity);
-        groups = groups == null ? null : Arrays.copyOf(groups, capacity);
+        invocations = invocations == null ? null : Arrays.copyOf(invocations, capacity);
         bulks = bulks == null ? null : Arrays.copyOf(bulks, capacity);
         paths = paths == null ? null : Arrays.copyOf(paths, capacity);
         sacks = sacks == null ? null : Arrays.copyOf(sacks, capacity);

@@ -79,17 +79,17 @@ final class BranchBuilder {
         return builder.buildChild(argument, PlanUsage.perInput(builder.steps.peekLimit()));
     }
 
-    /** A child without state, such as an expansion whose sort and limit storage applies, needs no groups of its own. */
+    /** A child without state, such as an expansion whose sort and limit storage applies, needs no invocations of its own. */
     private void addLocal(List<PlanNode> child) {
-        if (Plans.hasStatefulNode(child) || Plans.containsNode(child, BranchBuilder::needsOwnGroups)) {
+        if (Plans.hasStatefulNode(child) || Plans.containsNode(child, BranchBuilder::needsOwnInvocations)) {
             builder.nodes.add(new Apply(List.of(child), true));
         } else {
             builder.nodes.addAll(child);
         }
     }
 
-    /** These nodes reorder the rows of a group, or have been scheduled for one input. */
-    private static boolean needsOwnGroups(PlanNode node) {
+    /** These nodes reorder the rows of an invocation, or have been scheduled for one input. */
+    private static boolean needsOwnInvocations(PlanNode node) {
         return node instanceof Repeat || node instanceof MergeRows || node instanceof Write;
     }
 

@@ -10,9 +10,9 @@ import org.jspecify.annotations.Nullable;
 /**
  * What the parent of a plan supplies to it and takes from it.
  *
- * @param hasSingleInput whether each group starts with one traverser
- * @param isInputSequence whether the order of the input rows of a group is defined
- * @param resultLimit how many results per group the parent uses at most
+ * @param hasSingleInput whether each invocation starts with one traverser
+ * @param isInputSequence whether the order of the input rows of an invocation is defined
+ * @param resultLimit how many results per invocation the parent uses at most
  * @param resultKeys what the parent reads from a result that is an element; null if it may read anything
  */
 public record PlanUsage(
@@ -26,7 +26,7 @@ public record PlanUsage(
         return new PlanUsage(true, false, resultLimit, null);
     }
 
-    /** Returns how many rows per group the nodes of {@code plan} from {@code start} on, and then the parent, use at most. */
+    /** Returns how many rows per invocation the nodes of {@code plan} from {@code start} on, and then the parent, use at most. */
     long findLimit(List<PlanNode> plan, int start) {
         for (int index = start; index < plan.size(); index++) {
             if (!Plans.isOneToOne(plan.get(index))) {

@@ -43,7 +43,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A read looks ahead through a <em>run</em>: filters, step labels, sorts and plain {@code dedup}. An element that fails
  * one filter of a run is discarded wherever that filter stands, and no other step of the run depends on it. A pushed
- * order or limit applies per vertex and direction, so its step stays unless each group reads exactly one list.
+ * order or limit applies per vertex and direction, so its step stays unless each invocation reads exactly one list.
  */
 public final class PushdownRules {
     /** Above this limit, {@code GraphReader.readEdgeCandidates} may leave the sort to the front server. */
