@@ -28,7 +28,7 @@ final class TemporaryCluster implements AutoCloseable {
     TemporaryCluster(int firstPort) throws IOException, InterruptedException {
         ClusterLayout layout = ClusterLayout.createSmall(
                 FRONT_COUNT, STORAGE_COUNT, INDEX_COUNT, STORAGE_COUNT, findFreePorts(firstPort));
-        this.cluster = LocalCluster.create(Files.createTempDirectory("stratagraph-"), layout);
+        this.cluster = LocalCluster.create(Files.createTempDirectory("stratagraph-"), layout.withoutWarmUp());
         Runtime.getRuntime().addShutdownHook(new Thread(this::close));
         try {
             cluster.start();

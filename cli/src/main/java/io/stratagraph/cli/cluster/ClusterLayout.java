@@ -17,6 +17,7 @@ import java.util.Optional;
  */
 public record ClusterLayout(
         int frontCount, ClusterShape shape, int basePort, long memoryBytes, List<String> nodeArguments) {
+    public static final String NO_WARM_UP_OPTION = "--warm-up=0";
     private static final int MAX_PORT = 65_535;
     private static final long SMALL_NODE_BYTES = 600L << 20;
 
@@ -40,6 +41,13 @@ public record ClusterLayout(
                 basePort,
                 SMALL_NODE_BYTES * (frontCount + storageCount + indexCount),
                 List.of());
+    }
+
+    /** Returns this layout with nodes that skip the warm-up, for a cluster that lives too briefly to gain from it. */
+    public ClusterLayout withoutWarmUp() {
+        List<String> arguments = new ArrayList<>(nodeArguments);
+        arguments.add(NO_WARM_UP_OPTION);
+        return new ClusterLayout(frontCount, shape, basePort, memoryBytes, arguments);
     }
 
     /** Recovers the front count and base port from the ports that {@link #toFile} gave {@code node}, if it did. */

@@ -39,7 +39,7 @@ public final class TestCluster implements AutoCloseable {
     }
 
     public static TestCluster start(Path directory, ClusterLayout layout) throws IOException, InterruptedException {
-        return start(LocalCluster.create(directory.resolve("cluster"), layout));
+        return start(LocalCluster.create(directory.resolve("cluster"), layout.withoutWarmUp()));
     }
 
     static TestCluster start(LocalCluster cluster) throws IOException, InterruptedException {
@@ -54,14 +54,15 @@ public final class TestCluster implements AutoCloseable {
     /** Starts the stopped cluster in {@code clusterDirectory} with {@code loopCount} data loops per storage node. */
     static TestCluster restartWithStorageLoops(Path clusterDirectory, int loopCount)
             throws IOException, InterruptedException {
-        return restartWithOption(clusterDirectory, "--storage-loops=" + loopCount);
+        return restartWithOption(clusterDirectory, "--storage-loops=" + loopCount, ClusterLayout.NO_WARM_UP_OPTION);
     }
 
-    /** Starts the stopped cluster in {@code clusterDirectory} with {@code nodeOption} for every node. */
-    public static TestCluster restartWithOption(Path clusterDirectory, String nodeOption)
+    /** Starts the stopped cluster in {@code clusterDirectory} with {@code nodeOptions} for every node. */
+    public static TestCluster restartWithOption(Path clusterDirectory, String... nodeOptions)
             throws IOException, InterruptedException {
-        CommandResult result = runWithoutEndpoint(
-                Stream.of("cluster", "start", "--directory=" + clusterDirectory, "--node-option=" + nodeOption));
+        CommandResult result = runWithoutEndpoint(Stream.concat(
+                Stream.of("cluster", "start", "--directory=" + clusterDirectory),
+                Stream.of(nodeOptions).map(option -> "--node-option=" + option)));
         assertThat(result.exitStatus()).as(result.toString()).isZero();
         return start(LocalCluster.open(clusterDirectory));
     }

@@ -2,6 +2,7 @@ package io.stratagraph.verification.faults.cluster;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
+import io.stratagraph.cli.cluster.ClusterLayout;
 import io.stratagraph.cli.cluster.LocalCluster;
 import io.stratagraph.protocol.admin.Json;
 import io.stratagraph.protocol.admin.StatusReport;
@@ -33,9 +34,6 @@ public final class ClusterUnderTest implements Deployment, AutoCloseable {
     private static final int SPARE_NODE_COUNT = 8;
     private static final int EMPTY_CLUSTER_MEBIBYTES = 2000;
     private static final String BIND_OPTION = "--bind=" + ProxyNetwork.NODE_HOST;
-
-    /** A warm-up after each restart would leave time for few faults. */
-    private static final String NO_WARM_UP_OPTION = "--warm-up=0";
 
     private final LocalCluster launcher;
     private final @Nullable ProxyNetwork network;
@@ -70,11 +68,12 @@ public final class ClusterUnderTest implements Deployment, AutoCloseable {
                 "--base-port=" + options.basePort,
                 "--memory-mib=" + options.memoryMebibytes));
         options.nodeOptions.forEach(option -> arguments.add("--node-option=" + option));
+        // A warm-up after each restart would leave time for few faults.
         if (options.nodeOptions.stream().noneMatch(option -> option.startsWith("--warm-up"))
                 && (isNew
                         || Files.readString(options.directory.resolve("cluster.json"))
-                                .contains(NO_WARM_UP_OPTION))) {
-            arguments.add("--node-option=" + NO_WARM_UP_OPTION);
+                                .contains(ClusterLayout.NO_WARM_UP_OPTION))) {
+            arguments.add("--node-option=" + ClusterLayout.NO_WARM_UP_OPTION);
         }
         if (network != null) {
             arguments.add("--node-option=" + BIND_OPTION);
