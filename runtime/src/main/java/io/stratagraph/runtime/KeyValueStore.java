@@ -1,5 +1,7 @@
 package io.stratagraph.runtime;
 
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 
@@ -27,6 +29,14 @@ public interface KeyValueStore extends KeyValueReader, AutoCloseable {
      * the loop.
      */
     <T> CompletableFuture<T> readAsync(Callable<T> read);
+
+    /**
+     * Runs {@code read} on the calling thread, with a reader that touches no file. Returns null if that reader lacks something, at
+     * which it aborts {@code read} with an exception.
+     */
+    default <T> @Nullable T tryReadFromMemory(Function<KeyValueReader, T> read) {
+        return null;
+    }
 
     /** Returns true while flushes or compactions are so far behind that new bulk writes should be refused. */
     boolean isOverloaded();

@@ -1,5 +1,7 @@
 package io.stratagraph.simulation;
 
+import java.util.function.Function;
+import io.stratagraph.runtime.KeyValueReader;
 import io.stratagraph.runtime.KeyValueIterator;
 import io.stratagraph.runtime.KeyValueSnapshot;
 import io.stratagraph.runtime.KeyValueStore;
@@ -53,6 +55,12 @@ final class SimulatedStore implements KeyValueStore {
     @Override
     public <T> CompletableFuture<T> readAsync(Callable<T> read) {
         return loop.runInBackground(read);
+    }
+
+    /** Every second version is in memory. */
+    @Override
+    public <T> @Nullable T tryReadFromMemory(Function<KeyValueReader, T> read) {
+        return history.getCurrentNumber() % 2 == 0 ? read.apply(history.getCurrent()) : null;
     }
 
     @Override

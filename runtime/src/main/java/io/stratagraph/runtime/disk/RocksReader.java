@@ -1,5 +1,7 @@
 package io.stratagraph.runtime.disk;
 
+import org.rocksdb.ReadTier;
+import org.rocksdb.Status;
 import io.stratagraph.runtime.KeyValueIterator;
 import io.stratagraph.runtime.KeyValueReader;
 import io.stratagraph.runtime.KeyValueSnapshot;
@@ -17,10 +19,23 @@ import org.rocksdb.Snapshot;
 
 /** Reads a RocksDB database, either its current state or a snapshot. Every block read is checksummed. */
 final class RocksReader implements KeyValueSnapshot {
+    /** Aborts a read of a {@linkplain #createMemoryReader memory reader}. */
+    static final class NotInMemoryException extends RuntimeException {
+        private static final long serialVersionUID = 1;
+
+        NotInMemoryException() {
+            super(null, null, false, false);
+        }
+    }
+
+    /** A memory reader's caller cannot wait for a seek over more tombstones. */
+    private static final long MAX_SKIPPED_KEY_COUNT_IN_MEMORY = 256;
+
     private final RocksDB database;
     private final int prefixLength;
     private final @Nullable Snapshot snapshot;
     private final Function<RocksDBException, UncheckedIOException> errorReporter;
+    private final ReadTier tier;
     private final ReadOptions pointOptions;
     private boolean isClosed;
 
@@ -28,16 +43,23 @@ final class RocksReader implements KeyValueSnapshot {
             RocksDB database,
             int prefixLength,
             @Nullable Snapshot snapshot,
+            ReadTier tier,
             Function<RocksDBException, UncheckedIOException> errorReporter) {
         this.database = database;
         this.prefixLength = prefixLength;
         this.snapshot = snapshot;
         this.errorReporter = errorReporter;
-        this.pointOptions = new ReadOptions().setSnapshot(snapshot);
+        this.tier = tier;
+        this.pointOptions = new ReadOptions().setReadTier(tier).setSnapshot(snapshot);
     }
 
     RocksReader createSnapshot() {
-        return new RocksReader(database, prefixLength, database.getSnapshot(), errorReporter);
+        return new RocksReader(database, prefixLength, database.getSnapshot(), tier, errorReporter);
+    }
+
+    /** Returns a reader of only the write buffers and the block cache. */
+    RocksReader createMemoryReader() {
+        return new RocksReader(database, prefixLength, null, ReadTier.BLOCK_CACHE_TIER, errorReporter);
     }
 
     @Override
@@ -46,13 +68,13 @@ final class RocksReader implements KeyValueSnapshot {
         try {
             return database.get(pointOptions, key);
         } catch (RocksDBException e) {
-            throw errorReporter.apply(e);
+            throw convertError(e);
         }
     }
 
     @Override
     public List<byte @Nullable []> getAll(List<byte[]> keys) {
-        if (keys.size() <= 1) {
+        if (keys.size() <= 1 || isMemoryReader()) {
             return KeyValueSnapshot.super.getAll(keys);
         }
         checkOpen();
@@ -87,6 +109,16 @@ final class RocksReader implements KeyValueSnapshot {
                 database.releaseSnapshot(snapshot);
             }
         }
+    }
+
+    private boolean isMemoryReader() {
+        return tier == ReadTier.BLOCK_CACHE_TIER;
+    }
+
+    private RuntimeException convertError(RocksDBException error) {
+        return isMemoryReader() && error.getStatus() != null && error.getStatus().getCode() == Status.Code.Incomplete
+                ? new NotInMemoryException()
+                : errorReporter.apply(error);
     }
 
     /** A call through a released native handle would crash the process. */
@@ -131,6 +163,9 @@ final class RocksReader implements KeyValueSnapshot {
             if (snapshot != null) {
                 options.setSnapshot(snapshot);
             }
+            if (isMemoryReader()) {
+                options.setReadTier(tier).setMaxSkippableInternalKeys(MAX_SKIPPED_KEY_COUNT_IN_MEMORY);
+            }
             if (staysInPrefix) {
                 options.setPrefixSameAsStart(true);
             } else if (prefixLength > 0) {
@@ -156,7 +191,7 @@ final class RocksReader implements KeyValueSnapshot {
                 try {
                     iterator.status();
                 } catch (RocksDBException e) {
-                    throw errorReporter.apply(e);
+                    throw convertError(e);
                 }
             }
             return isValid;

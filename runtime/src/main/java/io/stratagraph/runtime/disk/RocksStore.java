@@ -1,5 +1,8 @@
 package io.stratagraph.runtime.disk;
 
+import java.util.function.Function;
+import io.stratagraph.runtime.KeyValueReader;
+import org.rocksdb.ReadTier;
 import io.stratagraph.runtime.KeyValueIterator;
 import io.stratagraph.runtime.KeyValueSnapshot;
 import io.stratagraph.runtime.KeyValueStore;
@@ -30,6 +33,7 @@ public final class RocksStore implements KeyValueStore {
     private final WriteOptions writeOptions;
     private final RocksDB database;
     private final RocksReader reader;
+    private final RocksReader memoryReader;
     private volatile long nextOverloadCheckNanos = System.nanoTime();
     private volatile boolean isOverloaded;
 
@@ -44,7 +48,8 @@ public final class RocksStore implements KeyValueStore {
         } catch (RocksDBException | IOException e) {
             throw context.reportError("open", directory, e);
         }
-        this.reader = new RocksReader(database, prefixLength, null, e -> context.reportError("read", directory, e));
+        this.reader = new RocksReader(database, prefixLength, null, ReadTier.READ_ALL_TIER, e -> context.reportError("read", directory, e));
+        this.memoryReader = reader.createMemoryReader();
     }
 
     private RocksStore(RocksStore original, DiskContext context) {
@@ -54,6 +59,7 @@ public final class RocksStore implements KeyValueStore {
         this.writeOptions = original.writeOptions;
         this.database = original.database;
         this.reader = original.reader;
+        this.memoryReader = original.memoryReader;
     }
 
     /** Returns a handle of the same database whose futures complete on the loop of {@code newContext}. */
@@ -93,6 +99,15 @@ public final class RocksStore implements KeyValueStore {
     @Override
     public <T> CompletableFuture<T> readAsync(Callable<T> read) {
         return context.runBlocking(read);
+    }
+
+    @Override
+    public <T> @Nullable T tryReadFromMemory(Function<KeyValueReader, T> read) {
+        try {
+            return read.apply(memoryReader);
+        } catch (RocksReader.NotInMemoryException e) {
+            return null;
+        }
     }
 
     /** Reports overload before RocksDB would stall writes, because a stalled write blocks its thread. */
@@ -149,6 +164,7 @@ public final class RocksStore implements KeyValueStore {
     /** Frees the database. No thread may use the store, its snapshots or its iterators during or after this call. */
     public void release() {
         reader.close();
+        memoryReader.close();
         database.close();
         writeOptions.close();
         options.close();

@@ -1,5 +1,7 @@
 package io.stratagraph.runtime.process;
 
+import java.util.function.Function;
+import io.stratagraph.runtime.KeyValueReader;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.api.Assertions.assertTimeoutPreemptively;
@@ -61,6 +63,32 @@ class ProcessRuntimeTest {
             assertThat(disk.open("log").read(99_997, tail, 0, 4)).isEqualTo(3);
             assertThat(tail).containsExactly(0, 2, 3, 0);
             assertThatThrownBy(() -> disk.open("../lock")).isInstanceOf(IllegalArgumentException.class);
+        }
+    }
+
+    @Test
+    void readsFromMemoryEitherTheStoredValueOrNothing() {
+        try (ProcessRuntime process = new ProcessRuntime(OPTIONS)) {
+            KeyValueStore store = process.createRuntime("node", directory).openStore("state", 2);
+            byte[] key = {1, 1, 1};
+            byte[] endKey = {1, 2};
+            Function<KeyValueReader, Boolean> scanKey = reader -> {
+                try (KeyValueIterator iterator = reader.scan(key, endKey)) {
+                    return iterator.next();
+                }
+            };
+            store.write(new WriteBatch().put(key, key));
+            assertThat(store.<byte[]>tryReadFromMemory(reader -> reader.get(key))).isEqualTo(key);
+            store.flush().join();
+
+            assertThat(store.<Boolean>tryReadFromMemory(reader -> reader.get(key) != null)).isNull();
+            assertThat(store.tryReadFromMemory(scanKey)).isNull();
+            assertThat(store.<Boolean>tryReadFromMemory(reader -> reader.get(new byte[] {2, 2, 2}) != null)).isFalse();
+
+            assertThat(store.get(key)).isEqualTo(key);
+            assertThat(store.<byte[]>tryReadFromMemory(reader -> reader.get(key))).isEqualTo(key);
+            assertThat(store.tryReadFromMemory(scanKey)).isTrue();
+            assertThat(process.getFailure()).isNotDone();
         }
     }
 

@@ -19,6 +19,8 @@ final class AdjacencyReader {
     /** A vertex with more incomplete lists than this in one read is scanned on disk. */
     private static final int MAX_EXPANDED_LIST_COUNT = 16;
 
+    private static final int SEEK_WORK_UNITS = 64;
+
     private final ByteWriter expandedHead = new ByteWriter();
     private final VersionedStore store;
     private final KeyLayout layout;
@@ -140,7 +142,10 @@ final class AdjacencyReader {
                     && tryWriteFromHead(head, output)) {
                 return Outcome.WRITTEN;
             }
-            return writeFromLists(groups.createGroupKey(key), head, timestamp, progress, output);
+            Outcome outcome = writeFromLists(groups.createGroupKey(key), head, timestamp, progress, output);
+            return outcome == Outcome.NEEDS_SCAN && trySeekNeighbor(groups, key, timestamp, progress, output)
+                    ? Outcome.WRITTEN
+                    : outcome;
         }
 
         @Override
@@ -171,6 +176,22 @@ final class AdjacencyReader {
         @Override
         byte[][] getEdgeLabels() {
             return labels;
+        }
+
+        /** The edges to one neighbor in a long list take one seek, usually in blocks that RocksDB has cached. */
+        private boolean trySeekNeighbor(
+                ProbedGroups groups, int key, long timestamp, ReadProgress progress, ByteWriter output) {
+            if (query.neighbor() == null
+                    || cursor != null
+                    || progress.unapplied != null) {
+                return false;
+            }
+            progress.workUnits += SEEK_WORK_UNITS;
+            byte[] page = store.tryScanEdgesInline(groups.getHeader(key), timestamp, view -> createScan(groups, key, progress).apply(view));
+            if (page != null) {
+                output.writeRaw(page);
+            }
+            return page != null;
         }
 
         private static boolean hasUnappliedEdges(ProbedGroups groups, int key, ReadProgress progress) {

@@ -69,6 +69,21 @@ class ChangeChains {
         return bucketHeads[(bucket - firstBucket) * 2] >= fromAddress;
     }
 
+    /** Returns whether {@link #findChangesFrom} and {@link #findChangesAfter} both succeed within {@code maxCount} records. */
+    final boolean isShortChain(int bucket, long fromAddress, long timestamp, int maxCount) {
+        long address = bucketHeads[(bucket - firstBucket) * 2];
+        long remainingMaxTimestamp = getMaxTimestamp(bucket);
+        for (int count = 0; address >= fromAddress || remainingMaxTimestamp > timestamp; count++) {
+            if (count == maxCount || !isRetained(address)) {
+                return false;
+            }
+            Change change = getChange(address);
+            address = change.getPreviousAddress(Change.BUCKET_LINK);
+            remainingMaxTimestamp = change.getPreviousMaxTimestamp(Change.BUCKET_LINK);
+        }
+        return true;
+    }
+
     /** Returns the highest timestamp of all records of {@code bucket}, collected or not. */
     final long getMaxTimestamp(int bucket) {
         return bucketHeads[(bucket - firstBucket) * 2 + 1];

@@ -38,6 +38,9 @@ final class DiskReadQueue {
     private static final int MAX_BUSY_TASK_MULTIPLE = 8;
     private static final long MIN_LOAD_NANOS = TASK_NANOS / MAX_TASK_LOAD_COUNT;
 
+    /** More loads than this share the cost of a hand-over well enough. */
+    private static final int MAX_INLINE_LOAD_COUNT = 8;
+
     private record Scan<T>(@Nullable RequestContext context, Callable<T> work, CompletableFuture<T> result) {}
 
     private static final class Lane {
@@ -59,6 +62,7 @@ final class DiskReadQueue {
 
     private final EventLoop loop;
     private final KeyValueStore disk;
+    private final InlineReads inlineReads;
     private final Lane commits;
     private final Lane shortReads;
     private final Lane background;
@@ -71,6 +75,7 @@ final class DiskReadQueue {
     DiskReadQueue(EventLoop loop, KeyValueStore disk, int loopCount) {
         this.loop = loop;
         this.disk = disk;
+        this.inlineReads = new InlineReads(loop, disk);
         int shareCount = Math.min(loopCount, MAX_SHARE_COUNT);
         commits = new Lane(COMMIT_THREADS_PER_NODE / shareCount);
         shortReads = new Lane(SHORT_READ_THREADS_PER_NODE / shareCount);
@@ -104,6 +109,10 @@ final class DiskReadQueue {
         return scan.result;
     }
 
+    InlineReads getInlineReads() {
+        return inlineReads;
+    }
+
     int getQueuedCount() {
         return commits.getQueuedCount() + shortReads.getQueuedCount() + background.getQueuedCount();
     }
@@ -121,11 +130,41 @@ final class DiskReadQueue {
             isDispatchScheduled = true;
             loop.runBeforeFlush(() -> {
                 isDispatchScheduled = false;
+                finishLoadsInline(commits);
+                finishLoadsInline(shortReads);
                 dispatch(commits);
                 dispatch(shortReads);
                 dispatch(background);
             });
         }
+    }
+
+    /** Stops at the first load that needs a thread, which the others then share. */
+    private void finishLoadsInline(Lane lane) {
+        int count = lane.loads.size();
+        if (count > MAX_INLINE_LOAD_COUNT || lane.freeThreadCount < lane.threadCount) {
+            return;
+        }
+        for (; count > 0; count--) {
+            GroupLoad load = lane.loads.element();
+            if (!load.isStarted && !tryFinishInline(load)) {
+                return;
+            }
+            lane.loads.remove();
+        }
+    }
+
+    private boolean tryFinishInline(GroupLoad load) {
+        byte[][] values = load.kind == GroupKind.WHOLE_ROW || load.unwritten != null
+                ? null
+                : inlineReads.tryRead(reader -> GroupLoad.readAll(reader, List.of(load)));
+        if (values == null) {
+            load.sortedLists.clear();
+            return false;
+        }
+        load.isStarted = true;
+        load.owner.finish(load, values[0], null);
+        return true;
     }
 
     private void dispatch(Lane lane) {

@@ -350,6 +350,14 @@ final class VersionedStore {
         });
     }
 
+    /** Like {@link #scanAsync}, on the loop, for a short scan of the edge group with {@code header}. Returns null if it is too costly. */
+    <T> @Nullable T tryScanEdgesInline(long header, long timestamp, Function<StoreView, T> reader) {
+        if (!log.isShortChain(KeyLayout.getBucket(header), writtenAddress, timestamp, MAX_UNDONE_COUNT_ON_LOOP)) {
+            return null;
+        }
+        return diskReads.getInlineReads().tryRead(stored -> reader.apply(new StoreView(stored, layout, log, writtenAddress, Overlay.create(), timestamp)));
+    }
+
     /** See {@link DiskReadQueue#checkCapacity}. */
     void checkDiskCapacity(WorkClass workClass) {
         diskReads.checkCapacity(workClass);

@@ -1,5 +1,7 @@
 package io.stratagraph.storage.graph;
 
+import java.util.function.Function;
+import io.stratagraph.runtime.KeyValueReader;
 import io.stratagraph.runtime.KeyValueIterator;
 import io.stratagraph.runtime.KeyValueSnapshot;
 import io.stratagraph.runtime.KeyValueStore;
@@ -17,6 +19,9 @@ final class CountingStore implements KeyValueStore {
 
     /** Set while code runs that a node runs on another thread than its loop. */
     boolean isOffLoop;
+
+    /** Whether {@link #tryReadFromMemory} may succeed. Its accesses are not counted. */
+    boolean readsFromMemory;
 
     CountingStore(KeyValueStore store) {
         this.store = store;
@@ -42,6 +47,11 @@ final class CountingStore implements KeyValueStore {
     @Override
     public KeyValueIterator scanReverse(byte[] fromKey, byte[] toKey) {
         return countSteps(store.scanReverse(fromKey, toKey));
+    }
+
+    @Override
+    public <T> T tryReadFromMemory(Function<KeyValueReader, T> read) {
+        return readsFromMemory ? store.tryReadFromMemory(read) : null;
     }
 
     @Override

@@ -75,6 +75,7 @@ class GraphStorePropertyTest {
             random = new Random(seed);
             data = new RandomGraphData(random);
             fixture = new StoreFixture(seed, random.nextInt(4) == 0 ? 0 : 1 << 25);
+            fixture.disk.readsFromMemory = seed % 2 == 0;
             fixture.setSchema(INDEXES, List.of(new EdgeOrder("paid", "time")));
         }
 

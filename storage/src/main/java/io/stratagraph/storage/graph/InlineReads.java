@@ -1,0 +1,49 @@
+package io.stratagraph.storage.graph;
+
+import io.stratagraph.runtime.EventLoop;
+import io.stratagraph.runtime.KeyValueReader;
+import io.stratagraph.runtime.KeyValueStore;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Runs short reads of the state store on the loop when they need no file, as when a filter excludes the key. Waking another
+ * thread for one such read costs the loop as much as the read, and the node several times that; see journal/inline-reads.md.
+ */
+final class InlineReads {
+    /** Reads take at most the reciprocal of this as their share of the loop's time. */
+    private static final int SUCCESS_COST_MULTIPLE = 10;
+
+    /** The same for attempts that fail, which is all that they cost a node whose data is mostly on disk. */
+    private static final int FAILURE_COST_MULTIPLE = 200;
+
+    private static final long BURST_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
+
+    /** A preempted thread or a pause says nothing about the cost of later reads. */
+    private static final long MAX_CHARGED_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
+
+    private final EventLoop loop;
+    private final KeyValueStore disk;
+    private long nextAttemptNanos;
+
+    InlineReads(EventLoop loop, KeyValueStore disk) {
+        this.loop = loop;
+        this.disk = disk;
+        this.nextAttemptNanos = loop.getNanos() - BURST_NANOS;
+    }
+
+    /** Like {@link KeyValueStore#tryReadFromMemory}, and also returns null when the share of the loop's time is used up. */
+    <T> @Nullable T tryRead(Function<KeyValueReader, T> read) {
+        long startNanos = loop.getNanos();
+        if (nextAttemptNanos - startNanos > 0) {
+            return null;
+        }
+        T result = disk.tryReadFromMemory(read);
+        long elapsedNanos = Math.min(loop.getNanos() - startNanos, MAX_CHARGED_NANOS);
+        nextAttemptNanos = startNanos
+                + Math.max(nextAttemptNanos - startNanos, -BURST_NANOS)
+                + elapsedNanos * (result == null ? FAILURE_COST_MULTIPLE : SUCCESS_COST_MULTIPLE);
+        return result;
+    }
+}
