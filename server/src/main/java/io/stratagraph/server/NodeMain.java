@@ -20,6 +20,7 @@ public final class NodeMain {
 
     public static void main(String[] arguments) {
         limitAddressCache();
+        HeapPreToucher.start();
         Runtime.getRuntime().addShutdownHook(new Thread(NodeMain::logSignal));
         CommandLine commandLine = CommandSyntax.configureParser(new CommandLine(new NodeRunCommand()))
                 .setCommandName("stratagraph node run")
