@@ -1,9 +1,9 @@
 package io.stratagraph.runtime;
 
-import java.util.function.Function;
-import org.jspecify.annotations.Nullable;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /**
  * An ordered byte store without a write-ahead log.

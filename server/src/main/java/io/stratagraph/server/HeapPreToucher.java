@@ -71,7 +71,8 @@ final class HeapPreToucher {
     /** Returns null unless the process runs on Linux, with a G1 heap that is committed in full. */
     private static @Nullable HeapPreToucher tryCreate() throws JMException {
         MemoryUsage heap = ManagementFactory.getMemoryMXBean().getHeapMemoryUsage();
-        if (heap.getCommitted() < heap.getMax() || !System.getProperty("os.name").equals("Linux")) {
+        if (heap.getCommitted() < heap.getMax()
+                || !System.getProperty("os.name").equals("Linux")) {
             return null;
         }
         Matcher range = HEAP_RANGE.matcher((String) ManagementFactory.getPlatformMBeanServer()
@@ -107,13 +108,13 @@ final class HeapPreToucher {
     }
 
     private static List<MemoryPoolMXBean> findPools(String nameRegex) {
-        return ManagementFactory.getMemoryPoolMXBeans().stream().filter(pool -> pool.getName().matches(nameRegex)).toList();
+        return ManagementFactory.getMemoryPoolMXBeans().stream()
+                .filter(pool -> pool.getName().matches(nameRegex))
+                .toList();
     }
 
     private static long sumUsedBytes(List<MemoryPoolMXBean> pools) {
-        return pools.stream()
-                .mapToLong(pool -> pool.getUsage().getUsed())
-                .sum();
+        return pools.stream().mapToLong(pool -> pool.getUsage().getUsed()).sum();
     }
 
     private boolean tryMapStep(long address) {

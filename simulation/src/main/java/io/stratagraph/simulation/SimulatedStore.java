@@ -1,13 +1,13 @@
 package io.stratagraph.simulation;
 
-import java.util.function.Function;
-import io.stratagraph.runtime.KeyValueReader;
 import io.stratagraph.runtime.KeyValueIterator;
+import io.stratagraph.runtime.KeyValueReader;
 import io.stratagraph.runtime.KeyValueSnapshot;
 import io.stratagraph.runtime.KeyValueStore;
 import io.stratagraph.runtime.WriteBatch;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** An in-memory {@link KeyValueStore} with one version per batch, of which a crash keeps a random prefix. */

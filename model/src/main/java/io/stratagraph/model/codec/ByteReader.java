@@ -52,7 +52,19 @@ public final class ByteReader {
     }
 
     public int readVarInt() {
-        return position < limit && buffer[position] >= 0 ? buffer[position++] : (int) readVarLong();
+        if (position < limit && buffer[position] >= 0) {
+            return buffer[position++];
+        }
+        // The compiler does not inline a rare call, and one that took this reader would force it onto the heap.
+        long endAndValue = decodeVarInt(buffer, position, limit);
+        position = (int) (endAndValue >>> Integer.SIZE);
+        return (int) endAndValue;
+    }
+
+    private static long decodeVarInt(byte[] buffer, int position, int limit) {
+        ByteReader reader = new ByteReader(buffer, position, limit - position);
+        long value = Integer.toUnsignedLong((int) reader.readVarLong());
+        return (long) reader.position << Integer.SIZE | value;
     }
 
     public long readVarLong() {

@@ -1,7 +1,5 @@
 package io.stratagraph.runtime.disk;
 
-import org.rocksdb.ReadTier;
-import org.rocksdb.Status;
 import io.stratagraph.runtime.KeyValueIterator;
 import io.stratagraph.runtime.KeyValueReader;
 import io.stratagraph.runtime.KeyValueSnapshot;
@@ -11,11 +9,13 @@ import java.util.List;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.ReadOptions;
+import org.rocksdb.ReadTier;
 import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
 import org.rocksdb.RocksIterator;
 import org.rocksdb.Slice;
 import org.rocksdb.Snapshot;
+import org.rocksdb.Status;
 
 /** Reads a RocksDB database, either its current state or a snapshot. Every block read is checksummed. */
 final class RocksReader implements KeyValueSnapshot {
@@ -116,7 +116,9 @@ final class RocksReader implements KeyValueSnapshot {
     }
 
     private RuntimeException convertError(RocksDBException error) {
-        return isMemoryReader() && error.getStatus() != null && error.getStatus().getCode() == Status.Code.Incomplete
+        return isMemoryReader()
+                        && error.getStatus() != null
+                        && error.getStatus().getCode() == Status.Code.Incomplete
                 ? new NotInMemoryException()
                 : errorReporter.apply(error);
     }

@@ -1,9 +1,7 @@
 package io.stratagraph.runtime.disk;
 
-import java.util.function.Function;
-import io.stratagraph.runtime.KeyValueReader;
-import org.rocksdb.ReadTier;
 import io.stratagraph.runtime.KeyValueIterator;
+import io.stratagraph.runtime.KeyValueReader;
 import io.stratagraph.runtime.KeyValueSnapshot;
 import io.stratagraph.runtime.KeyValueStore;
 import io.stratagraph.runtime.WriteBatch;
@@ -13,9 +11,11 @@ import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.FlushOptions;
 import org.rocksdb.Options;
+import org.rocksdb.ReadTier;
 import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
 import org.rocksdb.WriteOptions;
@@ -48,7 +48,8 @@ public final class RocksStore implements KeyValueStore {
         } catch (RocksDBException | IOException e) {
             throw context.reportError("open", directory, e);
         }
-        this.reader = new RocksReader(database, prefixLength, null, ReadTier.READ_ALL_TIER, e -> context.reportError("read", directory, e));
+        this.reader = new RocksReader(
+                database, prefixLength, null, ReadTier.READ_ALL_TIER, e -> context.reportError("read", directory, e));
         this.memoryReader = reader.createMemoryReader();
     }
 

@@ -1,7 +1,5 @@
 package io.stratagraph.runtime.process;
 
-import java.util.function.Function;
-import io.stratagraph.runtime.KeyValueReader;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.api.Assertions.assertTimeoutPreemptively;
@@ -10,6 +8,7 @@ import io.stratagraph.runtime.Disk;
 import io.stratagraph.runtime.DiskFile;
 import io.stratagraph.runtime.Futures;
 import io.stratagraph.runtime.KeyValueIterator;
+import io.stratagraph.runtime.KeyValueReader;
 import io.stratagraph.runtime.KeyValueStore;
 import io.stratagraph.runtime.NodeAddress;
 import io.stratagraph.runtime.WriteBatch;
@@ -28,6 +27,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Function;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -78,15 +78,19 @@ class ProcessRuntimeTest {
                 }
             };
             store.write(new WriteBatch().put(key, key));
-            assertThat(store.<byte[]>tryReadFromMemory(reader -> reader.get(key))).isEqualTo(key);
+            assertThat(store.<byte[]>tryReadFromMemory(reader -> reader.get(key)))
+                    .isEqualTo(key);
             store.flush().join();
 
-            assertThat(store.<Boolean>tryReadFromMemory(reader -> reader.get(key) != null)).isNull();
+            assertThat(store.<Boolean>tryReadFromMemory(reader -> reader.get(key) != null))
+                    .isNull();
             assertThat(store.tryReadFromMemory(scanKey)).isNull();
-            assertThat(store.<Boolean>tryReadFromMemory(reader -> reader.get(new byte[] {2, 2, 2}) != null)).isFalse();
+            assertThat(store.<Boolean>tryReadFromMemory(reader -> reader.get(new byte[] {2, 2, 2}) != null))
+                    .isFalse();
 
             assertThat(store.get(key)).isEqualTo(key);
-            assertThat(store.<byte[]>tryReadFromMemory(reader -> reader.get(key))).isEqualTo(key);
+            assertThat(store.<byte[]>tryReadFromMemory(reader -> reader.get(key)))
+                    .isEqualTo(key);
             assertThat(store.tryReadFromMemory(scanKey)).isTrue();
             assertThat(process.getFailure()).isNotDone();
         }

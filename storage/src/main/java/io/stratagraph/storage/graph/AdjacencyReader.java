@@ -181,13 +181,14 @@ final class AdjacencyReader {
         /** The edges to one neighbor in a long list take one seek, usually in blocks that RocksDB has cached. */
         private boolean trySeekNeighbor(
                 ProbedGroups groups, int key, long timestamp, ReadProgress progress, ByteWriter output) {
-            if (query.neighbor() == null
-                    || cursor != null
-                    || progress.unapplied != null) {
+            if (query.neighbor() == null || cursor != null || progress.unapplied != null) {
                 return false;
             }
             progress.workUnits += SEEK_WORK_UNITS;
-            byte[] page = store.tryScanEdgesInline(groups.getHeader(key), timestamp, view -> createScan(groups, key, progress).apply(view));
+            byte[] page = store.tryScanEdgesInline(
+                    groups.getHeader(key),
+                    timestamp,
+                    view -> createScan(groups, key, progress).apply(view));
             if (page != null) {
                 output.writeRaw(page);
             }

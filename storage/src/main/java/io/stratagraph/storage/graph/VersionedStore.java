@@ -355,7 +355,10 @@ final class VersionedStore {
         if (!log.isShortChain(KeyLayout.getBucket(header), writtenAddress, timestamp, MAX_UNDONE_COUNT_ON_LOOP)) {
             return null;
         }
-        return diskReads.getInlineReads().tryRead(stored -> reader.apply(new StoreView(stored, layout, log, writtenAddress, Overlay.create(), timestamp)));
+        return diskReads
+                .getInlineReads()
+                .tryRead(stored ->
+                        reader.apply(new StoreView(stored, layout, log, writtenAddress, Overlay.create(), timestamp)));
     }
 
     /** See {@link DiskReadQueue#checkCapacity}. */

@@ -1,13 +1,13 @@
 package io.stratagraph.storage.graph;
 
-import java.util.function.Function;
-import io.stratagraph.runtime.KeyValueReader;
 import io.stratagraph.runtime.KeyValueIterator;
+import io.stratagraph.runtime.KeyValueReader;
 import io.stratagraph.runtime.KeyValueSnapshot;
 import io.stratagraph.runtime.KeyValueStore;
 import io.stratagraph.runtime.WriteBatch;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 
 /** Counts the look-ups and iterator steps of a store, so that tests can assert a cost without a clock. */
 final class CountingStore implements KeyValueStore {
