@@ -29,7 +29,7 @@ class QuerySemanticsTest {
              .V('a1').addE('knows').to(V('a3')).V('a2').addE('paid').to(V('a3')).iterate()
             """;
 
-    /** The fast path, the general path, and the general path with a client's request for the faulty strategies. */
+    /** The executor, the fallback, and the fallback with a client's request for the faulty strategies. */
     private static final List<String> SOURCES = List.of(
             "g",
             "g.withSideEffect('unused',0)",

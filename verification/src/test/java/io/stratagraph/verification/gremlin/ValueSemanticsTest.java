@@ -33,7 +33,7 @@ import org.junit.jupiter.params.provider.EnumSource;
 @Tag("cluster")
 class ValueSemanticsTest {
     enum Mode {
-        /** The fast path where it supports the query. */
+        /** The executor where it supports the query. */
         DEFAULT,
         GENERAL_PATH,
         TRANSACTION
