@@ -1,0 +1,87 @@
+package io.stratagraph.protocol.cluster;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.stratagraph.protocol.cluster.WaiverProtocol.Inventory;
+import io.stratagraph.protocol.cluster.WaiverProtocol.Replica;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/**
+ * One character describes each of the nodes a, b and c: a digit is the length of an intact log, {@code L} a serving leader,
+ * {@code e} an empty disk, and {@code -} an unreachable node.
+ */
+class PartitionSurveyTest {
+    private static final List<String> NODES = List.of("a", "b", "c");
+
+    @ParameterizedTest
+    @CsvSource(textBlock = """
+            # nodes, declared lost, expected cause
+            L5-, '', none
+            555, '', RESUMING
+            55e, '', RESUMING
+            55-, '', MINORITY_UNREACHABLE
+            55-, c,  RESUMING
+            5--, '', MAJORITY_UNREACHABLE
+            5e-, '', MAJORITY_UNREACHABLE
+            5e-, c,  MAJORITY_LOST
+            5--, bc, MAJORITY_LOST
+            5ee, '', MAJORITY_LOST
+            eee, '', MAJORITY_LOST
+            ee-, c,  LAST_REPLICA_UNREACHABLE
+            """)
+    void namesTheCause(String states, String declaredNodes, String expected) {
+        Outage outage = createSurvey(states)
+                .findOutage(NODES.stream().filter(declaredNodes::contains).toList(), List.of());
+
+        assertThat(outage == null ? "none" : outage.cause().name()).isEqualTo(expected);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"35-, b", "e-1, c", "44e, a", "eee, a"})
+    void resumesFromTheLongestLog(String states, String expectedNode) {
+        assertThat(createSurvey(states).createDataLossWaiver(1)).containsOnlyKeys(expectedNode);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"55-, 1", "555, 0"})
+    void waivesOnlyAnUnreachableVoter(String states, int expectedCount) {
+        assertThat(createSurvey(states).createWaiver(List.of("c"))).hasSize(expectedCount);
+    }
+
+    private static PartitionSurvey createSurvey(String states) {
+        Map<String, Inventory> inventories = new TreeMap<>();
+        for (int index = 0; index < NODES.size(); index++) {
+            String name = NODES.get(index);
+            char state = states.charAt(index);
+            if (state != '-') {
+                inventories.put(name, new Inventory(name, List.of(createReplica(name, state)), List.of()));
+            }
+        }
+        return new PartitionSurvey(0, NODES, inventories, true);
+    }
+
+    private static Replica createReplica(String name, char state) {
+        if (state == 'e') {
+            return new Replica(name, 0, 1, 0, 0, 0, 0, List.of(), false, false, false, true, false);
+        }
+        boolean isLeader = state == 'L';
+        return new Replica(
+                name,
+                0,
+                1,
+                0,
+                1,
+                1,
+                isLeader ? 9 : Character.digit(state, 10),
+                NODES,
+                isLeader,
+                isLeader,
+                true,
+                true,
+                true);
+    }
+}
