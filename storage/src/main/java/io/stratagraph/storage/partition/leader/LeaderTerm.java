@@ -106,8 +106,10 @@ public final class LeaderTerm {
     /** Describes the commit that was just applied, and that appended the intent records after {@code intentStart}. */
     TransactionStatus createCommittedStatus(long commitTimestamp, long intentStart) {
         IntentLog log = state.getIntentLog();
-        boolean hasIntents =
-                state.getEpochState().isOpen() && intentStart < log.getEnd() && intentStart >= log.getTrimmedPosition();
+        boolean hasIntents = state.getEpochState().isOpen()
+                && intentStart < log.getEnd()
+                && intentStart >= log.getTrimmedPosition()
+                && log.isInMemory(intentStart);
         return new TransactionStatus.Committed(
                 commitTimestamp,
                 hasIntents

@@ -1,45 +1,50 @@
 package io.stratagraph.storage.partition.state;
 
-import io.stratagraph.model.codec.Codec;
-import io.stratagraph.model.codec.typed.Codecs;
 import io.stratagraph.model.graph.IntentRecord;
 import io.stratagraph.runtime.KeyValueReader;
 import io.stratagraph.runtime.WriteBatch;
 import io.stratagraph.storage.graph.GraphEngine;
-import io.stratagraph.storage.partition.state.PartitionKeys.Section;
+import io.stratagraph.storage.partition.state.IntentSegments.Segment;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The intent records of a partition, at dense positions from 1 that are the same on every replica.
  *
- * <p>The state store holds one key per chunk of {@link #CHUNK_SIZE} positions. The chunks that are not completely
- * written, and a few before them, are also in memory, so an index replica that keeps up causes no read. Only the last two
- * are objects, because a young collection pauses the node for as long as it copies live objects.
+ * <p>The state store holds them as {@link IntentSegments segments}. Those that are not completely written, and a few before
+ * them, are also in memory, so an index replica that keeps up causes no read. Only the last two are objects, because a young
+ * collection pauses the node for as long as it copies live objects.
  */
 public final class IntentLog {
-    public static final int CHUNK_SIZE = 256;
-    private static final int CACHED_CHUNK_COUNT = 4;
-    private static final Codec<List<IntentRecord>> CHUNK_CODEC = Codecs.forList(Codecs.forType(IntentRecord.class));
+    public static final int CHUNK_SIZE = IntentSegments.CHUNK_SIZE;
 
-    private final PartitionKeys keys;
-    private final KeyValueReader store;
+    /** A segment ends with the record that takes it to this size. */
+    private static final int FULL_SEGMENT_BYTES = 128 << 10;
+
+    private static final int MAX_CACHED_SEGMENT_COUNT = 4;
+    private static final int MAX_CACHED_BYTES = 1 << 20;
+
+    /** The records after position {@code start}, through {@code end}. */
+    private record EncodedSegment(long start, long end, byte[] bytes) {}
+
+    private final IntentSegments stored;
     private final long maxRecordCount;
 
-    /** The encoded full chunks after position {@code tailStart}, which is a multiple of {@link #CHUNK_SIZE}. */
-    private final List<byte[]> fullChunks = new ArrayList<>();
+    /** The full segments in memory, without a gap between them or before {@link #partialSegment}. */
+    private final List<EncodedSegment> fullSegments = new ArrayList<>();
 
-    /** The records of the last of {@link #fullChunks}. */
-    private List<IntentRecord> lastFullChunk = List.of();
+    /** The records of the last of {@link #fullSegments}. */
+    private List<IntentRecord> lastFullRecords = List.of();
 
-    /** The records after {@link #fullChunks}, fewer than {@link #CHUNK_SIZE}. */
-    private List<IntentRecord> partialChunk = new ArrayList<>();
+    private Segment partialSegment;
 
-    private long tailStart;
+    /** Below {@link #FULL_SEGMENT_BYTES}. */
+    private long partialBytes;
 
-    /** {@code tailStart <= capturedEnd <= getEnd()}: the end at the last {@link #captureChanges}. */
+    /** {@code capturedEnd <= getEnd()}: the end at the last {@link #captureChanges}. */
     private long capturedEnd;
 
     /** {@code trimmedPosition <= getEnd()}. Records through it are no longer served. */
@@ -48,30 +53,28 @@ public final class IntentLog {
     /** The chunks below this number are deleted from the store. */
     private long firstStoredChunk;
 
-    /** The stored chunk within which the last read ended, if any, so that the next read does not decode it again. */
-    private List<IntentRecord> openChunk = List.of();
+    /** No chunk above this number has several segments. */
+    private long lastSplitChunk;
 
-    private long openChunkNumber;
+    /** The stored segment within which the last read ended, if any, so that the next read does not decode it again. */
+    private @Nullable Segment openSegment;
 
     IntentLog(PartitionKeys keys, KeyValueReader store, long maxRecordCount, long trimmedPosition, long end) {
-        this.keys = keys;
-        this.store = store;
+        this.stored = new IntentSegments(keys, store);
         this.maxRecordCount = maxRecordCount;
         this.trimmedPosition = trimmedPosition;
         this.firstStoredChunk = trimmedPosition / CHUNK_SIZE;
+        this.lastSplitChunk = end / CHUNK_SIZE;
         this.capturedEnd = end;
-        this.tailStart = end - end % CHUNK_SIZE;
-        if (tailStart < end) {
-            partialChunk.addAll(findChunk(tailStart / CHUNK_SIZE));
-            if (partialChunk.isEmpty()) {
-                throw createMissingChunkError(tailStart / CHUNK_SIZE);
-            }
+        this.partialSegment = new Segment(end, new ArrayList<>());
+        if (end % CHUNK_SIZE != 0 && stored.findSegment(end - 1) == null) {
+            throw stored.createMissingRecordError(end, trimmedPosition);
         }
     }
 
     /** Returns the position of the last record, or 0. */
     public long getEnd() {
-        return tailStart + (long) fullChunks.size() * CHUNK_SIZE + partialChunk.size();
+        return partialSegment.getEnd();
     }
 
     public long getTrimmedPosition() {
@@ -79,11 +82,16 @@ public final class IntentLog {
     }
 
     void append(IntentRecord record) {
-        partialChunk.add(record);
-        if (partialChunk.size() == CHUNK_SIZE) {
-            fullChunks.add(CHUNK_CODEC.toBytes(partialChunk));
-            lastFullChunk = partialChunk;
-            partialChunk = new ArrayList<>(CHUNK_SIZE);
+        if (partialSegment.records().isEmpty() && getEnd() % CHUNK_SIZE != 0) {
+            lastSplitChunk = getEnd() / CHUNK_SIZE;
+        }
+        partialSegment.records().add(record);
+        partialBytes += record.estimateByteCount();
+        if (getEnd() % CHUNK_SIZE == 0 || partialBytes >= FULL_SEGMENT_BYTES) {
+            fullSegments.add(encodePartialSegment());
+            lastFullRecords = partialSegment.records();
+            partialSegment = new Segment(getEnd(), new ArrayList<>());
+            partialBytes = 0;
         }
         trimmedPosition = Math.max(trimmedPosition, getEnd() - maxRecordCount);
     }
@@ -94,7 +102,7 @@ public final class IntentLog {
 
     /** Returns whether {@link #readAfter} accepts {@code position}. */
     public boolean isInMemory(long position) {
-        return position >= tailStart;
+        return position >= getMemoryStart();
     }
 
     /** Returns the records that follow {@code position}, through the one with which they reach {@code maxByteCount}. */
@@ -106,33 +114,35 @@ public final class IntentLog {
 
     /**
      * Like {@link #readAfter}, for a {@code position} that is not {@linkplain #isInMemory in memory} and at least the trimmed
-     * position. The result ends early at a chunk that is trimmed meanwhile.
+     * position. The result ends early at a segment that is trimmed meanwhile.
      */
     public CompletableFuture<List<IntentRecord>> loadAfter(long position, int maxByteCount, GraphEngine engine) {
-        record Page(List<IntentRecord> records, long remainingBytes, long lastNumber, List<IntentRecord> lastChunk) {}
-        long storedEnd = tailStart;
-        long knownNumber = openChunk.isEmpty() ? -1 : openChunkNumber;
-        List<IntentRecord> knownChunk = openChunk;
+        record Page(
+                List<IntentRecord> records,
+                long remainingBytes,
+                @Nullable Segment lastSegment) {}
+        long storedEnd = getMemoryStart();
+        Segment known = openSegment;
         return engine.readStateStore(() -> {
                     List<IntentRecord> records = new ArrayList<>();
                     long remainingBytes = maxByteCount;
-                    long number;
-                    List<IntentRecord> chunk;
+                    Segment segment;
                     do {
-                        long offset = position + records.size();
-                        number = offset / CHUNK_SIZE;
-                        chunk = number == knownNumber ? knownChunk : findChunk(number);
-                        remainingBytes = copyRecords(chunk, offset % CHUNK_SIZE, remainingBytes, records);
-                    } while (!chunk.isEmpty() && remainingBytes > 0 && position + records.size() < storedEnd);
-                    return new Page(records, remainingBytes, number, chunk);
+                        long next = position + records.size();
+                        segment = known != null && known.hasRecordAfter(next) ? known : stored.findSegment(next);
+                        if (segment != null) {
+                            remainingBytes = segment.copyRecords(next, remainingBytes, records);
+                        }
+                    } while (segment != null && remainingBytes > 0 && position + records.size() < storedEnd);
+                    return new Page(records, remainingBytes, segment);
                 })
                 .thenApply(page -> {
                     long end = position + page.records.size();
-                    if (page.lastChunk.isEmpty() && end >= trimmedPosition) {
-                        throw createMissingChunkError(page.lastNumber);
+                    if (page.lastSegment == null && end >= trimmedPosition) {
+                        throw stored.createMissingRecordError(end + 1, trimmedPosition);
                     }
-                    openChunk = end % CHUNK_SIZE == 0 ? List.of() : page.lastChunk;
-                    openChunkNumber = page.lastNumber;
+                    openSegment =
+                            page.lastSegment != null && page.lastSegment.hasRecordAfter(end) ? page.lastSegment : null;
                     if (isInMemory(end)) {
                         copyFromMemory(end, page.remainingBytes, page.records);
                     }
@@ -140,41 +150,33 @@ public final class IntentLog {
                 });
     }
 
+    private long getMemoryStart() {
+        return fullSegments.isEmpty() ? partialSegment.start() : fullSegments.getFirst().start;
+    }
+
     private void copyFromMemory(long position, long maxByteCount, List<IntentRecord> target) {
         long remainingBytes = maxByteCount;
-        for (long next = position; next < getEnd() && remainingBytes > 0; next += CHUNK_SIZE - next % CHUNK_SIZE) {
-            List<IntentRecord> chunk = getChunkInMemory((int) ((next - tailStart) / CHUNK_SIZE));
-            remainingBytes = copyRecords(chunk, next % CHUNK_SIZE, remainingBytes, target);
+        for (int index = countSegmentsThrough(position); index < fullSegments.size() && remainingBytes > 0; index++) {
+            EncodedSegment encoded = fullSegments.get(index);
+            List<IntentRecord> records =
+                    index == fullSegments.size() - 1 ? lastFullRecords : IntentSegments.CODEC.fromBytes(encoded.bytes);
+            remainingBytes = new Segment(encoded.start, records).copyRecords(position, remainingBytes, target);
         }
+        partialSegment.copyRecords(position, remainingBytes, target);
     }
 
-    private List<IntentRecord> getChunkInMemory(int index) {
-        if (index == fullChunks.size()) {
-            return partialChunk;
+    /** Returns the number of {@link #fullSegments} that end at or before {@code position}. */
+    private int countSegmentsThrough(long position) {
+        int count = fullSegments.size();
+        while (count > 0 && fullSegments.get(count - 1).end > position) {
+            count--;
         }
-        return index == fullChunks.size() - 1 ? lastFullChunk : CHUNK_CODEC.fromBytes(fullChunks.get(index));
+        return count;
     }
 
-    /** Copies {@code source} from {@code startIndex} until {@code maxByteCount} is reached, and returns what remains of that. */
-    private static long copyRecords(
-            List<IntentRecord> source, long startIndex, long maxByteCount, List<IntentRecord> target) {
-        long remainingBytes = maxByteCount;
-        for (long index = startIndex; index < source.size() && remainingBytes > 0; index++) {
-            target.add(source.get((int) index));
-            remainingBytes -= target.getLast().estimateByteCount();
-        }
-        return remainingBytes;
-    }
-
-    /** Returns an empty list for a chunk that is not stored. Thread-safe. */
-    private List<IntentRecord> findChunk(long number) {
-        byte[] chunk = store.get(keys.getKey(Section.INTENTS, number));
-        return chunk == null ? List.of() : CHUNK_CODEC.fromBytes(chunk);
-    }
-
-    private IllegalStateException createMissingChunkError(long number) {
-        return new IllegalStateException("Intent chunk=%d of partition=%d is missing, with trimmedPosition=%d"
-                .formatted(number, keys.partition(), trimmedPosition));
+    private EncodedSegment encodePartialSegment() {
+        return new EncodedSegment(
+                partialSegment.start(), getEnd(), IntentSegments.CODEC.toBytes(partialSegment.records()));
     }
 
     /**
@@ -182,28 +184,37 @@ public final class IntentLog {
      * on another thread.
      */
     Consumer<WriteBatch> captureChanges() {
-        long evictedEnd = (capturedEnd / CHUNK_SIZE - CACHED_CHUNK_COUNT) * CHUNK_SIZE;
-        if (evictedEnd > tailStart) {
-            fullChunks.subList(0, (int) ((evictedEnd - tailStart) / CHUNK_SIZE)).clear();
-            tailStart = evictedEnd;
-        }
         long firstDeletedChunk = firstStoredChunk;
         long firstKeptChunk = trimmedPosition / CHUNK_SIZE;
-        long firstChangedChunk = Math.max(capturedEnd / CHUNK_SIZE, firstKeptChunk);
-        List<byte[]> changed = new ArrayList<>(
-                fullChunks.subList((int) (firstChangedChunk - tailStart / CHUNK_SIZE), fullChunks.size()));
-        if (capturedEnd < getEnd() && !partialChunk.isEmpty()) {
-            changed.add(CHUNK_CODEC.toBytes(partialChunk));
+        boolean mayBeSplit = firstDeletedChunk <= lastSplitChunk;
+        int unchangedCount = countSegmentsThrough(Math.max(capturedEnd, firstKeptChunk * CHUNK_SIZE));
+        List<EncodedSegment> changed = new ArrayList<>(fullSegments.subList(unchangedCount, fullSegments.size()));
+        if (capturedEnd < getEnd() && !partialSegment.records().isEmpty()) {
+            changed.add(encodePartialSegment());
         }
         firstStoredChunk = firstKeptChunk;
         capturedEnd = getEnd();
         return batch -> {
-            for (long number = firstDeletedChunk; number < firstKeptChunk; number++) {
-                batch.delete(keys.getKey(Section.INTENTS, number));
-            }
-            for (int index = 0; index < changed.size(); index++) {
-                batch.put(keys.getKey(Section.INTENTS, firstChangedChunk + index), changed.get(index));
-            }
+            stored.deleteChunks(firstDeletedChunk, firstKeptChunk, mayBeSplit, batch);
+            changed.forEach(segment -> stored.putSegment(segment.start, segment.bytes, batch));
         };
+    }
+
+    /** Evicts all but the last few of the full segments, now that the captured changes are written. */
+    void markWritten() {
+        int writtenCount = countSegmentsThrough(capturedEnd);
+        int evictedCount = writtenCount;
+        long cachedBytes = 0;
+        while (evictedCount > Math.max(0, writtenCount - MAX_CACHED_SEGMENT_COUNT)) {
+            cachedBytes += fullSegments.get(evictedCount - 1).bytes.length;
+            if (cachedBytes > MAX_CACHED_BYTES) {
+                break;
+            }
+            evictedCount--;
+        }
+        fullSegments.subList(0, evictedCount).clear();
+        if (fullSegments.isEmpty()) {
+            lastFullRecords = List.of();
+        }
     }
 }

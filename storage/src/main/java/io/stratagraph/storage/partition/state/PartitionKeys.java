@@ -20,7 +20,7 @@ public record PartitionKeys(int partition) {
         PREPARED,
         /** One key per segment of outcomes. */
         OUTCOMES,
-        /** One key per chunk of the intent log. */
+        /** One key per segment of the intent log. */
         INTENTS,
         GRAPH
     }

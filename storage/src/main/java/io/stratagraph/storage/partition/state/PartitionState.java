@@ -302,6 +302,7 @@ public final class PartitionState implements AutoCloseable {
 
     void markWritten(Changes changes) {
         graph.markWritten(changes.graph());
+        intentLog.markWritten();
         applyShare.setDirtyBytes(graph.getDirtyBytes());
     }
 

@@ -1,0 +1,94 @@
+package io.stratagraph.storage.partition.state;
+
+import io.stratagraph.model.codec.Codec;
+import io.stratagraph.model.codec.typed.Codecs;
+import io.stratagraph.model.graph.IntentRecord;
+import io.stratagraph.runtime.KeyValueIterator;
+import io.stratagraph.runtime.KeyValueReader;
+import io.stratagraph.runtime.WriteBatch;
+import io.stratagraph.storage.partition.state.PartitionKeys.Section;
+import java.util.Arrays;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The stored form of an {@link IntentLog}. Each chunk of {@link #CHUNK_SIZE} positions has one or more segments, which are
+ * the values. A key is the chunk's number, followed by the segment's offset in the chunk unless that is 0. Thread-safe.
+ */
+record IntentSegments(PartitionKeys keys, KeyValueReader store) {
+    static final int CHUNK_SIZE = 256;
+    static final Codec<List<IntentRecord>> CODEC = Codecs.forList(Codecs.forType(IntentRecord.class));
+
+    /** The {@code records} that follow position {@code start}. */
+    record Segment(long start, List<IntentRecord> records) {
+        long getEnd() {
+            return start + records.size();
+        }
+
+        boolean hasRecordAfter(long position) {
+            return start <= position && position < getEnd();
+        }
+
+        /** Copies the records after {@code position} until {@code maxByteCount} is reached, and returns what remains of that. */
+        long copyRecords(long position, long maxByteCount, List<IntentRecord> target) {
+            long remainingBytes = maxByteCount;
+            for (long next = Math.max(position, start); next < getEnd() && remainingBytes > 0; next++) {
+                target.add(records.get((int) (next - start)));
+                remainingBytes -= target.getLast().estimateByteCount();
+            }
+            return remainingBytes;
+        }
+    }
+
+    /** Returns the segment with the record that follows {@code position}, or null if none is stored. */
+    @Nullable
+    Segment findSegment(long position) {
+        long chunkStart = position - position % CHUNK_SIZE;
+        byte[] chunkKey = getKey(chunkStart);
+        try (KeyValueIterator entries = store.scanReverse(chunkKey, getKey(position + 1))) {
+            if (!entries.next()) {
+                return null;
+            }
+            byte[] key = entries.getKey();
+            int offset = key.length == chunkKey.length ? 0 : Byte.toUnsignedInt(key[chunkKey.length]);
+            Segment segment = new Segment(chunkStart + offset, CODEC.fromBytes(entries.getValue()));
+            return segment.hasRecordAfter(position) ? segment : null;
+        }
+    }
+
+    void putSegment(long start, byte[] encodedRecords, WriteBatch batch) {
+        batch.put(getKey(start), encodedRecords);
+    }
+
+    /** Deletes the chunks from {@code firstNumber} to before {@code endNumber}. It reads them only if they {@code mayBeSplit}. */
+    void deleteChunks(long firstNumber, long endNumber, boolean mayBeSplit, WriteBatch batch) {
+        if (mayBeSplit && firstNumber < endNumber) {
+            try (KeyValueIterator entries =
+                    store.scan(getKey(firstNumber * CHUNK_SIZE), getKey(endNumber * CHUNK_SIZE))) {
+                while (entries.next()) {
+                    batch.delete(entries.getKey());
+                }
+            }
+            return;
+        }
+        for (long number = firstNumber; number < endNumber; number++) {
+            batch.delete(getKey(number * CHUNK_SIZE));
+        }
+    }
+
+    IllegalStateException createMissingRecordError(long position, long trimmedPosition) {
+        return new IllegalStateException(
+                "The intent record at position=%d of partition=%d is missing, with trimmedPosition=%d"
+                        .formatted(position, keys.partition(), trimmedPosition));
+    }
+
+    private byte[] getKey(long start) {
+        byte[] chunkKey = keys.getKey(Section.INTENTS, start / CHUNK_SIZE);
+        if (start % CHUNK_SIZE == 0) {
+            return chunkKey;
+        }
+        byte[] key = Arrays.copyOf(chunkKey, chunkKey.length + 1);
+        key[chunkKey.length] = (byte) (start % CHUNK_SIZE);
+        return key;
+    }
+}
