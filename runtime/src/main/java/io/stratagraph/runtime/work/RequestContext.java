@@ -65,6 +65,11 @@ public final class RequestContext implements AutoCloseable {
         return memory;
     }
 
+    /** Returns the most that the request can reserve on an otherwise idle node. */
+    public long getMaxMemoryBytes() {
+        return pool.getMaxBytes();
+    }
+
     /** Reserves {@code byteCount}, or cancels the request and throws: as invalid if it could never fit, else as retryable. */
     public void reserveMemory(long byteCount) {
         if (memory.tryReserve(byteCount)) {

@@ -29,6 +29,11 @@ public abstract class KeyReader {
     /** Returns what computes the result on another thread, from a view of the key's group. Directly follows {@link Outcome#NEEDS_SCAN}. */
     abstract Function<StoreView, byte[]> createScan(ProbedGroups groups, int key, ReadProgress progress);
 
+    /** Returns the memory that {@link #createScan} needs beyond a page of results. Directly follows {@link Outcome#NEEDS_SCAN}. */
+    long estimateScanBytes(ProbedGroups groups, int key, ReadProgress progress) {
+        return 0;
+    }
+
     /** Returns whether this continues a read that exceeded one page. */
     boolean isContinuation() {
         return false;

@@ -1,5 +1,6 @@
 package io.stratagraph.storage.graph;
 
+import java.util.Arrays;
 import io.stratagraph.model.codec.ByteWriter;
 import io.stratagraph.protocol.storage.ReadResult;
 import io.stratagraph.runtime.EventLoop;
@@ -74,6 +75,12 @@ final class PendingRead {
             RequestContext context) {
         PendingRead read = new PendingRead(loop, store, reader, groups, timestamp, context);
         read.runSlice();
+        if (!read.future.isDone()) {
+            // An evicted read must free its results at once, and not when its next slice has its turn.
+            Runnable discarder = () -> Arrays.fill(read.earlyResults, null);
+            context.addCancelListener(discarder);
+            read.future.whenComplete((_, _) -> context.removeCancelListener(discarder));
+        }
         return read.future;
     }
 
@@ -147,12 +154,17 @@ final class PendingRead {
     private void startScan(int key) {
         WorkClass workClass = reader.isContinuation() ? WorkClass.BACKGROUND : context.getWorkClass();
         store.checkDiskCapacity(workClass);
+        // The limit keeps a row of any size readable.
+        long scanBytes = Math.min(reader.estimateScanBytes(groups, key, progress), context.getMaxMemoryBytes() / 2);
+        context.reserveMemory(scanBytes);
         scanCount++;
         KeyRange range = KeyRange.ofKey(groups.createGroupKey(key));
         await(store.scanAsync(range, timestamp, workClass, context, reader.createScan(groups, key, progress))
+                .whenComplete((_, _) -> context.getMemory().release(scanBytes))
                 .thenAccept(result -> {
+                    context.throwIfCancelled();
+                    context.reserveMemory(result.length);
                     earlyResults[key % earlyResults.length] = result;
-                    unreservedBytes += result.length;
                 }));
     }
 

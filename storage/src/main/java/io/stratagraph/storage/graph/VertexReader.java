@@ -70,6 +70,13 @@ final class VertexReader extends KeyReader {
         };
     }
 
+    /** The row and the result exist together. */
+    @Override
+    long estimateScanBytes(ProbedGroups groups, int key, ReadProgress progress) {
+        Slice row = groups.findGroup(GroupKind.VALUE, key, progress);
+        return row == null ? 0 : 2L * RowStub.getRowLength(row);
+    }
+
     private void writeRow(Slice row, NameDictionary dictionary, ByteWriter output) {
         boolean isMatch = matcher.matches(row);
         output.writeBoolean(isMatch);

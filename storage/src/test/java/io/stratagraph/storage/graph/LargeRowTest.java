@@ -1,5 +1,9 @@
 package io.stratagraph.storage.graph;
 
+import io.stratagraph.runtime.work.WorkClass;
+import io.stratagraph.runtime.work.RequestContext;
+import io.stratagraph.runtime.work.MemoryPool;
+import java.util.concurrent.CompletableFuture;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.stratagraph.model.ElementId;
@@ -68,6 +72,22 @@ class LargeRowTest {
         ReadResult result =
                 fixture.read(new ReadOperation.Vertices(VertexQuery.WHOLE, Collections.nCopies(500, ID)), 1);
         assertThat(((ReadResult.KeyResults) result).length()).isBetween(ROW_BYTES, ROW_BYTES + 100);
+    }
+
+    @Example
+    void reservesTheMemoryOfARowBeforeReadingIt() {
+        StoreFixture fixture = createLargeVertex();
+        ReadOperation read = new ReadOperation.Vertices(VertexQuery.WHOLE, List.of(ID));
+        fixture.read(read, 1);
+        MemoryPool pool = new MemoryPool(9 * ROW_BYTES);
+
+        List<CompletableFuture<ReadResult>> reads = Stream.generate(() -> fixture.graph.readAsync(
+                        read, 1, new RequestContext(pool, WorkClass.SHORT_READ, Long.MAX_VALUE)))
+                .limit(20)
+                .toList();
+
+        assertThat(reads.subList(4, 20)).allMatch(CompletableFuture::isCompletedExceptionally);
+        reads.subList(0, 4).forEach(fixture.simulation::await);
     }
 
     /** The row grows and shrinks across both thresholds, and pairs of blind writes apply out of order. */
