@@ -3,6 +3,7 @@ package io.stratagraph.runtime.net;
 import io.netty.bootstrap.Bootstrap;
 import io.netty.channel.ChannelOption;
 import io.netty.util.NetUtil;
+import io.netty.util.concurrent.DefaultThreadFactory;
 import io.stratagraph.model.codec.ByteReader;
 import io.stratagraph.runtime.NodeAddress;
 import io.stratagraph.runtime.RpcException;
@@ -11,6 +12,8 @@ import java.net.InetSocketAddress;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Callable;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Executors;
 
 /**
  * The client end of a connection. Requests queue until the handshake succeeds, so every call of a connection that
@@ -18,6 +21,10 @@ import java.util.concurrent.Callable;
  */
 final class OutboundConnection extends Connection {
     private static final int CONNECT_TIMEOUT_MILLIS = 1000;
+
+    /** A look-up can block for seconds, which must delay no other work. Each connection has at most one. */
+    private static final Executor RESOLVER_THREADS =
+            Executors.newCachedThreadPool(new DefaultThreadFactory("resolver", true));
 
     private final NodeAddress address;
     private final ConnectionKind kind;
@@ -42,7 +49,7 @@ final class OutboundConnection extends Connection {
         if (literal != null) {
             connectTo(new InetSocketAddress(literal, address.port()));
         } else {
-            socketLoop.runInBackground(resolve).thenAccept(this::connectTo);
+            socketLoop.runOn(RESOLVER_THREADS, resolve).thenAccept(this::connectTo);
         }
     }
 
