@@ -2,6 +2,7 @@ package io.stratagraph.front.transaction;
 
 import io.stratagraph.model.ElementId;
 import io.stratagraph.model.StratagraphException;
+import io.stratagraph.model.graph.AppendedValues;
 import io.stratagraph.model.graph.ClaimKey;
 import io.stratagraph.model.graph.Direction;
 import io.stratagraph.model.graph.EdgeKey;
@@ -90,7 +91,8 @@ final class WriteSet {
         int nameSize = TransactionLimits.measureName("property key", key);
         long growth = measureUnsharedValues(key, values, previous) - measureUnsharedValues(key, previous, values);
         chargeBytes(Math.max(0, growth) + (previous.isEmpty() ? nameSize : 0));
-        writtenValues.recordWrite(change.id, key, values);
+        List<PropertyValue> newValues = AppendedValues.listNewValues(previous, values);
+        writtenValues.recordWrite(change.id, key, newValues);
         if (values.isEmpty() && change.createdLabel != null) {
             change.properties.remove(key);
         } else {
@@ -98,7 +100,7 @@ final class WriteSet {
         }
         for (IndexDefinition index : schema.indexes()) {
             if (index.unique() && index.property().equals(key)) {
-                for (ClaimKey claim : index.deriveClaimKeys(values)) {
+                for (ClaimKey claim : index.deriveClaimKeys(newValues)) {
                     claimCandidates
                             .computeIfAbsent(claim, absent -> new ArrayList<>(1))
                             .add(change.id);
@@ -293,7 +295,7 @@ final class WriteSet {
     @SuppressWarnings("ReferenceEquality")
     private static long measureUnsharedValues(String key, List<PropertyValue> values, List<PropertyValue> others) {
         long size = 0;
-        for (int index = 0; index < values.size(); index++) {
+        for (int index = AppendedValues.countSharedValues(values, others); index < values.size(); index++) {
             PropertyValue value = values.get(index);
             if (index >= others.size() || others.get(index) != value) {
                 size += TransactionLimits.measureValue(key, value.value()) + measureProperties(value.metaProperties());

@@ -2,6 +2,7 @@ package io.stratagraph.front.fallback.structure;
 
 import io.stratagraph.front.query.TieBreaker;
 import io.stratagraph.model.ElementId;
+import io.stratagraph.model.graph.AppendedValues;
 import io.stratagraph.model.graph.PropertyValue;
 import io.stratagraph.model.graph.ReadCondition;
 import io.stratagraph.model.graph.VertexRecord;
@@ -166,7 +167,9 @@ public final class StoredVertex implements Vertex, TieBreaker.SortableVertex {
 
     void writeValues(String key, List<PropertyValue> values) {
         checkNotRemoved();
-        graph.getSearch().handleVertexWrite(Map.of(key, values));
+        graph.getSearch()
+                .handleVertexWrite(Map.of(
+                        key, record == null ? values : AppendedValues.listNewValues(record.getValues(key), values)));
         graph.getBridge().enqueuePropertyWrite(id, key, values);
         settleKey(key);
         if (setIndexesByKey != null) {
@@ -241,7 +244,7 @@ public final class StoredVertex implements Vertex, TieBreaker.SortableVertex {
             }
             return VertexProperty.empty();
         }
-        List<PropertyValue> values = new ArrayList<>(single ? List.of() : readValues(key));
+        List<PropertyValue> values = single ? List.of() : readValues(key);
         Map<String, Object> metaProperties = KeyValues.collectProperties(keyValues);
         Map<Object, Integer> setIndexes =
                 cardinality == VertexProperty.Cardinality.set ? getSetIndexes(key, values) : null;
@@ -254,7 +257,7 @@ public final class StoredVertex implements Vertex, TieBreaker.SortableVertex {
         // A derived id depends on the position, so one that follows others could repeat an id that was pinned.
         Object propertyId =
                 ElementHelper.getIdValue(keyValues).orElse(values.isEmpty() ? null : graph.generatePropertyId());
-        values.add(new PropertyValue(value, propertyId, metaProperties));
+        values = AppendedValues.appendValue(values, new PropertyValue(value, propertyId, metaProperties));
         writeValues(key, values);
         if (setIndexes != null) {
             setIndexes.put(CanonicalValues.canonicalize(value), values.size() - 1);
