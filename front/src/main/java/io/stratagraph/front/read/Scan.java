@@ -112,7 +112,7 @@ public final class Scan<T> {
         }
         snapshot.getCounters().countRoundTrip();
         return Futures.collectAll(reads).thenApply(firstChunks -> {
-            firstChunks.forEach(this::countChunk);
+            firstChunks.forEach(chunk -> countChunk(chunk, chunkSize));
             chunks.addAll(firstChunks);
             return createPage(0);
         });
@@ -142,15 +142,16 @@ public final class Scan<T> {
         byte[] cursor = Objects.requireNonNull(chunks.get(partition).cursor());
         return reader.readChunk(partition, CHUNK_SIZE, cursor.length == 0 ? null : cursor)
                 .thenApply(chunk -> {
-                    countChunk(chunk);
+                    countChunk(chunk, CHUNK_SIZE);
                     chunks.set(partition, chunk);
                     return createPage(partition);
                 });
     }
 
-    private void countChunk(Chunk<T> chunk) {
+    /** A chunk that has a cursor was full, even if its elements were few and large, or had other labels and are not reported. */
+    private void countChunk(Chunk<T> chunk, int maxExamined) {
         examinedCount += chunk.examinedCount();
         snapshot.getCounters().keyReadCount += chunk.examinedCount();
-        snapshot.getContext().recordWork(chunk.examinedCount());
+        snapshot.getContext().recordWork(chunk.cursor() == null ? chunk.examinedCount() : maxExamined);
     }
 }

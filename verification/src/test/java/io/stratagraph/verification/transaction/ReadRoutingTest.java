@@ -22,12 +22,15 @@ import io.stratagraph.protocol.storage.ReadResult;
 import io.stratagraph.protocol.storage.StorageMethods;
 import io.stratagraph.protocol.transaction.TransactionMethods;
 import io.stratagraph.runtime.Cancellable;
+import io.stratagraph.runtime.NodeRuntime;
 import io.stratagraph.runtime.RpcMethod;
 import io.stratagraph.runtime.work.RequestContext;
 import io.stratagraph.runtime.work.WorkClass;
+import io.stratagraph.simulation.LoopConditions;
 import io.stratagraph.simulation.SimulatedMessage;
 import io.stratagraph.simulation.SimulatedNode;
 import io.stratagraph.simulation.Simulation;
+import io.stratagraph.verification.simulator.cluster.ClusterNode;
 import io.stratagraph.verification.simulator.cluster.FrontProcess;
 import io.stratagraph.verification.simulator.cluster.SimulatedCluster;
 import io.stratagraph.verification.simulator.cluster.SimulatedLayout;
@@ -237,6 +240,30 @@ class ReadRoutingTest {
         reads.forEach(read -> assertThat(simulation.await(read)).hasSameSizeAs(frontier));
         simulation.runFor(Duration.ofSeconds(1));
         assertThat(front.transactions().getReadLoad().getQueueDelayNanos()).isZero();
+    }
+
+    @Test
+    void shedsOnlySheddableReadsOfACongestedPartition() {
+        // Each read waits about 40 ms on its storage node, behind tasks that queue themselves again.
+        for (ClusterNode node : cluster.getNodes(NodeRole.STORAGE)) {
+            node.getMachine().setLoopConditions(LoopConditions.DEFAULT.withMaxTaskTime(Duration.ofNanos(400_000)));
+            for (NodeRuntime runtime : node.getRuntime().getLoopRuntimes()) {
+                for (int count = 0; count < 200; count++) {
+                    runtime.getLoop().runInSlices(WorkClass.SHORT_READ, _ -> false);
+                }
+            }
+        }
+        List<ElementId> frontier = findIds(1, 200);
+        List<CompletableFuture<List<VertexRecord>>> sheddableReads = new ArrayList<>();
+        List<CompletableFuture<List<VertexRecord>>> otherReads = new ArrayList<>();
+        for (int index = 0; index < 200; index++) {
+            RequestContext context = createContext(TIMEOUT);
+            context.setSheddable(index % 4 != 0);
+            (context.isSheddable() ? sheddableReads : otherReads).add(startRead(context, frontier));
+        }
+
+        otherReads.forEach(read -> assertThat(simulation.await(read)).hasSameSizeAs(frontier));
+        assertThatThrownBy(() -> simulation.await(sheddableReads.getLast())).hasMessageContaining("is overloaded");
     }
 
     @Test

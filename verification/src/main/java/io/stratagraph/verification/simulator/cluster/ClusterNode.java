@@ -13,6 +13,7 @@ import io.stratagraph.runtime.NodeRuntime;
 import io.stratagraph.simulation.SimulatedNode;
 import io.stratagraph.storage.StorageNode;
 import java.time.Duration;
+import java.util.Objects;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
@@ -30,6 +31,7 @@ public final class ClusterNode {
     private BooleanSupplier readiness = () -> false;
     private @Nullable FrontProcess front;
     private @Nullable StorageNode storage;
+    private @Nullable NodeRuntime lastRuntime;
     private boolean isRetired;
 
     ClusterNode(SimulatedNode machine, NodeConfig config, SimulatedLayout layout, RandomGenerator random) {
@@ -60,6 +62,7 @@ public final class ClusterNode {
         machine.setLoopConditions(layout.loopConditions());
         NodeRuntime runtime =
                 machine.start(getRole() == NodeRole.STORAGE ? random.nextInt(1, MAX_STORAGE_LOOP_COUNT + 1) : 1);
+        lastRuntime = runtime;
         runtime.getLoop()
                 .execute(() -> readiness = switch (config.node().role()) {
                     case STORAGE -> startStorage(runtime);
@@ -90,6 +93,11 @@ public final class ClusterNode {
 
     public boolean isRetired() {
         return isRetired;
+    }
+
+    /** Returns the runtime of the first loop of the last process. */
+    public NodeRuntime getRuntime() {
+        return Objects.requireNonNull(lastRuntime);
     }
 
     public SimulatedNode getMachine() {
