@@ -1,5 +1,9 @@
 package io.stratagraph.bench.stress;
 
+import org.apache.tinkerpop.gremlin.driver.Result;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.locks.LockSupport;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.function.BiConsumer;
@@ -33,19 +37,29 @@ public record StressGraph(int itemCount) {
     private static final int BODY_LENGTH = 40_000;
     private static final int MAX_TEXT_LENGTH = 1_000_000;
     private static final int MAX_KEY_COUNT = 50_000;
+    private static final int MAX_ATTEMPT_COUNT = 20;
+    private static final Duration RETRY_DELAY = Duration.ofSeconds(1);
 
     /** Creates the graph, unless an earlier run has completed it. */
     public void load(Client client) {
         Map<String, Object> marker = Map.of("hub", HUB_ID, "itemCount", itemCount);
-        if (client.submit("g.V(hub).has('item_count', gte(itemCount)).id()", marker)
-                .all()
-                .join()
-                .isEmpty()) {
-            writeElements(
-                    (script, bindings) -> client.submit(script, bindings).all().join());
-            client.submit("g.V(hub).property('item_count', itemCount).iterate()", marker)
-                    .all()
-                    .join();
+        if (runScript(client, "g.V(hub).has('item_count', gte(itemCount)).id()", marker).isEmpty()) {
+            writeElements((script, bindings) -> runScript(client, script, bindings));
+            runScript(client, "g.V(hub).property('item_count', itemCount).iterate()", marker);
+        }
+    }
+
+    /** Resends {@code script}, which is idempotent, after a failure. */
+    private static List<Result> runScript(Client client, String script, Map<String, Object> bindings) {
+        for (int attempt = 1; ; attempt++) {
+            try {
+                return client.submit(script, bindings).all().join();
+            } catch (CompletionException e) {
+                if (attempt == MAX_ATTEMPT_COUNT) {
+                    throw e;
+                }
+                LockSupport.parkNanos(RETRY_DELAY.toNanos());
+            }
         }
     }
 
