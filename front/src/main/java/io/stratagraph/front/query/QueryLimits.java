@@ -12,8 +12,6 @@ public final class QueryLimits {
     public static final int MAX_STEP_COUNT = 20_000;
     /** Items of all range literals of one script. */
     public static final int MAX_RANGE_ITEMS = 100_000;
-    /** The sum of the arguments of one traversal's global {@code tail()} steps. */
-    public static final int MAX_TAIL_ITEMS = 10_000_000;
     /** Values in one request; those of a binding count at each use. */
     public static final int MAX_VALUE_COUNT = 1_000_000;
     /** Digits of one number, and the magnitude of a decimal's exponent. */

@@ -36,21 +36,18 @@ public final class TraversalBuilder {
             new StepOverloads(GraphTraversalSource.class, GraphTraversal.class);
     private static final StepOverloads STEPS = new StepOverloads(GraphTraversal.class, GraphTraversal.class);
 
-    private double tailItemCount;
-
     private TraversalBuilder() {}
 
     /** Throws {@code INVALID_REQUEST} if a step of {@code statement} refuses its arguments or its position. */
     public static Traversal.Admin<?, ?> buildTraversal(GraphTraversalSource source, Statement statement) {
-        TraversalBuilder builder = new TraversalBuilder();
         List<Bytecode.Instruction> steps = statement.bytecode().getStepInstructions();
-        Object configuredSource = builder.applyInstructions(
-                SOURCE_METHODS, source, statement.bytecode().getSourceInstructions());
-        Object traversal = builder.applyInstructions(START_STEPS, configuredSource, steps.subList(0, 1));
-        return (Traversal.Admin<?, ?>) builder.applyInstructions(STEPS, traversal, steps.subList(1, steps.size()));
+        Object configuredSource =
+                applyInstructions(SOURCE_METHODS, source, statement.bytecode().getSourceInstructions());
+        Object traversal = applyInstructions(START_STEPS, configuredSource, steps.subList(0, 1));
+        return (Traversal.Admin<?, ?>) applyInstructions(STEPS, traversal, steps.subList(1, steps.size()));
     }
 
-    private Object applyInstructions(
+    private static Object applyInstructions(
             StepOverloads overloads, Object receiver, List<Bytecode.Instruction> instructions) {
         Object result = receiver;
         for (Bytecode.Instruction instruction : instructions) {
@@ -59,27 +56,24 @@ public final class TraversalBuilder {
                 arguments[index] = buildArgument(instruction.getArguments()[index]);
             }
             Invocation invocation = overloads.selectOverload(instruction.getOperator(), arguments);
-            if (instruction.getOperator().equals("tail")) {
-                countTailItems(arguments);
+            if (instruction.getOperator().equals("tail")
+                    && invocation.arguments().length > 0
+                    && invocation.arguments()[0] != Scope.local) {
+                addTailStep((Traversal.Admin<?, ?>) result, invocation.arguments());
+            } else {
+                result = invokeMethod(instruction.getOperator(), invocation.method(), result, invocation.arguments());
             }
-            result = invokeMethod(instruction.getOperator(), invocation.method(), result, invocation.arguments());
         }
         return result;
     }
 
-    /** A global {@code tail(n)} allocates a queue of n items when it is built. */
-    private void countTailItems(@Nullable Object[] arguments) {
-        if (arguments.length > 0
-                && arguments[0] != Scope.local
-                && arguments[arguments.length - 1] instanceof Number count) {
-            tailItemCount += Math.abs(count.doubleValue());
-            if (tailItemCount > QueryLimits.MAX_TAIL_ITEMS) {
-                throw QueryLimits.newLimitError("items in tail() steps", QueryLimits.MAX_TAIL_ITEMS);
-            }
-        }
+    private static void addTailStep(Traversal.Admin<?, ?> traversal, @Nullable Object[] arguments) {
+        traversal.getBytecode().addStep("tail", arguments);
+        traversal.addStep(
+                new TailGlobalStep<>(traversal, arguments[arguments.length - 1] instanceof Long limit ? limit : 1));
     }
 
-    private @Nullable Object buildArgument(@Nullable Object argument) {
+    private static @Nullable Object buildArgument(@Nullable Object argument) {
         return switch (argument) {
             case Bytecode child
             when child.getSourceInstructions().isEmpty() ->
@@ -102,13 +96,13 @@ public final class TraversalBuilder {
         };
     }
 
-    private Collection<?> buildItems(Collection<?> items, Collection<@Nullable Object> copy) {
+    private static Collection<?> buildItems(Collection<?> items, Collection<@Nullable Object> copy) {
         items.forEach(item -> copy.add(buildArgument(item)));
         return copy;
     }
 
     /** A strategy class has a static {@code instance()} if it needs no options, and {@code create()} if it takes any. */
-    private Object buildStrategy(TraversalStrategyProxy<?> strategy) {
+    private static Object buildStrategy(TraversalStrategyProxy<?> strategy) {
         BaseConfiguration options = new BaseConfiguration();
         options.setListDelimiterHandler(GremlinDisabledListDelimiterHandler.instance());
         Configuration arguments = strategy.getConfiguration();

@@ -16,6 +16,12 @@ class TraversalBuilderTest {
             g.inject(1, 2, 3).sample(2L).count() => [2]
             g.inject(1, 2, 3).limit(2n) => [1, 2]
             g.inject(1, 2, 3).tail(1.0) => [3]
+            g.inject(1, 2).tail(9000000000000000000) => [1, 2]
+            g.inject(1, 1, 1, 2, 2, 3).barrier().tail(global, 4) => [1, 2, 2, 3]
+            g.inject(1, 2, 2, 2).barrier().tail(2) => [2, 2]
+            g.inject(1, 2).tail(global) => [2]
+            g.inject(1, 2).tail(0) => []
+            g.inject(1, 2).tail(-1) => []
             g.inject([1, 2]).tail(local, 2000000000) => [[1, 2]]
             g.inject([1], {2}, 3).is(typeOf(list)) => [[1]]
             """)
@@ -31,7 +37,6 @@ class TraversalBuilderTest {
             g.V().out('a', 1) => out() has no overload for the argument types (String, Integer)
             g.out() => a traversal cannot start with out()
             g.V().by('a') => invalid use of by()
-            g.V().tail(2000000000) => items in tail() steps
             """)
     void refusesWithReason(String script, String expectedReason) {
         assertThatThrownBy(() -> buildTraversal(script))

@@ -13,45 +13,33 @@ import java.util.function.ToLongFunction;
 import org.apache.commons.lang3.StringUtils;
 import org.apache.tinkerpop.gremlin.process.traversal.Path;
 import org.apache.tinkerpop.gremlin.process.traversal.Step;
+import org.apache.tinkerpop.gremlin.process.traversal.step.Barrier;
 import org.apache.tinkerpop.gremlin.process.traversal.step.Mutating;
 import org.apache.tinkerpop.gremlin.process.traversal.step.SideEffectCapable;
-import org.apache.tinkerpop.gremlin.process.traversal.step.filter.DedupGlobalStep;
-import org.apache.tinkerpop.gremlin.process.traversal.step.filter.TailGlobalStep;
+import org.apache.tinkerpop.gremlin.process.traversal.step.filter.RangeGlobalStepContract;
+import org.apache.tinkerpop.gremlin.process.traversal.step.filter.WhereTraversalStep;
 import org.apache.tinkerpop.gremlin.process.traversal.step.map.AsStringGlobalStep;
 import org.apache.tinkerpop.gremlin.process.traversal.step.map.AsStringLocalStep;
 import org.apache.tinkerpop.gremlin.process.traversal.step.map.ConcatStep;
 import org.apache.tinkerpop.gremlin.process.traversal.step.map.ConjoinStep;
-import org.apache.tinkerpop.gremlin.process.traversal.step.map.DedupLocalStep;
-import org.apache.tinkerpop.gremlin.process.traversal.step.map.ElementMapStep;
-import org.apache.tinkerpop.gremlin.process.traversal.step.map.FormatStep;
-import org.apache.tinkerpop.gremlin.process.traversal.step.map.GroupCountStep;
-import org.apache.tinkerpop.gremlin.process.traversal.step.map.GroupStep;
-import org.apache.tinkerpop.gremlin.process.traversal.step.map.IndexStep;
-import org.apache.tinkerpop.gremlin.process.traversal.step.map.LTrimGlobalStep;
-import org.apache.tinkerpop.gremlin.process.traversal.step.map.NoOpBarrierStep;
-import org.apache.tinkerpop.gremlin.process.traversal.step.map.OrderLocalStep;
-import org.apache.tinkerpop.gremlin.process.traversal.step.map.PathStep;
-import org.apache.tinkerpop.gremlin.process.traversal.step.map.PropertyMapStep;
-import org.apache.tinkerpop.gremlin.process.traversal.step.map.RTrimGlobalStep;
-import org.apache.tinkerpop.gremlin.process.traversal.step.map.RangeLocalStep;
+import org.apache.tinkerpop.gremlin.process.traversal.step.map.ConstantStep;
+import org.apache.tinkerpop.gremlin.process.traversal.step.map.CountGlobalStep;
+import org.apache.tinkerpop.gremlin.process.traversal.step.map.CountLocalStep;
+import org.apache.tinkerpop.gremlin.process.traversal.step.map.EdgeOtherVertexStep;
+import org.apache.tinkerpop.gremlin.process.traversal.step.map.IdStep;
+import org.apache.tinkerpop.gremlin.process.traversal.step.map.LabelStep;
+import org.apache.tinkerpop.gremlin.process.traversal.step.map.LoopsStep;
+import org.apache.tinkerpop.gremlin.process.traversal.step.map.MapStep;
+import org.apache.tinkerpop.gremlin.process.traversal.step.map.MathStep;
 import org.apache.tinkerpop.gremlin.process.traversal.step.map.ReplaceGlobalStep;
 import org.apache.tinkerpop.gremlin.process.traversal.step.map.ReplaceLocalStep;
-import org.apache.tinkerpop.gremlin.process.traversal.step.map.ReverseStep;
-import org.apache.tinkerpop.gremlin.process.traversal.step.map.SampleLocalStep;
+import org.apache.tinkerpop.gremlin.process.traversal.step.map.SackStep;
+import org.apache.tinkerpop.gremlin.process.traversal.step.map.SelectOneStep;
 import org.apache.tinkerpop.gremlin.process.traversal.step.map.SplitGlobalStep;
 import org.apache.tinkerpop.gremlin.process.traversal.step.map.SplitLocalStep;
-import org.apache.tinkerpop.gremlin.process.traversal.step.map.SubstringGlobalStep;
-import org.apache.tinkerpop.gremlin.process.traversal.step.map.TailLocalStep;
-import org.apache.tinkerpop.gremlin.process.traversal.step.map.ToLowerGlobalStep;
-import org.apache.tinkerpop.gremlin.process.traversal.step.map.ToUpperGlobalStep;
-import org.apache.tinkerpop.gremlin.process.traversal.step.map.TraversalMapStep;
-import org.apache.tinkerpop.gremlin.process.traversal.step.map.TreeStep;
-import org.apache.tinkerpop.gremlin.process.traversal.step.map.TrimGlobalStep;
 import org.apache.tinkerpop.gremlin.process.traversal.step.sideEffect.ProfileSideEffectStep;
 import org.apache.tinkerpop.gremlin.process.traversal.step.util.BulkSet;
-import org.apache.tinkerpop.gremlin.process.traversal.step.util.CollectingBarrierStep;
 import org.apache.tinkerpop.gremlin.process.traversal.step.util.StringLocalStep;
-import org.apache.tinkerpop.gremlin.process.traversal.util.ListFunction;
 import org.jspecify.annotations.Nullable;
 
 /** Estimates what TinkerPop's steps allocate for one traverser. */
@@ -64,45 +52,35 @@ final class StepAllocations {
 
     private static final long MAX_TEXT_BYTES = (long) BUILDER_BYTES_PER_CHARACTER * Integer.MAX_VALUE;
 
-    /** The steps that keep their inputs, or something for each. */
-    private static final List<Class<?>> COLLECTING_STEPS = List.of(
-            CollectingBarrierStep.class,
-            DedupGlobalStep.class,
-            GroupCountStep.class,
-            GroupStep.class,
-            NoOpBarrierStep.class,
-            TailGlobalStep.class,
-            TreeStep.class,
-            Mutating.class,
-            SideEffectCapable.class);
+    /** The kinds of step that may keep their inputs, or something for each. */
+    private static final List<Class<?>> COLLECTING_STEPS =
+            List.of(Barrier.class, Mutating.class, SideEffectCapable.class);
 
-    /** The steps whose output is a new value of about the size of their input and operands. */
-    private static final List<Class<?>> COPYING_STEPS = List.of(
-            ConcatStep.class,
-            DedupLocalStep.class,
-            ElementMapStep.class,
-            FormatStep.class,
-            IndexStep.class,
-            ListFunction.class,
-            LTrimGlobalStep.class,
-            OrderLocalStep.class,
-            PathStep.class,
-            PropertyMapStep.class,
-            RangeLocalStep.class,
-            ReverseStep.class,
-            RTrimGlobalStep.class,
-            SampleLocalStep.class,
-            SubstringGlobalStep.class,
-            TailLocalStep.class,
-            ToLowerGlobalStep.class,
-            ToUpperGlobalStep.class,
-            TraversalMapStep.class,
-            TrimGlobalStep.class);
+    /** Those of {@link #COLLECTING_STEPS} whose state has a constant size. */
+    private static final List<Class<?>> CONSTANT_STATE_STEPS =
+            List.of(CountGlobalStep.class, ProfileSideEffectStep.class, RangeGlobalStepContract.class);
+
+    /**
+     * The map steps that emit a value that exists already, or one of constant size. Any other may copy its input and operands,
+     * so a step that a later TinkerPop adds is charged too.
+     */
+    private static final List<Class<?>> NON_COPYING_STEPS = List.of(
+            ConstantStep.class,
+            CountLocalStep.class,
+            EdgeOtherVertexStep.class,
+            IdStep.class,
+            LabelStep.class,
+            LoopsStep.class,
+            MathStep.class,
+            Mutating.class,
+            SackStep.class,
+            SelectOneStep.class,
+            WhereTraversalStep.WhereStartStep.class);
 
     private StepAllocations() {}
 
     static boolean createsValue(Step<?, ?> step) {
-        return isAnyOf(COPYING_STEPS, step);
+        return step instanceof MapStep && !isAnyOf(NON_COPYING_STEPS, step);
     }
 
     /** Returns the bytes by input value, for a step that collects or whose output can be far larger than its input. */
@@ -121,8 +99,10 @@ final class StepAllocations {
                         * (1 + concat.getLocalChildren().size());
             case AsStringGlobalStep<?, ?> _, AsStringLocalStep<?, ?> _, StringLocalStep<?, ?> _ ->
                 StepAllocations::estimateTextBytes;
-            case ProfileSideEffectStep<?> _ -> null;
-            default -> isAnyOf(COLLECTING_STEPS, step) ? _ -> WorkBudget.BYTES_PER_UNIT : null;
+            default ->
+                isAnyOf(COLLECTING_STEPS, step) && !isAnyOf(CONSTANT_STATE_STEPS, step)
+                        ? _ -> WorkBudget.BYTES_PER_UNIT
+                        : null;
         };
     }
 

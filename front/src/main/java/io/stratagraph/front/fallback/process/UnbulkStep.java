@@ -15,7 +15,7 @@ import org.apache.tinkerpop.gremlin.process.traversal.step.filter.DedupGlobalSte
 import org.apache.tinkerpop.gremlin.process.traversal.step.filter.DropStep;
 import org.apache.tinkerpop.gremlin.process.traversal.step.filter.RangeGlobalStepContract;
 import org.apache.tinkerpop.gremlin.process.traversal.step.filter.SampleGlobalStep;
-import org.apache.tinkerpop.gremlin.process.traversal.step.filter.TailGlobalStep;
+import org.apache.tinkerpop.gremlin.process.traversal.step.filter.TailGlobalStepContract;
 import org.apache.tinkerpop.gremlin.process.traversal.step.map.FlatMapStep;
 import org.apache.tinkerpop.gremlin.process.traversal.step.map.FoldStep;
 import org.apache.tinkerpop.gremlin.process.traversal.step.map.MatchStep;
@@ -79,7 +79,7 @@ final class UnbulkStep<S> extends AbstractStep<S, S> {
                     }
                     reordersCopies = false;
                 }
-                case FoldStep<?, ?> _, RangeGlobalStepContract<?> _, TailGlobalStep<?> _ -> isOrderUsed = true;
+                case FoldStep<?, ?> _, RangeGlobalStepContract<?> _, TailGlobalStepContract<?> _ -> isOrderUsed = true;
                 case ReducingBarrierStep<?, ?> _, DedupGlobalStep<?> _ -> {
                     isOrderUsed = false;
                     reordersCopies = false;

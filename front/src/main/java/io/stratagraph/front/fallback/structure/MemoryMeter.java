@@ -27,6 +27,8 @@ public final class MemoryMeter {
     private long measuredBytes;
     private double headroomBytes = MIN_HEADROOM_BYTES;
 
+    private boolean hasReservedHeadroom;
+
     /** The sum of the estimates since the last measurement. */
     private long allocatedBytes;
 
@@ -56,6 +58,10 @@ public final class MemoryMeter {
             reserver.accept(measuredBytes + byteCount + newHeadroomBytes);
             headroomBytes = (double) newHeadroomBytes;
             allocatedBytes = 0;
+            hasReservedHeadroom = true;
+        } else if (!hasReservedHeadroom && allocatedBytes + byteCount > INITIAL_BYTES) {
+            reserver.accept(MIN_HEADROOM_BYTES);
+            hasReservedHeadroom = true;
         }
         allocatedBytes += byteCount;
     }

@@ -34,6 +34,12 @@ final class RetainedSize {
     private static final int LIST_SLOT_BYTES = 6;
     private static final int HASH_ENTRY_BYTES = 40;
 
+    /** The default table of a hash map, which even one entry needs. */
+    private static final int HASH_TABLE_BYTES = 80;
+
+    /** An object's slots in {@code visited} and {@code pending}, while those grow. The next walk needs them again. */
+    private static final int WALK_BYTES_PER_OBJECT = 24;
+
     /** A shorter string counts at each reference, which is cheaper than remembering it. */
     private static final int MIN_SHARED_STRING_LENGTH = 64;
 
@@ -65,7 +71,7 @@ final class RetainedSize {
                 progressListener.run();
             }
         }
-        return size.byteCount;
+        return size.byteCount + (long) WALK_BYTES_PER_OBJECT * size.visited.size();
     }
 
     private void addReference(@Nullable Object value) {
@@ -101,11 +107,13 @@ final class RetainedSize {
         switch (value) {
             case Collection<?> items -> {
                 byteCount += CONTAINER_BYTES
-                        + (long) items.size() * (items instanceof Set ? HASH_ENTRY_BYTES : LIST_SLOT_BYTES);
+                        + (items instanceof Set
+                                ? estimateHashBytes(items.size())
+                                : (long) items.size() * LIST_SLOT_BYTES);
                 items.forEach(this::addReference);
             }
             case Map<?, ?> map -> {
-                byteCount += CONTAINER_BYTES + (long) map.size() * HASH_ENTRY_BYTES;
+                byteCount += CONTAINER_BYTES + estimateHashBytes(map.size());
                 map.forEach(this::addEntry);
             }
             case Map.Entry<?, ?> entry -> addEntry(entry.getKey(), entry.getValue());
@@ -116,6 +124,10 @@ final class RetainedSize {
             case BigDecimal number -> visitMembers(number.unscaledValue());
             default -> byteCount += NUMBER_BYTES;
         }
+    }
+
+    private static long estimateHashBytes(int entryCount) {
+        return entryCount == 0 ? 0 : HASH_TABLE_BYTES + (long) entryCount * HASH_ENTRY_BYTES;
     }
 
     private void addEntry(@Nullable Object key, @Nullable Object value) {

@@ -27,7 +27,7 @@ import org.apache.tinkerpop.gremlin.process.traversal.Pop;
 
 /** Translates the steps whose output depends on several traversers, and {@code order(local)}. */
 final class BarrierBuilder {
-    /** {@code tail} takes longer counts on the fallback, which enforces their documented limit. */
+    /** {@code tail} takes longer counts on the fallback. */
     private static final int MAX_TAIL_COUNT = 10_000;
 
     private final PlanBuilder builder;

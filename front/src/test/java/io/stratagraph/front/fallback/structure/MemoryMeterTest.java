@@ -31,6 +31,15 @@ class MemoryMeterTest {
     }
 
     @Test
+    void reservesOnceTheInitialBytesAreUsed() {
+        meter.recordAllocation(MemoryMeter.INITIAL_BYTES, () -> {});
+        assertThat(reservations).isEmpty();
+        meter.recordAllocation(100_000, () -> {});
+        meter.recordAllocation(100_000, () -> {});
+        assertThat(reservations).singleElement().matches(byteCount -> byteCount > MemoryMeter.INITIAL_BYTES + 200_000);
+    }
+
+    @Test
     void countsASharedValueOnce() {
         String text = "x".repeat(100_000);
         BulkSet<String> bulked = new BulkSet<>();
