@@ -1,5 +1,6 @@
 package io.stratagraph.front.read;
 
+import io.stratagraph.runtime.work.WorkClass;
 import io.stratagraph.model.ElementId;
 import io.stratagraph.model.SlotTable;
 import io.stratagraph.model.StratagraphException;
@@ -34,6 +35,9 @@ final class FrontierRead<K, V extends @Nullable Object> extends CompletableFutur
     /** The cost of a key whose read continues a long list, which is not cached. */
     private static final int CONTINUATION_COST = 64;
 
+    /** Decoding this much takes about a millisecond. */
+    private static final int MAX_INLINE_DECODE_BYTES = 64 << 10;
+
     private static final int BYTES_PER_WORK_UNIT = 64;
 
     /** Smaller reads are bounded by the number of requests alone. */
@@ -61,6 +65,7 @@ final class FrontierRead<K, V extends @Nullable Object> extends CompletableFutur
     private int openPartCount;
 
     private long receivedBytes;
+    private long undecodedBytes;
     private long reservedBytes;
 
     /**
@@ -99,6 +104,30 @@ final class FrontierRead<K, V extends @Nullable Object> extends CompletableFutur
         batcher.add(lastPart);
     }
 
+    private @Nullable Object[] getValues() {
+        if (values == null) {
+            values = new Object[nextKeyIndexes.length];
+        }
+        return values;
+    }
+
+    /** Decodes {@code part} and those before it, each in a task of its own, and then finishes the round. */
+    private void decodeInBackground(@Nullable Part part) {
+        if (part == null || isDone()) {
+            finishRound();
+            return;
+        }
+        batcher.getLoop().execute(WorkClass.BACKGROUND, () -> {
+            try {
+                context.throwIfCancelled();
+                part.decodeResult(getValues());
+            } catch (RuntimeException e) {
+                completeExceptionally(e);
+            }
+            decodeInBackground(part.previous);
+        });
+    }
+
     /** Decodes all results of a round at once, so that the steps that follow find the values in the processor's cache. */
     @SuppressWarnings("unchecked")
     private void finishRound() {
@@ -107,9 +136,8 @@ final class FrontierRead<K, V extends @Nullable Object> extends CompletableFutur
         }
         Part finishedParts = lastPart;
         lastPart = null;
-        if (values == null) {
-            values = new Object[nextKeyIndexes.length];
-        }
+        undecodedBytes = 0;
+        @Nullable Object[] values = getValues();
         try {
 
             for (Part part = finishedParts; part != null; part = part.previous) {
@@ -153,6 +181,7 @@ final class FrontierRead<K, V extends @Nullable Object> extends CompletableFutur
     /** The values are charged until the read completes. From then on, its caller accounts for what it keeps. */
     private void chargeResult(int byteCount) {
         receivedBytes += byteCount;
+        undecodedBytes += byteCount;
         context.recordWork(byteCount / BYTES_PER_WORK_UNIT);
         long missingBytes = receivedBytes * HEAP_BYTES_PER_ENCODED_BYTE - reservedBytes;
         if (missingBytes >= MIN_CHARGED_BYTES) {
@@ -230,7 +259,11 @@ final class FrontierRead<K, V extends @Nullable Object> extends CompletableFutur
 
         @Override
         void continueRead() {
-            finishRound();
+            if (undecodedBytes > MAX_INLINE_DECODE_BYTES && context.getWorkClass() == WorkClass.BACKGROUND) {
+                decodeInBackground(lastPart);
+            } else {
+                finishRound();
+            }
         }
 
         private int getKeyCount() {
@@ -244,14 +277,20 @@ final class FrontierRead<K, V extends @Nullable Object> extends CompletableFutur
             return keyIndex;
         }
 
+        /** Has no effect the second time. */
         private void decodeResult(@Nullable Object[] target) {
-            if (result instanceof ReadResult.Matches matches) {
+            ReadResult received = result;
+            result = null;
+            if (received == null) {
+                return;
+            }
+            if (received instanceof ReadResult.Matches matches) {
                 for (int index = 0; index < matches.count() && remainingCount > 0; index++) {
                     target[takeKeyIndex()] = matches.isMatch(index);
                 }
                 return;
             }
-            ByteReader reader = ((ReadResult.KeyResults) Objects.requireNonNull(result)).newReader();
+            ByteReader reader = ((ReadResult.KeyResults) received).newReader();
             while (remainingCount > 0 && reader.hasRemaining()) {
                 int keyIndex = takeKeyIndex();
                 target[keyIndex] = valueDecoder.apply(reader, keys.get(keyIndex));

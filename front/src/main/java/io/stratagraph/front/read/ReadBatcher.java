@@ -1,5 +1,6 @@
 package io.stratagraph.front.read;
 
+import io.stratagraph.runtime.EventLoop;
 import io.micrometer.core.instrument.Counter;
 import io.stratagraph.protocol.cluster.ClusterView;
 import io.stratagraph.protocol.cluster.ReadPolicy;
@@ -87,6 +88,10 @@ public final class ReadBatcher implements ReadLoad {
             templates.put(operation, template, template.length);
         }
         return template;
+    }
+
+    EventLoop getLoop() {
+        return runtime.getLoop();
     }
 
     ReadPolicy getPolicy() {
