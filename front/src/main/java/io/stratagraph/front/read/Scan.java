@@ -69,14 +69,19 @@ public final class Scan<T> {
 
     public static CompletableFuture<Page<VertexRecord>> scanVertices(Snapshot snapshot, VertexQuery query) {
         Supplier<String> advice = query.filters().isEmpty() ? null : () -> describeMissingIndex(query);
-        return new Scan<VertexRecord>(
+        FrontFilters filters = FrontFilters.trySplit(query);
+        VertexQuery storageQuery = filters == null ? query : filters.storageQuery();
+        CompletableFuture<Page<VertexRecord>> firstPage = new Scan<VertexRecord>(
                         snapshot,
                         advice,
                         (partition, maxExamined, cursor) -> snapshot.readPartition(
-                                        partition, new ReadOperation.VertexScan(query, maxExamined, cursor))
+                                        partition, new ReadOperation.VertexScan(storageQuery, maxExamined, cursor))
                                 .thenApply(ReadResult.VertexScan.class::cast)
                                 .thenApply(page -> new Chunk<>(page.vertices(), page.examinedCount(), page.cursor())))
                 .readFirstPage();
+        return filters == null
+                ? firstPage
+                : firstPage.thenApply(page -> page.mapPages(records -> records.stream().map(filters::filterRecord).filter(Objects::nonNull).toList()));
     }
 
     public static CompletableFuture<Page<EdgeRecord>> scanEdges(

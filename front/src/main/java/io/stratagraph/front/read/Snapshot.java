@@ -1,5 +1,7 @@
 package io.stratagraph.front.read;
 
+import java.util.Objects;
+import io.stratagraph.model.query.PropertyFilter;
 import io.stratagraph.model.ElementId;
 import io.stratagraph.model.SlotTable;
 import io.stratagraph.model.StratagraphException;
@@ -107,11 +109,17 @@ public final class Snapshot {
 
     /** Returns, for each of {@code ids}, its record or null if it is absent or does not match. */
     public CompletableFuture<List<@Nullable VertexRecord>> readVertices(List<ElementId> ids, VertexQuery query) {
-        BiFunction<ByteReader, ElementId, @Nullable VertexRecord> valueDecoder = VertexResults::readRecord;
-        return readBatch(ids, new ReadOperation.Vertices(query, List.of()), valueDecoder, null);
+        FrontFilters filters = FrontFilters.trySplit(query);
+        BiFunction<ByteReader, ElementId, @Nullable VertexRecord> valueDecoder = filters == null
+                ? VertexResults::readRecord
+                : (reader, id) -> filters.filterRecord(VertexResults.readRecord(reader, id));
+        return readBatch(ids, new ReadOperation.Vertices(filters == null ? query : filters.storageQuery(), List.of()), valueDecoder, null);
     }
 
     public CompletableFuture<List<Boolean>> testVertices(List<ElementId> ids, VertexQuery query) {
+        if (PropertyFilter.hasLargeFilter(query.filters())) {
+            return readVertices(ids, query).thenApply(records -> records.stream().map(Objects::nonNull).toList());
+        }
         return readBatch(ids, new ReadOperation.Vertices(query, List.of()), (reader, _) -> reader.readBoolean(), null);
     }
 

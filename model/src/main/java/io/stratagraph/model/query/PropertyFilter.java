@@ -1,5 +1,6 @@
 package io.stratagraph.model.query;
 
+import java.util.Collection;
 import io.stratagraph.model.graph.EdgeRecord;
 import io.stratagraph.model.graph.PropertyValue;
 import io.stratagraph.model.graph.VertexRecord;
@@ -10,8 +11,30 @@ import java.util.List;
  * predicates in one filter, and two {@code has} steps on one key are two filters.
  */
 public record PropertyFilter(String key, List<ValuePredicate> predicates) {
+    private static final int MAX_SMALL_MEMBER_COUNT = 1_024;
+
     public static PropertyFilter of(String key, Operator operator, Object operand) {
         return new PropertyFilter(key, List.of(new ValuePredicate(operator, operand)));
+    }
+
+    /** Returns whether one of {@code filters} {@link #isLarge}. */
+    public static boolean hasLargeFilter(List<PropertyFilter> filters) {
+        for (int index = 0; index < filters.size(); index++) {
+            if (filters.get(index).isLarge()) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    /** Returns whether sending and hashing the operands for each read would cost more than the read. */
+    public boolean isLarge() {
+        for (int index = 0; index < predicates.size(); index++) {
+            if (predicates.get(index).operand() instanceof Collection<?> members && members.size() > MAX_SMALL_MEMBER_COUNT) {
+                return true;
+            }
+        }
+        return false;
     }
 
     public boolean testValue(Object value) {

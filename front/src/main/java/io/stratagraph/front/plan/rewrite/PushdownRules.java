@@ -224,7 +224,8 @@ public final class PushdownRules {
     private ElementFilter takeFilters(int start, ElementFilter initial, boolean takesResidual) {
         ElementFilter taken = initial;
         for (int index = start; isInRun(findNode(index)); index++) {
-            if (!(plan.get(index) instanceof Has has)) {
+            if (!(plan.get(index) instanceof Has has)
+                    || (!takesResidual && PropertyFilter.hasLargeFilter(has.filter().filters()))) {
                 continue;
             }
             ElementFilter combined = taken.intersect(has.filter());
