@@ -18,7 +18,7 @@ import org.slf4j.LoggerFactory;
 /** The request metrics and the slow-query log of one lane. Neither holds any value of a query. */
 final class RequestMetrics {
     private static final Logger SLOW_QUERY_LOG = LoggerFactory.getLogger("io.stratagraph.front.SlowQueries");
-    private static final long MIN_LOG_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+    private static final long MIN_LOG_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);
     private static final Duration[] LATENCY_BUCKETS = LongStream.of(
                     1, 2, 5, 10, 20, 30, 50, 100, 250, 1_000, 5_000, 30_000)
             .mapToObj(Duration::ofMillis)
