@@ -1,17 +1,17 @@
 package io.stratagraph.bench.stress;
 
-import org.apache.tinkerpop.gremlin.driver.Result;
-import java.util.concurrent.CompletionException;
-import java.util.concurrent.locks.LockSupport;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.BiConsumer;
 import java.util.function.IntFunction;
 import java.util.random.RandomGenerator;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.apache.tinkerpop.gremlin.driver.Client;
+import org.apache.tinkerpop.gremlin.driver.Result;
 import org.apache.tinkerpop.gremlin.structure.Direction;
 import org.apache.tinkerpop.gremlin.structure.T;
 import org.jspecify.annotations.Nullable;
@@ -43,7 +43,8 @@ public record StressGraph(int itemCount) {
     /** Creates the graph, unless an earlier run has completed it. */
     public void load(Client client) {
         Map<String, Object> marker = Map.of("hub", HUB_ID, "itemCount", itemCount);
-        if (runScript(client, "g.V(hub).has('item_count', gte(itemCount)).id()", marker).isEmpty()) {
+        if (runScript(client, "g.V(hub).has('item_count', gte(itemCount)).id()", marker)
+                .isEmpty()) {
             writeElements((script, bindings) -> runScript(client, script, bindings));
             runScript(client, "g.V(hub).property('item_count', itemCount).iterate()", marker);
         }

@@ -15,6 +15,7 @@ import io.stratagraph.runtime.work.WorkClass;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 
 /**
  * Runs one plan in one transaction, on the transaction's event loop. The query runs in slices: it suspends while it waits
@@ -25,6 +26,7 @@ public final class QueryDriver {
     private static final int ROWS_PER_WORK_UNIT = 4;
 
     private final EventLoop loop;
+    private final Executor backgroundExecutor;
     private final RequestContext request;
     private final QueryContext context;
     private final ResultWriter writer;
@@ -36,7 +38,13 @@ public final class QueryDriver {
     private boolean hasNewEvent;
 
     private QueryDriver(
-            QueryPlan plan, GraphTransaction transaction, EventLoop loop, RequestContext request, ResultSink sink) {
+            QueryPlan plan,
+            GraphTransaction transaction,
+            EventLoop loop,
+            RequestContext request,
+            ResultSink sink,
+            Executor backgroundExecutor) {
+        this.backgroundExecutor = backgroundExecutor;
         this.loop = loop;
         this.request = request;
         this.context = new QueryContext(plan, transaction, loop.getRandom(), request, this::resumeQuery);
@@ -49,7 +57,18 @@ public final class QueryDriver {
      */
     public static CompletableFuture<Void> start(
             QueryPlan plan, GraphTransaction transaction, EventLoop loop, RequestContext request, ResultSink sink) {
-        QueryDriver driver = new QueryDriver(plan, transaction, loop, request, sink);
+        return start(plan, transaction, loop, request, sink, slice -> loop.execute(WorkClass.BACKGROUND, slice));
+    }
+
+    /** Like the other overload. Once the request is background work, {@code backgroundExecutor} runs its slices on {@code loop}. */
+    public static CompletableFuture<Void> start(
+            QueryPlan plan,
+            GraphTransaction transaction,
+            EventLoop loop,
+            RequestContext request,
+            ResultSink sink,
+            Executor backgroundExecutor) {
+        QueryDriver driver = new QueryDriver(plan, transaction, loop, request, sink, backgroundExecutor);
         request.addCancelListener(driver.cancelListener);
         driver.resumeQuery();
         return driver.completion;
@@ -95,7 +114,7 @@ public final class QueryDriver {
         }
         isActive = true;
         if (request.getWorkClass() == WorkClass.BACKGROUND && request.getCancellation() == null) {
-            loop.execute(WorkClass.BACKGROUND, this::runSlice);
+            backgroundExecutor.execute(this::runSlice);
         } else {
             runSlice();
         }
@@ -124,6 +143,8 @@ public final class QueryDriver {
         if (isFinished) {
             finishQuery();
             completion.complete(null);
+        } else if (context.mustYield() && request.getWorkClass() == WorkClass.BACKGROUND) {
+            backgroundExecutor.execute(this::runSlice);
         } else if (context.mustYield()) {
             loop.execute(request.getWorkClass(), this::runSlice);
         } else {

@@ -1,6 +1,5 @@
 package io.stratagraph.front.read;
 
-import io.stratagraph.runtime.work.WorkClass;
 import io.stratagraph.model.ElementId;
 import io.stratagraph.model.SlotTable;
 import io.stratagraph.model.StratagraphException;
@@ -11,9 +10,9 @@ import io.stratagraph.protocol.storage.ReadBatchEncoder;
 import io.stratagraph.protocol.storage.ReadOperation;
 import io.stratagraph.protocol.storage.ReadResult;
 import io.stratagraph.runtime.work.RequestContext;
+import io.stratagraph.runtime.work.WorkClass;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
 import java.util.function.Function;

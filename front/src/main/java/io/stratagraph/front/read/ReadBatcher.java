@@ -1,6 +1,5 @@
 package io.stratagraph.front.read;
 
-import io.stratagraph.runtime.EventLoop;
 import io.micrometer.core.instrument.Counter;
 import io.stratagraph.protocol.cluster.ClusterView;
 import io.stratagraph.protocol.cluster.ReadPolicy;
@@ -9,6 +8,7 @@ import io.stratagraph.protocol.storage.ReadOperation;
 import io.stratagraph.protocol.storage.ReadRequest;
 import io.stratagraph.protocol.storage.ReadResult;
 import io.stratagraph.protocol.storage.TemplateCache;
+import io.stratagraph.runtime.EventLoop;
 import io.stratagraph.runtime.NodeRuntime;
 import io.stratagraph.runtime.work.RequestContext;
 import io.stratagraph.runtime.work.WorkClass;

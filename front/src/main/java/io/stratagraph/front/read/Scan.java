@@ -81,7 +81,10 @@ public final class Scan<T> {
                 .readFirstPage();
         return filters == null
                 ? firstPage
-                : firstPage.thenApply(page -> page.mapPages(records -> records.stream().map(filters::filterRecord).filter(Objects::nonNull).toList()));
+                : firstPage.thenApply(page -> page.mapPages(records -> records.stream()
+                        .map(filters::filterRecord)
+                        .filter(Objects::nonNull)
+                        .toList()));
     }
 
     public static CompletableFuture<Page<EdgeRecord>> scanEdges(

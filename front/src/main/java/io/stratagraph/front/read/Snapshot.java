@@ -1,7 +1,5 @@
 package io.stratagraph.front.read;
 
-import java.util.Objects;
-import io.stratagraph.model.query.PropertyFilter;
 import io.stratagraph.model.ElementId;
 import io.stratagraph.model.SlotTable;
 import io.stratagraph.model.StratagraphException;
@@ -12,6 +10,7 @@ import io.stratagraph.model.graph.EdgeRecord;
 import io.stratagraph.model.graph.VertexRecord;
 import io.stratagraph.model.query.AdjacencyPage;
 import io.stratagraph.model.query.AdjacencyQuery;
+import io.stratagraph.model.query.PropertyFilter;
 import io.stratagraph.model.query.VertexQuery;
 import io.stratagraph.model.schema.Schema;
 import io.stratagraph.protocol.cluster.ClusterView;
@@ -23,6 +22,7 @@ import io.stratagraph.runtime.Futures;
 import io.stratagraph.runtime.work.RequestContext;
 import java.util.Collections;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
 import java.util.function.Function;
@@ -113,12 +113,17 @@ public final class Snapshot {
         BiFunction<ByteReader, ElementId, @Nullable VertexRecord> valueDecoder = filters == null
                 ? VertexResults::readRecord
                 : (reader, id) -> filters.filterRecord(VertexResults.readRecord(reader, id));
-        return readBatch(ids, new ReadOperation.Vertices(filters == null ? query : filters.storageQuery(), List.of()), valueDecoder, null);
+        return readBatch(
+                ids,
+                new ReadOperation.Vertices(filters == null ? query : filters.storageQuery(), List.of()),
+                valueDecoder,
+                null);
     }
 
     public CompletableFuture<List<Boolean>> testVertices(List<ElementId> ids, VertexQuery query) {
         if (PropertyFilter.hasLargeFilter(query.filters())) {
-            return readVertices(ids, query).thenApply(records -> records.stream().map(Objects::nonNull).toList());
+            return readVertices(ids, query)
+                    .thenApply(records -> records.stream().map(Objects::nonNull).toList());
         }
         return readBatch(ids, new ReadOperation.Vertices(query, List.of()), (reader, _) -> reader.readBoolean(), null);
     }

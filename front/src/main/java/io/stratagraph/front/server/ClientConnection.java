@@ -51,6 +51,7 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
     private final ServerLane lane;
     private final List<ServerLane> allLanes;
     private final OutputBacklog backlog;
+    private final RequestIntake intake = new RequestIntake(this);
     private final CommitFailureGuard commitGuard = new CommitFailureGuard();
 
     /** The queries outside sessions and the operator command in progress, which are cancelled when the connection closes. */
@@ -98,6 +99,10 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
 
     CommitFailureGuard getCommitGuard() {
         return commitGuard;
+    }
+
+    RequestIntake getIntake() {
+        return intake;
     }
 
     OutputBacklog getBacklog() {
@@ -219,7 +224,7 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
         boolean isDue = isWebSocket
                 ? idleNanos >= WEBSOCKET_IDLE_NANOS || nowNanos - drainStartNanos >= MAX_REFUSAL_NANOS
                 : idleNanos >= HTTP_IDLE_NANOS && !flushScheduled;
-        if (isDue && requestCount == 0 && sessionUseCount.get() == 0 && channel.isWritable()) {
+        if (isDue && requestCount == 0 && !intake.isDecoding() && sessionUseCount.get() == 0 && channel.isWritable()) {
             sendClose(WebSocketCloseStatus.ENDPOINT_UNAVAILABLE, RequestDispatcher.STOPPING);
             // Closing a socket with unread input resets it, which can discard responses that the client has yet to
             // read.
@@ -270,12 +275,18 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
         updateBacklog();
     }
 
+    /** Pauses or resumes reading from a WebSocket. */
+    void updateAutoRead() {
+        boolean isPaused = intake.isDecoding() || channel.bytesBeforeWritable() > MAX_BACKLOG_BYTES;
+        if (isWebSocket && channel.config().isAutoRead() == isPaused) {
+            channel.config().setAutoRead(!isPaused);
+        }
+    }
+
     /** Output below Netty's high water mark of 64 KiB is no backlog. */
     private void updateBacklog() {
         long byteCount = channel.isActive() ? channel.bytesBeforeWritable() : 0;
-        if (isWebSocket && channel.config().isAutoRead() == (byteCount > MAX_BACKLOG_BYTES)) {
-            channel.config().setAutoRead(byteCount <= MAX_BACKLOG_BYTES);
-        }
+        updateAutoRead();
         backlog.setByteCount(byteCount);
     }
 }

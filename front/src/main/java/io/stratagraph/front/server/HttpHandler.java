@@ -35,6 +35,7 @@ import java.util.Queue;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
+import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import org.apache.tinkerpop.gremlin.util.Tokens;
 import org.jspecify.annotations.Nullable;
@@ -226,22 +227,36 @@ final class HttpHandler extends ChannelInboundHandlerAdapter {
                         "no type in the Accept header is supported; use GraphSON 3 or GraphBinary 1"));
                 return;
             }
-            WireRequest query = decodeQuery();
-            boolean bytecode = query.operation().equals(Tokens.OPS_BYTECODE);
-            connection
-                    .getLane()
-                    .dispatcher()
-                    .dispatch(connection, login, query, new HttpResponder(format, query.id(), bytecode));
+            dispatchQuery(login, format, this::decodeQuery);
         }
 
         private void reportPlan(Login login, PlanTextFormat format) {
-            WireRequest query = decodeQuery();
             String operation = format == PlanTextFormat.EXPLAIN ? WireRequest.EXPLAIN : WireRequest.PROFILE;
-            WireRequest report = new WireRequest(query.id(), operation, query.arguments(), query.byteCount());
+            dispatchQuery(login, format, () -> {
+                WireRequest query = decodeQuery();
+                return new WireRequest(query.id(), operation, query.arguments(), query.byteCount());
+            });
+        }
+
+        private void dispatchQuery(Login login, WireFormat format, Supplier<WireRequest> decoder) {
             connection
-                    .getLane()
-                    .dispatcher()
-                    .dispatch(connection, login, report, new HttpResponder(format, query.id(), false));
+                    .getIntake()
+                    .addMessage(
+                            request.content(),
+                            decoder,
+                            compiler -> {
+                                WireRequest query = compiler.getMessage();
+                                boolean bytecode = query.operation().equals(Tokens.OPS_BYTECODE);
+                                connection
+                                        .getLane()
+                                        .dispatcher()
+                                        .dispatch(
+                                                connection,
+                                                login,
+                                                compiler,
+                                                new HttpResponder(format, query.id(), bytecode));
+                            },
+                            failure -> sendFailure(ClientError.of(failure)));
         }
 
         /** Options are read only from the body, so a key elsewhere would let a resend apply twice. */

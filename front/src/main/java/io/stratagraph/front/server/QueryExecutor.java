@@ -27,9 +27,11 @@ final class QueryExecutor {
     private final TransactionManager transactions;
     private final EventLoop loop;
     private final RequestMetrics metrics;
+    private final HeavyQueryScheduler heavyQueries;
     private final WorkThrottle fallbackThrottle = new WorkThrottle();
 
-    QueryExecutor(TransactionManager transactions, RequestMetrics metrics) {
+    QueryExecutor(TransactionManager transactions, RequestMetrics metrics, HeavyQueryScheduler heavyQueries) {
+        this.heavyQueries = heavyQueries;
         this.transactions = transactions;
         this.loop = transactions.getLoop();
         this.metrics = metrics;
@@ -112,7 +114,9 @@ final class QueryExecutor {
     private CompletableFuture<Void> startQuery(
             QueryRequest request, GraphTransaction transaction, ResultStream stream) {
         if (request.compilation() instanceof Compilation.Planned(QueryPlan plan)) {
-            return QueryDriver.start(plan, transaction, loop, request.context(), stream);
+            HeavyQueryScheduler.Query tasks = heavyQueries.openQuery(request.context());
+            return QueryDriver.start(plan, transaction, loop, request.context(), stream, tasks)
+                    .whenComplete((_, _) -> tasks.close());
         }
         Compilation.Fallback fallback = (Compilation.Fallback) request.compilation();
         metrics.recordFallback(fallback.step());

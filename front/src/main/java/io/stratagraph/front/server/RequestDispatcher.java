@@ -1,7 +1,6 @@
 package io.stratagraph.front.server;
 
 import io.stratagraph.front.plan.build.Compilation;
-import io.stratagraph.front.plan.build.QueryCompiler;
 import io.stratagraph.front.query.Query;
 import io.stratagraph.front.query.QueryLimits;
 import io.stratagraph.front.read.ReadLoad;
@@ -11,7 +10,6 @@ import io.stratagraph.front.server.access.Role;
 import io.stratagraph.front.server.wire.DriverProfile;
 import io.stratagraph.front.server.wire.WireRequest;
 import io.stratagraph.front.transaction.TransactionManager;
-import io.stratagraph.model.ErrorCode;
 import io.stratagraph.model.StratagraphException;
 import io.stratagraph.runtime.Cancellable;
 import io.stratagraph.runtime.EventLoop;
@@ -21,19 +19,15 @@ import io.stratagraph.runtime.work.MemoryAccount;
 import io.stratagraph.runtime.work.MemoryPool;
 import io.stratagraph.runtime.work.RequestContext;
 import io.stratagraph.runtime.work.WorkClass;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
-import org.apache.tinkerpop.gremlin.process.traversal.Bytecode;
 import org.apache.tinkerpop.gremlin.util.Tokens;
 import org.jspecify.annotations.Nullable;
 
 /** Checks, admits and starts the requests of one lane, and reports their failures. Confined to the lane's loop. */
 public final class RequestDispatcher {
-    private static final int LARGE_REQUEST_BYTES = 64 << 10;
 
     private static final ClientError OVERLOADED = ClientError.of(
             StratagraphException.retryable("the cluster is overloaded: too many requests are in progress"));
@@ -46,6 +40,7 @@ public final class RequestDispatcher {
     private final ReadLoad readLoad;
     private final long defaultTimeoutMillis;
     private final RequestMetrics metrics;
+    private final HeavyQueryScheduler heavyQueries;
     private final QueryExecutor executor;
     private final SessionTable sessions;
     private final RequestTable requests;
@@ -62,21 +57,28 @@ public final class RequestDispatcher {
         this.readLoad = transactions.getReadLoad();
         this.defaultTimeoutMillis = options.defaultTimeout().toMillis();
         this.metrics = new RequestMetrics(runtime.getMeterRegistry(), options.slowQueryThreshold());
-        this.executor = new QueryExecutor(transactions, metrics);
+        this.heavyQueries = new HeavyQueryScheduler(loop);
+        this.executor = new QueryExecutor(transactions, metrics, heavyQueries);
         this.sessions = new SessionTable(transactions, executor, memory);
         this.starvation = new StarvationDetector(loop.getNanos(), runtime.getLoop()::getCpuNanos);
         this.requests = new RequestTable(loop, memory, this::recordDelay);
     }
 
-    /** Responds to {@code message} through {@code responder}, exactly once. */
-    void dispatch(ClientConnection connection, Login login, WireRequest message, Responder responder) {
+    /** Thread-safe. */
+    RequestCompiler createCompiler(WireRequest message) {
+        return new RequestCompiler(message, defaultTimeoutMillis);
+    }
+
+    /** Responds to the message of {@code compiler} through {@code responder}, exactly once. */
+    void dispatch(ClientConnection connection, Login login, RequestCompiler compiler, Responder responder) {
+        WireRequest message = compiler.getMessage();
         if (message.operation().equals(Tokens.OPS_CLOSE)) {
             closeSession(connection, login, message, responder);
             return;
         }
         Object sessionId = message.arguments().get(Tokens.ARGS_SESSION);
         if (sessionId == null) {
-            runRequest(connection, login, message, null, responder, error -> sendError(responder, error));
+            runRequest(connection, login, compiler, null, responder, error -> sendError(responder, error));
             return;
         }
         SessionKey key = new SessionKey(login.userName(), sessionId.toString());
@@ -92,7 +94,7 @@ public final class RequestDispatcher {
             if (isRefusing && !owner.sessions.hasTransaction(key)) {
                 listener.accept(STOPPING);
             } else {
-                owner.runRequest(connection, login, message, key, new ForwardingResponder(responder, loop), listener);
+                owner.runRequest(connection, login, compiler, key, new ForwardingResponder(responder, loop), listener);
             }
         });
     }
@@ -163,7 +165,7 @@ public final class RequestDispatcher {
     private void runRequest(
             ClientConnection connection,
             Login login,
-            WireRequest message,
+            RequestCompiler compiler,
             @Nullable SessionKey session,
             Responder responder,
             Consumer<@Nullable ClientError> listener) {
@@ -174,12 +176,13 @@ public final class RequestDispatcher {
         QueryRequest request = tryAdmitRequest(
                 session == null ? countCompetingRequests(connection) : getForegroundCount(),
                 login,
-                message,
+                compiler,
                 responder,
                 listener);
         if (request == null) {
             return;
         }
+        WireRequest message = compiler.getMessage();
         ActiveRequest state = request.state();
         state.runningQuery = new StatusEndpoints.RunningQuery(message.id(), login.userName(), request.query());
         requests.addRequest(state);
@@ -194,10 +197,14 @@ public final class RequestDispatcher {
             }
             ClientError error = failure == null ? null : ClientError.of(failure);
             listener.accept(error);
+            long endNanos = loop.getNanos();
+            if (request.context().getWorkClass() != WorkClass.BACKGROUND) {
+                heavyQueries.recordShortRequest(endNanos);
+            }
             metrics.recordCompletion(
                     request,
                     state.getStartNanos(),
-                    loop.getNanos(),
+                    endNanos,
                     error == null ? "OK" : error.code().name());
         });
         Futures.callSafely(() -> {
@@ -221,7 +228,7 @@ public final class RequestDispatcher {
     private @Nullable QueryRequest tryAdmitRequest(
             int requestCount,
             Login login,
-            WireRequest message,
+            RequestCompiler compiler,
             Responder responder,
             Consumer<@Nullable ClientError> listener) {
         long startNanos = loop.getNanos();
@@ -230,11 +237,13 @@ public final class RequestDispatcher {
             if (!tryAdmit(
                     startNanos,
                     requestCount,
-                    message.byteCount() > LARGE_REQUEST_BYTES ? Priority.HEAVY : Priority.WRITE,
+                    compiler.getMessage().byteCount() > RequestIntake.LARGE_MESSAGE_BYTES
+                            ? Priority.HEAVY
+                            : Priority.WRITE,
                     listener)) {
                 return null;
             }
-            Query query = parseQuery(message);
+            Query query = compiler.getQuery();
             if (query.isMutating() && !login.role().includes(Role.WRITE)) {
                 listener.accept(ClientError.missingRole(login.role(), Role.WRITE));
                 return null;
@@ -242,9 +251,8 @@ public final class RequestDispatcher {
             if (!query.isMutating() && !tryAdmit(startNanos, requestCount, Priority.READ, listener)) {
                 return null;
             }
-            RequestOptions options = RequestOptions.parse(
-                    message.arguments(), query.getOptions(), query.allowsCustomOptions(), defaultTimeoutMillis);
-            Compilation compilation = QueryCompiler.compileQuery(query, options.materializesProperties());
+            RequestOptions options = compiler.getOptions();
+            Compilation compilation = compiler.getCompilation();
             if (!query.isMutating()
                     && query.hasStatements()
                     && compilation instanceof Compilation.Fallback
@@ -254,11 +262,8 @@ public final class RequestDispatcher {
             ActiveRequest request = new ActiveRequest(memory, startNanos, options.timeoutMillis());
             request.getContext().setSheddable(!query.isMutating());
             return new QueryRequest(query, compilation, options, loop, request, responder);
-        } catch (StratagraphException e) {
-            listener.accept(ClientError.of(e));
         } catch (RuntimeException | OutOfMemoryError | StackOverflowError e) {
-            listener.accept(ClientError.of(
-                    new StratagraphException(ErrorCode.INVALID_REQUEST, "cannot read the query: " + e, e)));
+            listener.accept(ClientError.of(RequestCompiler.convertFailure(e)));
         }
         return null;
     }
@@ -300,43 +305,6 @@ public final class RequestDispatcher {
                 connection.close();
             }
         });
-    }
-
-    private static Query parseQuery(WireRequest message) {
-        return switch (message.operation()) {
-            case Tokens.OPS_BYTECODE, Tokens.OPS_EVAL -> parseArguments(message.arguments());
-            case WireRequest.EXPLAIN -> parseArguments(message.arguments()).appendExplain();
-            case WireRequest.PROFILE -> parseArguments(message.arguments()).appendProfile();
-            default -> throw StratagraphException.invalidRequest("unknown operation " + message.operation());
-        };
-    }
-
-    private static Query parseArguments(Map<?, ?> arguments) {
-        if (arguments.get(Tokens.ARGS_ALIASES) instanceof Map<?, ?> aliases) {
-            for (Object source : aliases.values()) {
-                if (!Tokens.VAL_TRAVERSAL_SOURCE_ALIAS.equals(source)) {
-                    throw StratagraphException.invalidRequest("the only traversal source is g, not " + source);
-                }
-            }
-        }
-        return switch (arguments.get(Tokens.ARGS_GREMLIN)) {
-            case Bytecode bytecode -> Query.fromBytecode(bytecode);
-            case String script -> Query.fromScript(script, copyBindings(arguments.get(Tokens.ARGS_BINDINGS)));
-            case null, default ->
-                throw StratagraphException.invalidRequest("the argument 'gremlin' must be a script or bytecode");
-        };
-    }
-
-    private static Map<String, ?> copyBindings(@Nullable Object argument) {
-        if (argument == null) {
-            return Map.of();
-        }
-        if (!(argument instanceof Map<?, ?> bindings)) {
-            throw StratagraphException.invalidRequest("the argument 'bindings' must be a map");
-        }
-        Map<String, @Nullable Object> copy = HashMap.newHashMap(bindings.size());
-        bindings.forEach((name, value) -> copy.put(String.valueOf(name), value));
-        return copy;
     }
 
     private CompletableFuture<Void> submitToSession(ClientConnection connection, SessionKey key, QueryRequest request) {

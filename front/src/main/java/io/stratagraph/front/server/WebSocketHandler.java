@@ -141,16 +141,35 @@ final class WebSocketHandler extends SimpleChannelInboundHandler<WebSocketFrame>
 
     private void dispatchMessage(ChannelHandlerContext context, WireFormat format, ByteBuf message, boolean text) {
         boolean oversized = message.readableBytes() > QueryLimits.MAX_REQUEST_BYTES;
-        WireRequest request;
-        try {
-            // Decoding a prefix of an oversized message fails, but finds the request id.
-            request = format.decodeRequest(oversized ? message.readSlice(MessageHeader.PREFIX_BYTES) : message);
-        } catch (MalformedRequestException e) {
-            new FrameResponder(format, Objects.requireNonNullElse(e.getRequestId(), UNKNOWN_REQUEST_ID), false, text)
-                    .sendError(ClientError.of(
-                            oversized ? QueryLimits.newLimitError("bytes", QueryLimits.MAX_REQUEST_BYTES) : e));
-            return;
-        }
+        // Decoding a prefix of an oversized message fails, but finds the request id.
+        ByteBuf content = oversized ? message.readSlice(MessageHeader.PREFIX_BYTES) : message;
+        connection
+                .getIntake()
+                .addMessage(
+                        content,
+                        () -> format.decodeRequest(content),
+                        request -> dispatchRequest(context, format, request, text),
+                        failure -> {
+                            if (failure instanceof MalformedRequestException e) {
+                                new FrameResponder(
+                                                format,
+                                                Objects.requireNonNullElse(e.getRequestId(), UNKNOWN_REQUEST_ID),
+                                                false,
+                                                text)
+                                        .sendError(ClientError.of(
+                                                oversized
+                                                        ? QueryLimits.newLimitError(
+                                                                "bytes", QueryLimits.MAX_REQUEST_BYTES)
+                                                        : e));
+                            } else {
+                                exceptionCaught(context, failure);
+                            }
+                        });
+    }
+
+    private void dispatchRequest(
+            ChannelHandlerContext context, WireFormat format, RequestCompiler compiler, boolean text) {
+        WireRequest request = compiler.getMessage();
         boolean bytecode = request.operation().equals(Tokens.OPS_BYTECODE);
         Responder responder = new FrameResponder(format, request.id(), bytecode, text);
         Login login = Objects.requireNonNull(gate.getLogin());
@@ -159,7 +178,7 @@ final class WebSocketHandler extends SimpleChannelInboundHandler<WebSocketFrame>
             responder.sendError(ClientError.UNAUTHENTICATED);
             closeWithStatus(context, WebSocketCloseStatus.POLICY_VIOLATION, "the user was changed or removed");
         } else {
-            connection.getLane().dispatcher().dispatch(connection, login, request, responder);
+            connection.getLane().dispatcher().dispatch(connection, login, compiler, responder);
         }
     }
 

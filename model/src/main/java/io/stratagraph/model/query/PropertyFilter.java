@@ -1,9 +1,9 @@
 package io.stratagraph.model.query;
 
-import java.util.Collection;
 import io.stratagraph.model.graph.EdgeRecord;
 import io.stratagraph.model.graph.PropertyValue;
 import io.stratagraph.model.graph.VertexRecord;
+import java.util.Collection;
 import java.util.List;
 
 /**
@@ -30,7 +30,8 @@ public record PropertyFilter(String key, List<ValuePredicate> predicates) {
     /** Returns whether sending and hashing the operands for each read would cost more than the read. */
     public boolean isLarge() {
         for (int index = 0; index < predicates.size(); index++) {
-            if (predicates.get(index).operand() instanceof Collection<?> members && members.size() > MAX_SMALL_MEMBER_COUNT) {
+            if (predicates.get(index).operand() instanceof Collection<?> members
+                    && members.size() > MAX_SMALL_MEMBER_COUNT) {
                 return true;
             }
         }

@@ -91,6 +91,25 @@ class QueryLimitsTest {
         client.submit("g.V(1).drop()").all().join();
     }
 
+    /** A large request is compiled on another thread than the small one that follows it. */
+    @Test
+    void runsThePipelinedRequestsOfASessionInOrder() throws Exception {
+        String largeValue = "x".repeat(500_000);
+        try (WebSocketProbe probe = new WebSocketProbe(cluster.getEndpoint(0), "test")) {
+            probe.sendRequest("session", "g.tx().begin()");
+            for (int id = 0; id < 10; id++) {
+                probe.sendRequest(
+                        "session", "g.addV().property(id, %d).property('text', '%s').id()".formatted(id, largeValue));
+                probe.sendRequest("session", "g.V(%d).id().next()".formatted(id));
+            }
+            for (int count = 0; count < 21; count++) {
+                assertThat(probe.awaitOutcome()).isEqualTo(WebSocketProbe.OK);
+            }
+            assertThat(probe.submit("session", "g.inject('%s').unknown()".formatted(largeValue)))
+                    .startsWith("INVALID_REQUEST:");
+        }
+    }
+
     @Test
     void refusesOversizedRequestsByTheirId() throws Exception {
         String script = "g.inject('" + "x".repeat(17 << 20) + "')";

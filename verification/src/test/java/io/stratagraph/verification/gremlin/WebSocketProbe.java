@@ -64,8 +64,16 @@ final class WebSocketProbe implements WebSocket.Listener, AutoCloseable {
 
     /** Returns what {@link #describeResponse} does, or "closed". */
     String submit(String sessionId, Object gremlin) throws IOException, InterruptedException {
+        sendRequest(sessionId, gremlin);
+        return awaitOutcome();
+    }
+
+    void sendRequest(String sessionId, Object gremlin) throws IOException {
         socket.sendBinary(ByteBuffer.wrap(encodeRequest(sessionId, gremlin)), true)
                 .join();
+    }
+
+    String awaitOutcome() throws InterruptedException {
         return outcomes.poll(TIMEOUT_SECONDS, TimeUnit.SECONDS);
     }
 

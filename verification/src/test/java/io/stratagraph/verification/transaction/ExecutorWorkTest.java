@@ -80,19 +80,21 @@ class ExecutorWorkTest {
 
     /** A list of more than 1,024 values is not sent to storage. */
     @ParameterizedTest
-    @ValueSource(strings = {
-        "g.V(0).outE().has('time', %s).count()",
-        "g.V(0).outE().has('time', %s).order().by('time', desc).limit(2).values('time')",
-        "g.V(0).out().has('value', %s).count()",
-        "g.V(0).out().has('value', %s).has('value', lt(503)).order().by(id).valueMap('missing')",
-        "g.V(0).out().has('value', %s).order().by(id).limit(2).elementMap()",
-        "g.V().has('value', %s).count()",
-        "g.V().has('card', 'value', %s).values('value').sum()"
-    })
+    @ValueSource(
+            strings = {
+                "g.V(0).outE().has('time', %s).count()",
+                "g.V(0).outE().has('time', %s).order().by('time', desc).limit(2).values('time')",
+                "g.V(0).out().has('value', %s).count()",
+                "g.V(0).out().has('value', %s).has('value', lt(503)).order().by(id).valueMap('missing')",
+                "g.V(0).out().has('value', %s).order().by(id).limit(2).elementMap()",
+                "g.V().has('value', %s).count()",
+                "g.V().has('card', 'value', %s).values('value').sum()"
+            })
     void filtersByALongListAsByItsRange(String script) {
         assertThat(runner.runScript(script.formatted("within(500..2499)")).results())
                 .isNotEmpty()
-                .isEqualTo(runner.runScript(script.formatted("between(500, 2500)")).results());
+                .isEqualTo(
+                        runner.runScript(script.formatted("between(500, 2500)")).results());
     }
 
     @Test

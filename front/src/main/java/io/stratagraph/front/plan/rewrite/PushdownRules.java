@@ -225,7 +225,8 @@ public final class PushdownRules {
         ElementFilter taken = initial;
         for (int index = start; isInRun(findNode(index)); index++) {
             if (!(plan.get(index) instanceof Has has)
-                    || (!takesResidual && PropertyFilter.hasLargeFilter(has.filter().filters()))) {
+                    || (!takesResidual
+                            && PropertyFilter.hasLargeFilter(has.filter().filters()))) {
                 continue;
             }
             ElementFilter combined = taken.intersect(has.filter());

@@ -1,0 +1,122 @@
+package io.stratagraph.front.server;
+
+import io.stratagraph.front.plan.build.Compilation;
+import io.stratagraph.front.plan.build.QueryCompiler;
+import io.stratagraph.front.query.Query;
+import io.stratagraph.front.server.wire.WireRequest;
+import io.stratagraph.model.ErrorCode;
+import io.stratagraph.model.StratagraphException;
+import java.util.HashMap;
+import java.util.Map;
+import org.apache.tinkerpop.gremlin.process.traversal.Bytecode;
+import org.apache.tinkerpop.gremlin.util.Tokens;
+import org.jspecify.annotations.Nullable;
+
+/** Parses and compiles one request, each stage at its first use. One thread at a time may use it. */
+final class RequestCompiler {
+    private final WireRequest message;
+    private final long defaultTimeoutMillis;
+    private @Nullable Query query;
+    private @Nullable RequestOptions options;
+    private @Nullable Compilation compilation;
+
+    /** Why {@link #compileAhead} stopped. Parsing changes the bytecode, so it cannot be repeated. */
+    private @Nullable StratagraphException failure;
+
+    RequestCompiler(WireRequest message, long defaultTimeoutMillis) {
+        this.message = message;
+        this.defaultTimeoutMillis = defaultTimeoutMillis;
+    }
+
+    WireRequest getMessage() {
+        return message;
+    }
+
+    /** Runs all stages. If one fails, its getter throws. */
+    RequestCompiler compileAhead() {
+        try {
+            getCompilation();
+        } catch (RuntimeException | OutOfMemoryError | StackOverflowError e) {
+            failure = convertFailure(e);
+        }
+        return this;
+    }
+
+    /** Returns the error for the client when a getter has thrown {@code cause}. */
+    static StratagraphException convertFailure(Throwable cause) {
+        return cause instanceof StratagraphException known
+                ? known
+                : new StratagraphException(ErrorCode.INVALID_REQUEST, "cannot read the query: " + cause, cause);
+    }
+
+    Query getQuery() {
+        if (query == null) {
+            throwIfFailed();
+            query = parseQuery(message);
+        }
+        return query;
+    }
+
+    RequestOptions getOptions() {
+        if (options == null) {
+            throwIfFailed();
+            options = RequestOptions.parse(
+                    message.arguments(),
+                    getQuery().getOptions(),
+                    getQuery().allowsCustomOptions(),
+                    defaultTimeoutMillis);
+        }
+        return options;
+    }
+
+    Compilation getCompilation() {
+        if (compilation == null) {
+            throwIfFailed();
+            compilation = QueryCompiler.compileQuery(getQuery(), getOptions().materializesProperties());
+        }
+        return compilation;
+    }
+
+    private void throwIfFailed() {
+        if (failure != null) {
+            throw failure;
+        }
+    }
+
+    private static Query parseQuery(WireRequest message) {
+        return switch (message.operation()) {
+            case Tokens.OPS_BYTECODE, Tokens.OPS_EVAL -> parseArguments(message.arguments());
+            case WireRequest.EXPLAIN -> parseArguments(message.arguments()).appendExplain();
+            case WireRequest.PROFILE -> parseArguments(message.arguments()).appendProfile();
+            default -> throw StratagraphException.invalidRequest("unknown operation " + message.operation());
+        };
+    }
+
+    private static Query parseArguments(Map<?, ?> arguments) {
+        if (arguments.get(Tokens.ARGS_ALIASES) instanceof Map<?, ?> aliases) {
+            for (Object source : aliases.values()) {
+                if (!Tokens.VAL_TRAVERSAL_SOURCE_ALIAS.equals(source)) {
+                    throw StratagraphException.invalidRequest("the only traversal source is g, not " + source);
+                }
+            }
+        }
+        return switch (arguments.get(Tokens.ARGS_GREMLIN)) {
+            case Bytecode bytecode -> Query.fromBytecode(bytecode);
+            case String script -> Query.fromScript(script, copyBindings(arguments.get(Tokens.ARGS_BINDINGS)));
+            case null, default ->
+                throw StratagraphException.invalidRequest("the argument 'gremlin' must be a script or bytecode");
+        };
+    }
+
+    private static Map<String, ?> copyBindings(@Nullable Object argument) {
+        if (argument == null) {
+            return Map.of();
+        }
+        if (!(argument instanceof Map<?, ?> bindings)) {
+            throw StratagraphException.invalidRequest("the argument 'bindings' must be a map");
+        }
+        Map<String, @Nullable Object> copy = HashMap.newHashMap(bindings.size());
+        bindings.forEach((name, value) -> copy.put(String.valueOf(name), value));
+        return copy;
+    }
+}

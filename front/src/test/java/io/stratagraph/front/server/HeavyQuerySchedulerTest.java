@@ -1,0 +1,114 @@
+package io.stratagraph.front.server;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.stratagraph.model.StratagraphException;
+import io.stratagraph.runtime.Cancellable;
+import io.stratagraph.runtime.EventLoop;
+import io.stratagraph.runtime.work.MemoryPool;
+import io.stratagraph.runtime.work.RequestContext;
+import io.stratagraph.runtime.work.WorkClass;
+import io.stratagraph.simulation.Simulation;
+import java.time.Duration;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+class HeavyQuerySchedulerTest {
+    private static final Duration READ_LATENCY = Duration.ofMillis(1);
+    private static final Duration TIME_SLICE = Duration.ofNanos(HeavyQueryScheduler.TIME_SLICE_NANOS);
+
+    private final Simulation simulation = new Simulation(1);
+    private final EventLoop loop = simulation.addNode("front").start().getLoop();
+    private final MemoryPool pool = new MemoryPool(1L << 40);
+    private final HeavyQueryScheduler scheduler = new HeavyQueryScheduler(loop);
+
+    /** Alternates between a task that keeps {@code bytesPerTask} and a read, until it is cancelled. */
+    private final class EndlessQuery implements Runnable {
+        final RequestContext request = new RequestContext(pool, WorkClass.BACKGROUND, Long.MAX_VALUE);
+        final HeavyQueryScheduler.Query tasks = scheduler.openQuery(request);
+        final long bytesPerTask;
+        int taskCount;
+        boolean hasEnded;
+
+        EndlessQuery(long bytesPerTask) {
+            this.bytesPerTask = bytesPerTask;
+            loop.execute(() -> tasks.execute(this));
+        }
+
+        @Override
+        public void run() {
+            if (request.getCancellation() != null) {
+                hasEnded = true;
+                tasks.close();
+                return;
+            }
+            taskCount++;
+            request.recordWork(1_000);
+            request.reserveMemory(bytesPerTask);
+            loop.schedule(READ_LATENCY.toNanos(), () -> tasks.execute(this));
+        }
+    }
+
+    @Test
+    void delaysNoQueryWithoutShortRequests() {
+        List<EndlessQuery> queries = startQueries(20, 1 << 20);
+        simulation.runFor(READ_LATENCY.multipliedBy(100));
+        assertThat(queries).allMatch(query -> query.taskCount > 90);
+    }
+
+    @Test
+    void runsFewQueriesAtATimeAndAllInTurn() {
+        startShortRequests();
+        List<EndlessQuery> queries = startQueries(20, 0);
+
+        simulation.runFor(TIME_SLICE.dividedBy(2));
+        assertThat(queries).filteredOn(query -> query.taskCount > 0).hasSize(HeavyQueryScheduler.MAX_RUNNING_COUNT);
+
+        simulation.runFor(TIME_SLICE.multipliedBy(40));
+        assertThat(queries).allMatch(query -> query.taskCount > 50);
+
+        EndlessQuery latest = new EndlessQuery(0);
+        simulation.runFor(TIME_SLICE.multipliedBy(3).dividedBy(2));
+        assertThat(latest.taskCount).isPositive();
+    }
+
+    @Test
+    void limitsTheGrowthOfMemoryOnlyWhileShortRequestsArrive() {
+        Cancellable shortRequests = startShortRequests();
+        startQueries(20, 100_000);
+
+        simulation.runFor(Duration.ofSeconds(5));
+        long bytesPerSecond = HeavyQueryScheduler.MAX_GROWTH_BYTES_PER_SECOND;
+        assertThat(pool.getReservedBytes()).isBetween(4 * bytesPerSecond, 6 * bytesPerSecond);
+
+        shortRequests.cancel();
+        simulation.runFor(Duration.ofSeconds(1));
+        assertThat(pool.getReservedBytes()).isGreaterThan(100 * bytesPerSecond);
+    }
+
+    @Test
+    void endsAWaitingQueryAsSoonAsItIsCancelled() {
+        startShortRequests();
+        List<EndlessQuery> queries = startQueries(20, 1 << 30);
+        simulation.runFor(TIME_SLICE);
+
+        loop.execute(() -> queries.forEach(query -> query.request.cancel(StratagraphException.retryable("test"))));
+        simulation.runFor(READ_LATENCY);
+
+        assertThat(queries).allMatch(query -> query.hasEnded);
+    }
+
+    private Cancellable startShortRequests() {
+        Cancellable requests =
+                loop.scheduleRepeating(READ_LATENCY.toNanos(), () -> scheduler.recordShortRequest(loop.getNanos()));
+        simulation.runFor(Duration.ofSeconds(1));
+        return requests;
+    }
+
+    private List<EndlessQuery> startQueries(int count, long bytesPerTask) {
+        return Stream.generate(() -> new EndlessQuery(bytesPerTask))
+                .limit(count)
+                .toList();
+    }
+}
