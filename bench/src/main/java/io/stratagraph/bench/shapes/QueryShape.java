@@ -1,5 +1,7 @@
 package io.stratagraph.bench.shapes;
 
+import org.apache.tinkerpop.gremlin.process.traversal.Bytecode;
+import io.stratagraph.front.query.Query;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
@@ -37,6 +39,10 @@ public record QueryShape(String name, String script) {
         Map<String, Object> selected = new HashMap<>(bindings);
         selected.keySet().retainAll(List.of(script.split("\\W+")));
         return selected;
+    }
+
+    public Bytecode toBytecode(ShapeGraph graph) {
+        return Query.parseTraversal(script, graph.getBindings());
     }
 
     /** Runs the script with {@code profile()}, and returns its batches of reads. */

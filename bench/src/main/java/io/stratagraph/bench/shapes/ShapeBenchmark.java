@@ -89,10 +89,7 @@ public final class ShapeBenchmark implements AutoCloseable {
     }
 
     private double measureBytecode(QueryShape shape, ShapeGraph graph) {
-        Bytecode bytecode = Query.fromScript(shape.script(), graph.getBindings())
-                .getStatements()
-                .getFirst()
-                .bytecode();
+        Bytecode bytecode = shape.toBytecode(graph);
         return measureMedianMillis(() -> webSocket.submit(bytecode));
     }
 

@@ -53,6 +53,16 @@ public final class Query {
         return query;
     }
 
+    /** Returns the last traversal of {@code script} as a driver would send it: unchecked, and without the server's own classes. */
+    public static Bytecode parseTraversal(String script, Map<String, ?> bindings) {
+        List<Statement> statements = new ArrayList<>(1);
+        new ScriptParser(script, bindings, _ -> {
+                    throw StratagraphException.invalidRequest("bytecode cannot have the result of a traversal as an argument");
+                })
+                .parseScript(statements::add, _ -> {});
+        return statements.getLast().bytecode();
+    }
+
     /** Makes the query return its plan in place of running. */
     public Query appendExplain() {
         if (isMutating() && hasArgumentStatements) {

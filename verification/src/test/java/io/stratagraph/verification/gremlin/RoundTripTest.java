@@ -1,5 +1,6 @@
 package io.stratagraph.verification.gremlin;
 
+import java.time.Duration;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.stratagraph.bench.shapes.QueryShape;
@@ -48,5 +49,12 @@ class RoundTripTest {
     void countsDegreesInFewBatches(String start) {
         readsInFewBatches(
                 new QueryShape("degree", start + ".call('tinker.degree.centrality').with('direction', BOTH).sum()"));
+    }
+
+/** {@code bench shapes} sends each shape in this form too. */
+    @ParameterizedTest
+    @MethodSource("io.stratagraph.bench.shapes.QueryShape#readAll")
+    void runsAsBytecode(QueryShape shape) {
+        assertThat(client.alias("g").submit(shape.toBytecode(GRAPH)).all()).succeedsWithin(Duration.ofSeconds(30));
     }
 }
