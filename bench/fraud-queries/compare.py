@@ -1,9 +1,8 @@
 #!/usr/bin/env python3
-"""Usage: compare.py LAUNCHER NEW_DIRECTORY [BASE_PORT [SEED]]
-
-Loads one generated graph into a local Stratagraph cluster and into Neo4j, runs the mixes on them alternately, and prints the median
+"""Loads one generated graph into a local Stratagraph cluster and into Neo4j, runs the mixes on them alternately, and prints the median
 ratio of operations per server core. The last line is JSON. Needs JAVA_HOME, Maven, 40 GiB of memory and about 22 minutes.
 """
+import argparse
 import json
 import re
 import shutil
@@ -13,9 +12,15 @@ import sys
 from pathlib import Path
 
 KIT = Path(__file__).resolve().parent
-LAUNCHER, DIRECTORY = Path(sys.argv[1]).resolve(), Path(sys.argv[2]).resolve()
-BASE_PORT = int(sys.argv[3]) if len(sys.argv) > 3 else 12000
-SEED = int(sys.argv[4]) if len(sys.argv) > 4 else 1
+PARSER = argparse.ArgumentParser(description=__doc__)
+PARSER.add_argument('launcher', type=Path, help='bin/stratagraph')
+PARSER.add_argument('new_directory', type=Path)
+PARSER.add_argument('base_port', type=int, nargs='?', default=12000)
+PARSER.add_argument('seed', type=int, nargs='?', default=1)
+PARSER.add_argument('--scale', type=float, default=1, help='the size of the graph, relative to 5.6 million edges')
+PARSER.add_argument('--seconds', type=float, default=20, help='the duration of each run')
+OPTIONS = PARSER.parse_args()
+LAUNCHER, DIRECTORY, BASE_PORT, SEED = OPTIONS.launcher.resolve(), OPTIONS.new_directory.resolve(), OPTIONS.base_port, OPTIONS.seed
 BOLT_PORT = BASE_PORT + 100
 DATA, CASES, CLUSTER, NEO4J = (DIRECTORY / name for name in ('data', 'cases', 'cluster', 'neo4j'))
 
@@ -32,7 +37,7 @@ def measure_ratio(case_set, client_count, warm_up_rounds):
     output = run_command(
         sys.executable, KIT / 'run.py', 'mix', CASES / f'cases-{case_set}.json', '--cluster-directory', CLUSTER,
         '--bolt', f'127.0.0.1:{BOLT_PORT}', '--bolt-pids', (NEO4J / 'pid').read_text().strip(), '--clients', client_count,
-        '--seconds', 20, '--rounds', warm_up_rounds + 3)
+        '--seconds', OPTIONS.seconds, '--rounds', warm_up_rounds + 3)
     lines = output.splitlines()[-6:]
     print(f'{case_set}, {client_count} clients', *lines, sep='\n', flush=True)
     rates = [int(re.search(r'per_core=(\d+)', line)[1]) for line in lines]
@@ -41,7 +46,7 @@ def measure_ratio(case_set, client_count, warm_up_rounds):
 
 DIRECTORY.mkdir()
 try:
-    run_command(sys.executable, KIT / 'dataset.py', DATA, '--seed', SEED)
+    run_command(sys.executable, KIT / 'dataset.py', DATA, '--seed', SEED, '--scale', OPTIONS.scale)
     run_command(sys.executable, KIT / 'oracle.py', DATA, CASES, '--seed', SEED)
     run_command(LAUNCHER, 'cluster', 'start', '--directory', CLUSTER, '--front', 1, '--base-port', BASE_PORT, '--memory-mib', 28000,
                 '--schema', KIT / 'schema.yaml')

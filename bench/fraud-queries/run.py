@@ -1,6 +1,7 @@
 #!/usr/bin/env python3
 """Checks answers against a case file of oracle.py, and prints latency and server CPU. Exits with 1 on a wrong answer or an error."""
 import argparse
+import contextlib
 import gc
 import json
 import multiprocessing
@@ -48,6 +49,15 @@ class Server:
 
     def read_cpu_seconds(self):
         return sum(time.clock_gettime(~pid << 3 | 2) for pid in self.pids)  # Linux's clock_getcpuclockid(pid).
+
+    def read_jit_seconds(self):
+        """Returns the CPU seconds of each live compiler thread of the servers' JVMs."""
+        seconds_by_thread = {}
+        for thread in (thread for pid in self.pids for thread in Path(f'/proc/{pid}/task').iterdir()):
+            with contextlib.suppress(FileNotFoundError, ProcessLookupError):
+                if 'CompilerThre' in (thread / 'comm').read_text():
+                    seconds_by_thread[thread] = int((thread / 'schedstat').read_text().split()[0]) / 1e9
+        return seconds_by_thread
 
     def read_fallback_count(self):
         pages = [urllib.request.urlopen(url).read().decode() for url in self.metrics_urls]
@@ -164,16 +174,17 @@ def measure_mix(servers, cases_by_query, blocked_ids, options):
     rng = random.Random(1)
     operations = [(query, rng.choice(cases_by_query[query])) for query in rng.choices(list(weights), list(weights.values()), k=100_000)]
     for server in servers * options.rounds:
-        fallback_count = server.read_fallback_count()
+        fallback_count, jit_start = server.read_fallback_count(), server.read_jit_seconds()
         samples, elapsed_seconds, cpu_seconds = server.run_concurrently(
             operations, options.clients, options.seconds, ORDER_DEPENDENT_QUERIES, 1, options.rate)
-        fallback_count = server.read_fallback_count() - fallback_count
+        jit_seconds = sum(seconds - jit_start.get(thread, 0) for thread, seconds in server.read_jit_seconds().items())
+        fallback_count, cpu_seconds = server.read_fallback_count() - fallback_count, cpu_seconds or float('nan')
         undo_writes(server.client, server.texts, write_cases, blocked_ids)
         latencies = defaultdict(list)
         for name, latency_ms, _ in samples:
             latencies[get_query(name).rstrip('0123456789')].append(latency_ms)
         print(f'{server.language:8}operations/s={len(samples) / elapsed_seconds:.0f} cores={cpu_seconds / elapsed_seconds:.2f}',
-              f'per_core={len(samples) / (cpu_seconds or float("nan")):.0f} fallback={fallback_count / len(samples):.0%}',
+              f'per_core={len(samples) / cpu_seconds:.0f} jit={jit_seconds / cpu_seconds:.0%} fallback={fallback_count / len(samples):.0%}',
               f'failed={sum(sample[2] for sample in samples)} p50/p99_ms:',
               *(f'{kind}={get_percentile(values, 0.5):.1f}/{get_percentile(values, 0.99):.1f}' for kind, values in sorted(latencies.items())), flush=True)
 
