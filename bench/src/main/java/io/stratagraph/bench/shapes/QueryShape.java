@@ -1,6 +1,5 @@
 package io.stratagraph.bench.shapes;
 
-import org.apache.tinkerpop.gremlin.process.traversal.Bytecode;
 import io.stratagraph.front.query.Query;
 import java.io.IOException;
 import java.io.InputStream;
@@ -11,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import org.apache.tinkerpop.gremlin.driver.Client;
+import org.apache.tinkerpop.gremlin.process.traversal.Bytecode;
 import org.apache.tinkerpop.gremlin.process.traversal.util.TraversalMetrics;
 
 /** One named script of a benchmark. */

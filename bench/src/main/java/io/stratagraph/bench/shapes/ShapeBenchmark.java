@@ -1,6 +1,5 @@
 package io.stratagraph.bench.shapes;
 
-import io.stratagraph.front.query.Query;
 import io.stratagraph.runtime.NodeAddress;
 import java.time.Duration;
 import java.util.ArrayList;

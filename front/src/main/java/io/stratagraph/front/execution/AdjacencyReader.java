@@ -29,9 +29,15 @@ final class AdjacencyReader {
     private static final long MAX_CACHE_BYTES = 16 << 20;
     private static final int LIST_OVERHEAD_BYTES = 200;
 
+    /** Bounds the pages that are in memory before a step charges them. */
+    private static final int MAX_READ_AHEAD_COUNT = 8;
+
+    private record StartedRead(ElementId id, AdjacencyQuery query, CompletableFuture<List<Page<Object>>> result) {}
+
     private final GraphReader reader;
     private final LongConsumer memory;
     private final Map<AdjacencyQuery, Map<ElementId, Page<Object>>> firstPages = new HashMap<>();
+    private List<StartedRead> startedReads = List.of();
     private long listCount;
     private long cacheBytes;
     /** Changes with every invalidation. A read that was pending during one is not cached. */
@@ -106,9 +112,28 @@ final class AdjacencyReader {
         });
     }
 
+    /** Starts the read that a step is about to make with the same instance of {@code query}, unless many have started. */
+    void readAhead(ElementId id, AdjacencyQuery query) {
+        if (startedReads.size() < MAX_READ_AHEAD_COUNT) {
+            startedReads = startedReads.isEmpty() ? new ArrayList<>(2) : startedReads;
+            startedReads.add(new StartedRead(id, query, startRead(List.of(id), query)));
+        }
+    }
+
+    @SuppressWarnings("ReferenceEquality") // Each step has its own instance of a query.
+    CompletableFuture<List<Page<Object>>> readUncached(List<ElementId> ids, AdjacencyQuery query) {
+        for (int index = 0; index < startedReads.size() && ids.size() == 1; index++) {
+            StartedRead read = startedReads.get(index);
+            if (read.query == query && read.id.equals(ids.getFirst())) {
+                return startedReads.remove(index).result;
+            }
+        }
+        return startRead(ids, query);
+    }
+
     /** Neighbors stay ids, as in a batch. */
     @SuppressWarnings("unchecked") // Nothing is added to a page.
-    CompletableFuture<List<Page<Object>>> readUncached(List<ElementId> ids, AdjacencyQuery query) {
+    private CompletableFuture<List<Page<Object>>> startRead(List<ElementId> ids, AdjacencyQuery query) {
         if (query.getSummarizedKey() != null) {
             return reader.summarizeEdges(ids, query)
                     .thenApply(summaries -> summaries.stream()

@@ -63,6 +63,9 @@ final class ElementSteps {
         if (!keys.needsRecord()) {
             return context.emitAfter(
                     GraphView.readDistinct(ids, distinctIds -> reader.testVertices(distinctIds, query)), matches -> {
+                        if (allIds != null) {
+                            return candidates.retainRows(matches::get);
+                        }
                         Iterator<Boolean> results = matches.iterator();
                         return candidates.retainRows(index -> candidates.findVertexId(index) == null || results.next());
                     });

@@ -60,7 +60,16 @@ interface Operator {
     }
 
     static Operator emitBatch(TraverserBatch batch) {
-        return emitOnce(() -> batch);
+        return new Operator() {
+            private TraverserBatch next = batch;
+
+            @Override
+            public TraverserBatch poll(Demand demand) {
+                TraverserBatch rows = next;
+                next = END;
+                return rows;
+            }
+        };
     }
 
     /** Returns the operator that removes and emits {@code batches}, of which none may be empty. */

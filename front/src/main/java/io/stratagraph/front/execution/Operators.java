@@ -46,8 +46,26 @@ final class Operators {
     private Operators() {}
 
     static Operator createPipeline(Scope scope, List<PlanNode> plan, Operator source) {
+        return createPipeline(scope, plan, 0, source);
+    }
+
+    /** Returns the pipeline of a statement. Its input is one row, so a first {@link Lookup} needs no operator. */
+    static Operator createStatement(Scope scope, List<PlanNode> plan) {
+        TraverserBatch start = TraverserBatch.of(scope.context.createStartRow());
+        if (!(plan.getFirst() instanceof Lookup lookup) || lookup.ids().size() > TraverserBatch.MAX_SIZE) {
+            return createPipeline(scope, plan, 0, Operator.emitBatch(start));
+        }
+        if (scope.context.transaction.isReadOnly()) {
+            ReadAhead.startReads(scope.context.graph.getAdjacency(), plan);
+        }
+        TraverserBatch vertices = new TraverserBatch(lookup.ids().size());
+        vertices.addMoves(start, 0, lookup.ids(), 0, lookup.ids().size());
+        return createPipeline(scope, plan, 1, Operator.emitBatch(vertices));
+    }
+
+    private static Operator createPipeline(Scope scope, List<PlanNode> plan, int startIndex, Operator source) {
         Operator operator = source;
-        for (int index = 0; index < plan.size(); index++) {
+        for (int index = startIndex; index < plan.size(); index++) {
             Operator input = scope.isInterleaved ? new UnbatchOperator(scope, List.of(), operator) : operator;
             boolean hasDistinctInput = index > 0
                     && plan.get(index - 1) instanceof Dedup dedup

@@ -80,7 +80,19 @@ final class QueryContext {
     /** Returns the operator whose whole output is {@code function} of the result of {@code read}. */
     <V> Operator emitAfter(CompletableFuture<V> read, Function<V, TraverserBatch> function) {
         watchFuture(read);
-        return Operator.emitOnce(() -> read.isDone() ? function.apply(read.join()) : null);
+        return new Operator() {
+            private boolean hasEmitted;
+
+            @Override
+            public @Nullable TraverserBatch poll(Demand demand) {
+                if (hasEmitted || !read.isDone()) {
+                    return hasEmitted ? END : null;
+                }
+                TraverserBatch rows = function.apply(read.join());
+                hasEmitted = true;
+                return rows;
+            }
+        };
     }
 
     /** Returns the operator that {@code continuation} creates from the result of {@code read}. */

@@ -75,6 +75,12 @@ public final class QueryDriver {
     }
 
     private Operator createRoot(QueryPlan plan) {
+        if (plan.statements().size() == 1
+                && plan.report() == QueryPlan.Report.RESULTS
+                && plan.prefetchedIds().isEmpty()) {
+            return Operators.createStatement(
+                    new Scope(context), plan.statements().getFirst());
+        }
         List<Operator> statements = new ArrayList<>(plan.statements().size());
         for (List<PlanNode> statement : plan.statements()) {
             Scope scope = new Scope(context);

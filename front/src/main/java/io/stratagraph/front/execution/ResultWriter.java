@@ -15,7 +15,7 @@ final class ResultWriter {
     private final Scope scope;
     private final Operator input;
     private final ResultSink sink;
-    private List<@Nullable Object> chunk = new ArrayList<>();
+    private List<@Nullable Object> chunk = new ArrayList<>(0);
     private long chunkBytes;
     private TraverserBatch batch = Operator.END;
     private int position;
@@ -50,6 +50,7 @@ final class ResultWriter {
                 batch = rows;
                 position = 0;
                 hasInputEnded = rows.isEmpty();
+                chunk = chunk.isEmpty() ? new ArrayList<>(rows.size()) : chunk;
             }
             // A full chunk waits for the next row, so that only the results of an empty output end with an empty chunk.
             if (hasInputEnded

@@ -57,8 +57,8 @@ public final class Plans {
 
     /** Returns whether a node of {@code plan} or of its descendants satisfies {@code test}. */
     public static boolean containsNode(List<PlanNode> plan, Predicate<PlanNode> test) {
-        for (PlanNode node : plan) {
-            if (containsNode(node, test)) {
+        for (int index = 0; index < plan.size(); index++) {
+            if (containsNode(plan.get(index), test)) {
                 return true;
             }
         }
@@ -70,8 +70,9 @@ public final class Plans {
         if (test.test(node)) {
             return true;
         }
-        for (List<PlanNode> child : node.children()) {
-            if (containsNode(child, test)) {
+        List<List<PlanNode>> children = node.children();
+        for (int index = 0; index < children.size(); index++) {
+            if (containsNode(children.get(index), test)) {
                 return true;
             }
         }

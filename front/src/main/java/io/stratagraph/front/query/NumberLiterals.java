@@ -19,7 +19,7 @@ final class NumberLiterals {
 
     /** Throws {@link NumberFormatException} if {@code literal} is malformed or out of range for its type. */
     static Number parseLiteral(String literal) {
-        if (isPlainInteger(literal)) {
+        if (isPlainInteger(literal) || literal.equals("0")) {
             return parseNarrowestInteger(literal);
         }
         String normalized = literal.replace("_", "").toLowerCase(Locale.ROOT);
@@ -51,8 +51,9 @@ final class NumberLiterals {
 
     /** Spares the most common literals, such as ids, the regular expressions. */
     private static boolean isPlainInteger(String literal) {
-        for (int index = 0; index < literal.length(); index++) {
-            if (literal.charAt(index) < (index == 0 ? '1' : '0') || literal.charAt(index) > '9') {
+        int start = literal.length() > 1 && literal.charAt(0) == '-' ? 1 : 0;
+        for (int index = start; index < literal.length(); index++) {
+            if (literal.charAt(index) < (index == start ? '1' : '0') || literal.charAt(index) > '9') {
                 return false;
             }
         }

@@ -57,7 +57,8 @@ public final class Query {
     public static Bytecode parseTraversal(String script, Map<String, ?> bindings) {
         List<Statement> statements = new ArrayList<>(1);
         new ScriptParser(script, bindings, _ -> {
-                    throw StratagraphException.invalidRequest("bytecode cannot have the result of a traversal as an argument");
+                    throw StratagraphException.invalidRequest(
+                            "bytecode cannot have the result of a traversal as an argument");
                 })
                 .parseScript(statements::add, _ -> {});
         return statements.getLast().bytecode();

@@ -11,6 +11,7 @@ import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.NoSuchElementException;
 import java.util.Set;
+import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** Decodes the properties of an edge or a vertex property. A read decodes hundreds, and most have few keys. */
@@ -65,6 +66,13 @@ final class PropertyMaps {
         public @Nullable Object get(Object key) {
             int index = findIndex(key);
             return index < 0 ? null : keysAndValues[index + 1];
+        }
+
+        @Override
+        public void forEach(BiConsumer<? super String, ? super Object> action) {
+            for (int index = 0; index < keysAndValues.length; index += 2) {
+                action.accept((String) keysAndValues[index], keysAndValues[index + 1]);
+            }
         }
 
         @Override

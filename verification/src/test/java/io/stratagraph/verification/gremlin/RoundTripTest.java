@@ -1,12 +1,12 @@
 package io.stratagraph.verification.gremlin;
 
-import java.time.Duration;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.stratagraph.bench.shapes.QueryShape;
 import io.stratagraph.bench.shapes.ShapeGraph;
 import io.stratagraph.verification.cluster.TestCluster;
 import java.nio.file.Path;
+import java.time.Duration;
 import org.apache.tinkerpop.gremlin.driver.Client;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -51,7 +51,7 @@ class RoundTripTest {
                 new QueryShape("degree", start + ".call('tinker.degree.centrality').with('direction', BOTH).sum()"));
     }
 
-/** {@code bench shapes} sends each shape in this form too. */
+    /** {@code bench shapes} sends each shape in this form too. */
     @ParameterizedTest
     @MethodSource("io.stratagraph.bench.shapes.QueryShape#readAll")
     void runsAsBytecode(QueryShape shape) {

@@ -136,6 +136,15 @@ public final class TraverserBatch {
         long bulk = source.getBulk(index);
         PathNode path = source.getPath(index);
         Object sack = source.getSack(index);
+        if (invocation == 0 && bulk == 1 && path == null && sack == null && hasOnlyValues()) {
+            if (values.length - size < end - start) {
+                growColumns(Math.max(2 * size, size + end - start));
+            }
+            for (int itemIndex = start; itemIndex < end; itemIndex++) {
+                values[size++] = items.get(itemIndex);
+            }
+            return;
+        }
         for (int itemIndex = start; itemIndex < end; itemIndex++) {
             Object item = items.get(itemIndex);
             if (path == null) {
@@ -223,12 +232,26 @@ public final class TraverserBatch {
             return this;
         }
         TraverserBatch output = new TraverserBatch(size - 1);
+        if (hasOnlyValues()) {
+            System.arraycopy(values, 0, output.values, 0, passedCount);
+            output.size = passedCount;
+            for (int index = passedCount + 1; index < size; index++) {
+                if (test.test(index)) {
+                    output.values[output.size++] = values[index];
+                }
+            }
+            return output;
+        }
         for (int index = 0; index < size; index++) {
             if (index < passedCount || (index > passedCount && test.test(index))) {
                 output.addCopy(this, index);
             }
         }
         return output;
+    }
+
+    private boolean hasOnlyValues() {
+        return invocations == null && bulks == null && paths == null && sacks == null;
     }
 
     private void growColumns(int capacity) {

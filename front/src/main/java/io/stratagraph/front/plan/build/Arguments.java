@@ -27,6 +27,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Conversions of step arguments. Each abandons the compilation for an argument that it does not expect. */
 final class Arguments {
+    /** Up to this count, comparing all pairs costs less than a set. */
+    private static final int MAX_COMPARED_KEY_COUNT = 8;
+
     private Arguments() {}
 
     static boolean isLocal(Instruction step) {
@@ -74,6 +77,16 @@ final class Arguments {
     static List<String> toKeys(Object[] arguments) {
         if (arguments.length <= 1) {
             return arguments.length == 0 ? List.of() : List.of(toKey(arguments[0]));
+        }
+        if (arguments.length <= MAX_COMPARED_KEY_COUNT) {
+            String[] keys = new String[arguments.length];
+            for (int index = 0; index < keys.length; index++) {
+                keys[index] = toKey(arguments[index]);
+                for (int earlier = 0; earlier < index; earlier++) {
+                    requireSupport(!keys[earlier].equals(keys[index]), "a name is repeated");
+                }
+            }
+            return List.of(keys);
         }
         Set<String> keys = new LinkedHashSet<>();
         for (Object argument : arguments) {

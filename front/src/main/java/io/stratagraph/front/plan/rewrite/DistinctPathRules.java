@@ -46,7 +46,12 @@ final class DistinctPathRules {
 
     /** Rewrites {@code plan}, which must not write, in place. */
     static void pruneRows(List<PlanNode> plan, PlanUsage usage) {
-        pruneRows(plan, null, usage.hasSingleInput() ? FrontierRules.findRepeatingFrontier(plan) : 0);
+        for (PlanNode node : plan) {
+            if (node instanceof Dedup) {
+                pruneRows(plan, null, usage.hasSingleInput() ? FrontierRules.findRepeatingFrontier(plan) : 0);
+                return;
+            }
+        }
     }
 
     /** Returns whether {@code node} is a result of these rules. */

@@ -10,13 +10,15 @@ import io.stratagraph.model.graph.Direction;
 import io.stratagraph.model.query.AdjacencyQuery;
 import io.stratagraph.model.query.AdjacencyQuery.Output;
 import io.stratagraph.model.query.PropertyOrder;
-import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** The parts of an {@link Expand} while rules change them. */
 final class ExpansionDraft {
-    final List<Direction> directions = new ArrayList<>(2);
+    private static final List<Direction> OUT = List.of(Direction.OUT);
+    private static final List<Direction> IN = List.of(Direction.IN);
+
+    List<Direction> directions;
     /** Has no residual. */
     ElementFilter filter;
 
@@ -38,8 +40,10 @@ final class ExpansionDraft {
     Bound bound;
 
     ExpansionDraft(Expand expand) {
-        expand.queries().forEach(query -> directions.add(query.direction()));
         AdjacencyQuery query = expand.getQuery();
+        directions = expand.queries().size() > 1
+                ? List.of(query.direction(), query.direction().getOpposite())
+                : query.direction() == Direction.OUT ? OUT : IN;
         filter = ElementFilter.ofPushdown(query.labels(), query.filters());
         neighbor = query.neighbor();
         order = query.order();
@@ -61,11 +65,13 @@ final class ExpansionDraft {
     }
 
     Expand toNode() {
-        List<AdjacencyQuery> queries = new ArrayList<>(directions.size());
-        for (Direction direction : directions) {
-            queries.add(new AdjacencyQuery(
-                    direction, filter.labels(), neighbor, filter.filters(), order, limit, output, keys));
-        }
+        AdjacencyQuery first = createQuery(directions.getFirst());
+        List<AdjacencyQuery> queries =
+                directions.size() == 1 ? List.of(first) : List.of(first, createQuery(directions.getLast()));
         return new Expand(queries, includesTies, bound);
+    }
+
+    private AdjacencyQuery createQuery(Direction direction) {
+        return new AdjacencyQuery(direction, filter.labels(), neighbor, filter.filters(), order, limit, output, keys);
     }
 }

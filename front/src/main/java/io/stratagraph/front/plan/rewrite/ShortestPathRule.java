@@ -117,7 +117,8 @@ final class ShortestPathRule {
     private List<PlanNode> createHop(boolean isBackward) {
         ExpansionDraft draft = new ExpansionDraft(Objects.requireNonNull(expand));
         if (isBackward) {
-            draft.directions.replaceAll(Direction::getOpposite);
+            draft.directions =
+                    draft.directions.stream().map(Direction::getOpposite).toList();
         }
         List<PlanNode> hop = new ArrayList<>(filters.get(isBackward ? 2 : 0));
         hop.add(draft.toNode());

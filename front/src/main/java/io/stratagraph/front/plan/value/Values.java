@@ -8,8 +8,8 @@ import io.stratagraph.model.graph.VertexRecord;
 import io.stratagraph.model.value.CanonicalValues;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.Collection;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -117,7 +117,8 @@ public final class Values {
     public static long estimateVertexBytes(VertexRecord vertex) {
         long byteCount = VERTEX_BYTES;
         for (List<PropertyValue> values : vertex.properties().values()) {
-            for (PropertyValue value : values) {
+            for (int index = 0; index < values.size(); index++) {
+                PropertyValue value = values.get(index);
                 byteCount += ENTRY_BYTES
                         + estimateBytes(value.value())
                         + (value.metaProperties().isEmpty() ? 0 : estimateBytes(value.metaProperties()));
@@ -140,7 +141,9 @@ public final class Values {
     }
 
     static long estimateEdgeBytes(EdgeRecord edge) {
-        return EDGE_BYTES + sumBytes(edge.properties().values(), 0);
+        long[] byteCount = {EDGE_BYTES + ENTRY_BYTES};
+        edge.properties().forEach((_, value) -> byteCount[0] += estimateBytes(value, 0));
+        return byteCount[0];
     }
 
     private static long estimateBytes(@Nullable Object value, int depth) {
@@ -160,10 +163,20 @@ public final class Values {
             throw QueryLimits.newLimitError("nesting levels in a result", MAX_NESTING_DEPTH);
         }
         if (value instanceof ProjectedMap map) {
-            return sumBytes(Arrays.asList(map.getMembers()), depth + 1) + map.getKeyLength();
+            long byteCount = ENTRY_BYTES + map.getKeyLength();
+            for (Object member : map.getMembers()) {
+                byteCount = checkSize(byteCount + estimateBytes(member, depth + 1));
+            }
+            return byteCount;
         }
         if (value instanceof ArrayList<?> items) {
             return sumBytes(items, depth + 1);
+        }
+        if (value instanceof HashMap<?, ?> map) {
+            return sumEntryBytes(map, depth + 1);
+        }
+        if (value instanceof Enum || value instanceof Boolean) {
+            return SCALAR_BYTES;
         }
         return switch (value) {
             case Traverser<?> traverser -> estimateBytes(traverser.get(), depth);
@@ -172,7 +185,7 @@ public final class Values {
             case byte[] bytes -> ENTRY_BYTES + (long) bytes.length;
             case ByteBuffer bytes -> ENTRY_BYTES + (long) bytes.remaining();
             case Collection<?> items -> sumBytes(items, depth + 1);
-            case Map<?, ?> map -> sumBytes(map.entrySet(), depth);
+            case Map<?, ?> map -> sumEntryBytes(map, depth + 1);
             case Path path -> sumBytes(path.objects(), depth + 1) + (long) ENTRY_BYTES * path.size();
             case Map.Entry<?, ?> entry ->
                 estimateBytes(entry.getKey(), depth + 1) + estimateBytes(entry.getValue(), depth + 1);
@@ -183,10 +196,23 @@ public final class Values {
     private static long sumBytes(Collection<?> items, int depth) {
         long byteCount = ENTRY_BYTES;
         for (Object item : items) {
-            byteCount += estimateBytes(item, depth);
-            if (byteCount > MAX_VALUE_BYTES) {
-                throw QueryLimits.newLimitError("bytes of memory in one value", MAX_VALUE_BYTES);
-            }
+            byteCount = checkSize(byteCount + estimateBytes(item, depth));
+        }
+        return byteCount;
+    }
+
+    private static long sumEntryBytes(Map<?, ?> map, int depth) {
+        long byteCount = ENTRY_BYTES;
+        for (Map.Entry<?, ?> entry : map.entrySet()) {
+            byteCount = checkSize(
+                    byteCount + estimateBytes(entry.getKey(), depth) + estimateBytes(entry.getValue(), depth));
+        }
+        return byteCount;
+    }
+
+    private static long checkSize(long byteCount) {
+        if (byteCount > MAX_VALUE_BYTES) {
+            throw QueryLimits.newLimitError("bytes of memory in one value", MAX_VALUE_BYTES);
         }
         return byteCount;
     }
