@@ -4,6 +4,7 @@ import static io.stratagraph.bench.OptionRanges.requireWithin;
 
 import io.stratagraph.bench.cache.CacheRatioBenchmark;
 import io.stratagraph.bench.cache.CacheRatioReport;
+import io.stratagraph.bench.cache.CacheRatioReport.CacheCase;
 import io.stratagraph.bench.data.DatasetSpec;
 import io.stratagraph.bench.traffic.StartKeys;
 import io.stratagraph.cli.options.OutputOptions;
@@ -12,9 +13,13 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.EnumSet;
+import java.util.List;
+import java.util.Set;
 import java.util.concurrent.Callable;
 import org.apache.commons.lang3.SystemUtils;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Help.Visibility;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
@@ -52,6 +57,24 @@ final class CacheRatioCommand implements Callable<Integer> {
     @Option(names = "--start-keys", paramLabel = "DISTRIBUTION", description = TrafficOptions.START_KEYS_DESCRIPTION)
     private StartKeys startKeys = StartKeys.ZIPF;
 
+    @Option(
+            names = "--cases",
+            split = ",",
+            paramLabel = "CASE",
+            description = "The cases to run: all_cached, third_cached, no_page_cache.")
+    private Set<CacheCase> cases = EnumSet.allOf(CacheCase.class);
+
+    @Option(
+            names = "--rates",
+            split = ",",
+            paramLabel = "R",
+            showDefaultValue = Visibility.NEVER,
+            description = "The offered rates of every case, instead of its own.")
+    private List<Integer> rates = List.of();
+
+    @Option(names = "--keep-data", description = "Keep the loaded cluster in D, or use the one that was kept there.")
+    private boolean keepsData;
+
     @Mixin
     private OutputOptions output;
 
@@ -64,13 +87,15 @@ final class CacheRatioCommand implements Callable<Integer> {
         requireWithin(command, "--base-port", basePort, 1, 65_000);
         requireWithin(command, "--warm-up", warmUpSeconds, 0, 3600);
         requireWithin(command, "--duration", durationSeconds, 1, 3600);
+        rates.forEach(rate -> requireWithin(command, "--rates", rate, 1, 1_000_000));
         if (!SystemUtils.IS_OS_LINUX) {
             throw new CommandException("bench cache-ratio needs Linux, not os.name=" + SystemUtils.OS_NAME);
         }
         Path temporaryDirectory = Files.createTempDirectory(Files.createDirectories(directory), "cache-ratio-");
         CacheRatioBenchmark benchmark = new CacheRatioBenchmark(
                 temporaryDirectory,
-                new CacheRatioBenchmark.Settings(edgeCount, basePort, warmUpSeconds, durationSeconds, startKeys),
+                new CacheRatioBenchmark.Settings(edgeCount, basePort, warmUpSeconds, durationSeconds, startKeys, cases, rates,
+ keepsData ? directory.resolve("loaded-%d-edges-port-%d".formatted(edgeCount, basePort)) : null),
                 command.commandLine().getErr());
         // The hook also runs after a failure or an interrupt.
         Runtime.getRuntime().addShutdownHook(new Thread(() -> deleteData(benchmark, temporaryDirectory)));

@@ -28,9 +28,11 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.apache.commons.io.file.PathUtils;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Runs the workload on copies of one loaded cluster that differ only in the heap of their storage nodes. The copies are
@@ -52,8 +54,22 @@ public final class CacheRatioBenchmark {
     private static final int MAX_COMPACTION_SECONDS = 120;
     private static final String MISS_METRIC = "stratagraph_graph_cache_misses_total";
 
-    /** {@code warmUpSeconds} of traffic follow the load and each start of a copy. */
-    public record Settings(long edgeCount, int basePort, int warmUpSeconds, int durationSeconds, StartKeys startKeys) {}
+    /**
+     * What one invocation loads and measures.
+     *
+     * @param warmUpSeconds the traffic that follows the load and each start of a copy
+     * @param rates the offered rates of every case, or empty for the defaults of each
+     * @param keptDirectory where the loaded cluster is kept between invocations, or null to delete it
+     */
+    public record Settings(
+            long edgeCount,
+            int basePort,
+            int warmUpSeconds,
+            int durationSeconds,
+            StartKeys startKeys,
+            Set<CacheCase> cases,
+            List<Integer> rates,
+            @Nullable Path keptDirectory) {}
 
     private final Path baseDirectory;
     private final Path copyDirectory;
@@ -71,22 +87,38 @@ public final class CacheRatioBenchmark {
 
     /** The caller must call {@link #deleteClusters} afterwards. */
     public CacheRatioReport measureRatios() throws IOException, InterruptedException {
-        loadGraph();
-        measureRates(startCopy(List.of()), CacheCase.ALL_CACHED, BASE_RATE, 45_000, 70_000);
-
-        long heapMebibytes = settings.edgeCount() / EDGES_PER_SMALL_HEAP_MEBIBYTE;
-        LocalCluster cluster = startCopy(List.of("-Xmx" + heapMebibytes + "m", "-Xmn" + heapMebibytes * 3 / 16 + "m"));
-        measureRates(cluster, CacheCase.THIRD_CACHED, BASE_RATE, 25_000, 70_000);
-
-        try (PageCacheEvictor _ = new PageCacheEvictor(cluster.getNodes(NodeRole.STORAGE).stream()
-                .map(node -> Path.of(node.dataDirectory(), "stores", "state"))
-                .toList())) {
-            measureRates(cluster, CacheCase.NO_PAGE_CACHE, BASE_RATE, 40_000);
+        Path loadedDirectory = Objects.requireNonNullElse(settings.keptDirectory(), baseDirectory);
+        if (!LocalCluster.exists(loadedDirectory)) {
+            loadGraph();
+            // Only a complete load gets the kept name.
+            Files.move(baseDirectory, loadedDirectory);
+        }
+        if (settings.cases().contains(CacheCase.ALL_CACHED)) {
+            measureRates(startCopy(loadedDirectory, List.of()), CacheCase.ALL_CACHED, BASE_RATE, 45_000, 70_000);
+        }
+        if (!Set.of(CacheCase.ALL_CACHED).containsAll(settings.cases())) {
+            measureSmallHeap(loadedDirectory);
         }
         return CacheRatioReport.create(runs);
     }
 
-    /** Kills the nodes and deletes their data. Thread-safe. */
+    private void measureSmallHeap(Path loadedDirectory) throws IOException, InterruptedException {
+        long heapMebibytes = settings.edgeCount() / EDGES_PER_SMALL_HEAP_MEBIBYTE;
+        LocalCluster cluster = startCopy(
+                loadedDirectory, List.of("-Xmx" + heapMebibytes + "m", "-Xmn" + heapMebibytes * 3 / 16 + "m"));
+        if (settings.cases().contains(CacheCase.THIRD_CACHED)) {
+            measureRates(cluster, CacheCase.THIRD_CACHED, BASE_RATE, 25_000, 70_000);
+        }
+        if (settings.cases().contains(CacheCase.NO_PAGE_CACHE)) {
+            try (PageCacheEvictor _ = new PageCacheEvictor(cluster.getNodes(NodeRole.STORAGE).stream()
+                    .map(node -> Path.of(node.dataDirectory(), "stores", "state"))
+                    .toList())) {
+                measureRates(cluster, CacheCase.NO_PAGE_CACHE, BASE_RATE, 40_000);
+            }
+        }
+    }
+
+    /** Kills the nodes and deletes their data, except for the kept directory. Thread-safe. */
     public synchronized void deleteClusters() throws IOException, InterruptedException {
         deleteCluster(copyDirectory);
         deleteCluster(baseDirectory);
@@ -125,11 +157,11 @@ public final class CacheRatioBenchmark {
     }
 
     /** Table files are immutable, so the copy links them. */
-    private LocalCluster startCopy(List<String> storageJavaOptions) throws IOException, InterruptedException {
+    private LocalCluster startCopy(Path loadedDirectory, List<String> storageJavaOptions) throws IOException, InterruptedException {
         deleteCluster(copyDirectory);
-        try (Stream<Path> sources = Files.walk(baseDirectory)) {
+        try (Stream<Path> sources = Files.walk(loadedDirectory)) {
             for (Path source : sources.toList()) {
-                Path target = copyDirectory.resolve(baseDirectory.relativize(source));
+                Path target = copyDirectory.resolve(loadedDirectory.relativize(source));
                 if (source.toString().endsWith(".sst")) {
                     Files.createLink(target, source);
                 } else {
@@ -150,10 +182,10 @@ public final class CacheRatioBenchmark {
         }
     }
 
-    private void measureRates(LocalCluster cluster, CacheCase cacheCase, int... rates) throws InterruptedException {
+    private void measureRates(LocalCluster cluster, CacheCase cacheCase, Integer... defaultRates) throws InterruptedException {
         ClusterMonitor monitor = createMonitor(cluster);
         try (Benchmark benchmark = openBenchmark(cluster, monitor, RATE_WARM_UP_SECONDS, settings.durationSeconds())) {
-            for (int rate : rates) {
+            for (int rate : settings.rates().isEmpty() ? List.of(defaultRates) : settings.rates()) {
                 CompletableFuture<Double> startMissCount = new CompletableFuture<>();
                 RunReport report = RunReport.create(
                         benchmark.run(rate, () -> startMissCount.completeAsync(() -> monitor.sumMetric(MISS_METRIC))),
@@ -167,6 +199,7 @@ public final class CacheRatioBenchmark {
                         rate,
                         report.operationsPerSecond(),
                         report.operationsPerSecondPerCore(),
+                        Objects.requireNonNull(report.resources().tiers().get("storage")).cores(),
                         missCount / Math.max(1, report.operationsPerSecond() * report.durationSeconds()),
                         traversals.p50Ms(),
                         traversals.p99Ms(),

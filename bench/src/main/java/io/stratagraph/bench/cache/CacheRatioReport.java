@@ -3,14 +3,18 @@ package io.stratagraph.bench.cache;
 import java.util.List;
 import java.util.Locale;
 import java.util.function.ToDoubleFunction;
+import org.jspecify.annotations.Nullable;
 
-/** The peaks with a third of the data cached, divided by those with all of it cached. The JSON output is this record. */
+/**
+ * The peaks with a third of the data cached, divided by those with all of it cached. A ratio is null if one of its cases was not
+ * run. The JSON output is this record.
+ */
 public record CacheRatioReport(
         List<Run> runs,
-        double throughputRatio,
-        double throughputRatioWithoutPageCache,
-        double perCoreRatio,
-        double perCoreRatioWithoutPageCache) {
+        @Nullable Double throughputRatio,
+        @Nullable Double throughputRatioWithoutPageCache,
+        @Nullable Double perCoreRatio,
+        @Nullable Double perCoreRatioWithoutPageCache) {
 
     /** What the storage nodes have in memory. */
     public enum CacheCase {
@@ -25,6 +29,7 @@ public record CacheRatioReport(
             int offeredRate,
             double operationsPerSecond,
             double operationsPerSecondPerCore,
+            double storageCores,
             double missesPerOperation,
             double p50Ms,
             double p99Ms,
@@ -33,11 +38,12 @@ public record CacheRatioReport(
         String formatLine() {
             return String.format(
                     Locale.ROOT,
-                    "%-13s offered=%d completed=%.0f per_core=%.0f misses_per_operation=%.2f p50_ms=%.1f p99_ms=%.0f wrong_answers=%d",
+                    "%-13s offered=%d completed=%.0f per_core=%.0f storage_cores=%.2f misses_per_operation=%.2f p50_ms=%.1f p99_ms=%.0f wrong_answers=%d",
                     cacheCase.name().toLowerCase(Locale.ROOT),
                     offeredRate,
                     operationsPerSecond,
                     operationsPerSecondPerCore,
+                    storageCores,
                     missesPerOperation,
                     p50Ms,
                     p99Ms,
@@ -55,17 +61,21 @@ public record CacheRatioReport(
     }
 
     public String formatText() {
-        return String.format(
-                Locale.ROOT,
-                "throughput_ratio=%.2f, without the page cache %.2f%nper_core_ratio=%.2f, without the page cache %.2f",
-                throughputRatio,
-                throughputRatioWithoutPageCache,
-                perCoreRatio,
-                perCoreRatioWithoutPageCache);
+        return "throughput_ratio=%s, without the page cache %s%nper_core_ratio=%s, without the page cache %s"
+                .formatted(
+                        formatRatio(throughputRatio),
+                        formatRatio(throughputRatioWithoutPageCache),
+                        formatRatio(perCoreRatio),
+                        formatRatio(perCoreRatioWithoutPageCache));
     }
 
-    private static double computeRatio(List<Run> runs, CacheCase cacheCase, ToDoubleFunction<Run> figure) {
-        return findPeak(runs, cacheCase, figure) / findPeak(runs, CacheCase.ALL_CACHED, figure);
+    private static String formatRatio(@Nullable Double ratio) {
+        return ratio == null ? "unmeasured" : String.format(Locale.ROOT, "%.2f", ratio);
+    }
+
+    private static @Nullable Double computeRatio(List<Run> runs, CacheCase cacheCase, ToDoubleFunction<Run> figure) {
+        double ratio = findPeak(runs, cacheCase, figure) / findPeak(runs, CacheCase.ALL_CACHED, figure);
+        return Double.isFinite(ratio) ? ratio : null;
     }
 
     private static double findPeak(List<Run> runs, CacheCase cacheCase, ToDoubleFunction<Run> figure) {
@@ -73,6 +83,6 @@ public record CacheRatioReport(
                 .filter(run -> run.cacheCase() == cacheCase)
                 .mapToDouble(figure)
                 .max()
-                .orElseThrow();
+                .orElse(Double.NaN);
     }
 }
