@@ -1,6 +1,6 @@
 package io.stratagraph.runtime;
 
-import java.util.ArrayList;
+import java.util.Iterator;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -12,11 +12,9 @@ public interface KeyValueReader {
     /** Returns the value of {@code key}, or null if it is absent. */
     byte @Nullable [] get(byte[] key);
 
-    /** Like {@link #get} for each of {@code keys}, and cheaper. */
-    default List<byte @Nullable []> getAll(List<byte[]> keys) {
-        List<byte @Nullable []> values = new ArrayList<>(keys.size());
-        keys.forEach(key -> values.add(get(key)));
-        return values;
+    /** Like {@link #get} for each of {@code keys}, and cheaper. Large values are read only as the iterator reaches them. */
+    default Iterator<byte @Nullable []> getAll(List<byte[]> keys) {
+        return keys.stream().<byte @Nullable []>map(this::get).iterator();
     }
 
     /**

@@ -5,8 +5,10 @@ import io.stratagraph.runtime.KeyValueReader;
 import io.stratagraph.runtime.KeyValueSnapshot;
 import java.io.UncheckedIOException;
 import java.util.Arrays;
+import java.util.Iterator;
 import java.util.List;
 import java.util.function.Function;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.ReadOptions;
 import org.rocksdb.ReadTier;
@@ -31,6 +33,9 @@ final class RocksReader implements KeyValueSnapshot {
     /** A memory reader's caller cannot wait for a seek over more tombstones. */
     private static final long MAX_SKIPPED_KEY_COUNT_IN_MEMORY = 256;
 
+    /** One batched look-up returns at most this much, and one more value. */
+    private static final long MAX_BATCH_BYTES = 256 << 10;
+
     private final RocksDB database;
     private final int prefixLength;
     private final @Nullable Snapshot snapshot;
@@ -50,7 +55,7 @@ final class RocksReader implements KeyValueSnapshot {
         this.snapshot = snapshot;
         this.errorReporter = errorReporter;
         this.tier = tier;
-        this.pointOptions = new ReadOptions().setReadTier(tier).setSnapshot(snapshot);
+        this.pointOptions = new ReadOptions().setReadTier(tier).setSnapshot(snapshot).setValueSizeSoftLimit(MAX_BATCH_BYTES);
     }
 
     RocksReader createSnapshot() {
@@ -73,13 +78,18 @@ final class RocksReader implements KeyValueSnapshot {
     }
 
     @Override
-    public List<byte @Nullable []> getAll(List<byte[]> keys) {
+    public Iterator<byte @Nullable []> getAll(List<byte[]> keys) {
         if (keys.size() <= 1 || isMemoryReader()) {
             return KeyValueSnapshot.super.getAll(keys);
         }
         checkOpen();
         try {
-            return database.multiGetAsList(pointOptions, keys);
+            List<byte @Nullable []> values = database.multiGetAsList(pointOptions, keys);
+            // RocksDB also returns null for a key that it could not read, or that is past MAX_BATCH_BYTES.
+            return IntStream.range(0, keys.size())
+                    .<byte @Nullable []>mapToObj(
+                            index -> values.get(index) != null ? values.get(index) : get(keys.get(index)))
+                    .iterator();
         } catch (RocksDBException e) {
             throw errorReporter.apply(e);
         }

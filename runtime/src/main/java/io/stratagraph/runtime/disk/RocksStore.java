@@ -7,6 +7,7 @@ import io.stratagraph.runtime.KeyValueStore;
 import io.stratagraph.runtime.WriteBatch;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.Iterator;
 import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
@@ -139,7 +140,7 @@ public final class RocksStore implements KeyValueStore {
     }
 
     @Override
-    public List<byte @Nullable []> getAll(List<byte[]> keys) {
+    public Iterator<byte @Nullable []> getAll(List<byte[]> keys) {
         return reader.getAll(keys);
     }
 

@@ -24,13 +24,17 @@ import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Iterator;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Function;
 import java.util.stream.Stream;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class ProcessRuntimeTest {
     private static final RuntimeOptions OPTIONS = new RuntimeOptions(new byte[] {1}, null, 32 << 20);
@@ -117,8 +121,9 @@ class ProcessRuntimeTest {
         }
     }
 
-    @Test
-    void corruptStoreTakesTheNodeOutOfService() throws IOException {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void corruptStoreTakesTheNodeOutOfService(boolean readsInBatch) throws IOException {
         SplittableRandom random = new SplittableRandom(1);
         List<byte[]> keys = new ArrayList<>();
         try (ProcessRuntime process = new ProcessRuntime(OPTIONS)) {
@@ -141,8 +146,25 @@ class ProcessRuntimeTest {
         }
         try (ProcessRuntime process = new ProcessRuntime(OPTIONS)) {
             KeyValueStore store = process.createRuntime("node", directory).openStore("state");
-            assertThatThrownBy(() -> keys.forEach(store::get)).isInstanceOf(UncheckedIOException.class);
+            assertThatThrownBy(() -> {
+ if (readsInBatch) { store.getAll(keys).forEachRemaining(value -> assertThat(value).isNotNull()); } else { keys.forEach(store::get); } }).isInstanceOf(UncheckedIOException.class);
             assertThat(process.getFailure().join()).contains("checksum", "empty data directory");
+        }
+    }
+
+    /** The store is changed after the call, to show which values were read by then. */
+    @Test
+    void readsLargeValuesOfBatchOnlyWhenTheyAreReached() {
+        try (ProcessRuntime process = new ProcessRuntime(OPTIONS)) {
+            KeyValueStore store = process.createRuntime("node", directory).openStore("state");
+            List<byte[]> keys = IntStream.range(0, 4).mapToObj(number -> new byte[] {(byte) number}).toList();
+            keys.forEach(key -> store.write(new WriteBatch().put(key, new byte[1 << 20])));
+            store.flush().join();
+
+            Iterator<byte[]> values = store.getAll(keys);
+            keys.forEach(key -> store.write(new WriteBatch().put(key, key)));
+
+            assertThat(values).toIterable().extracting(value -> value.length).containsExactly(1 << 20, 1, 1, 1);
         }
     }
 

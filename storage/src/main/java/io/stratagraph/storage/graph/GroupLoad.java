@@ -66,7 +66,7 @@ final class GroupLoad {
                 valueKeys.add(load.key);
             }
         }
-        Iterator<byte @Nullable []> storedValues = disk.getAll(valueKeys).iterator();
+        Iterator<byte @Nullable []> storedValues = disk.getAll(valueKeys);
         byte[][] values = new byte[loads.size()][];
         try (KeyValueIterator iterator = valueKeys.size() == loads.size() ? null : disk.scanPrefixes()) {
             AdjacencyHeadLoader heads = iterator == null ? null : new AdjacencyHeadLoader(iterator);
