@@ -103,9 +103,7 @@ public final class CacheRatioBenchmark {
     }
 
     private void measureSmallHeap(Path loadedDirectory) throws IOException, InterruptedException {
-        long heapMebibytes = settings.edgeCount() / EDGES_PER_SMALL_HEAP_MEBIBYTE;
-        LocalCluster cluster = startCopy(
-                loadedDirectory, List.of("-Xmx" + heapMebibytes + "m", "-Xmn" + heapMebibytes * 3 / 16 + "m"));
+        LocalCluster cluster = startCopy(loadedDirectory, createSmallHeapOptions());
         if (settings.cases().contains(CacheCase.THIRD_CACHED)) {
             measureRates(cluster, CacheCase.THIRD_CACHED, BASE_RATE, 25_000, 70_000);
         }
@@ -116,6 +114,11 @@ public final class CacheRatioBenchmark {
                 measureRates(cluster, CacheCase.NO_PAGE_CACHE, BASE_RATE, 40_000);
             }
         }
+    }
+
+    private List<String> createSmallHeapOptions() {
+        long heapMebibytes = settings.edgeCount() / EDGES_PER_SMALL_HEAP_MEBIBYTE;
+        return List.of("-Xmx" + heapMebibytes + "m", "-Xmn" + heapMebibytes * 3 / 16 + "m");
     }
 
     /** Kills the nodes and deletes their data, except for the kept directory. Thread-safe. */
@@ -147,6 +150,9 @@ public final class CacheRatioBenchmark {
                     .loadInBulk(client, DatasetLoader.DEFAULT_BATCH_ROW_COUNT);
         }
         warmUpCluster(cluster);
+        // Less memory means smaller levels. Compacting into them once keeps that work out of the measured intervals.
+        cluster.stop();
+        startCluster(cluster, createSmallHeapOptions());
         ClusterMonitor monitor = createMonitor(cluster);
         for (int second = 0;
                 second < MAX_COMPACTION_SECONDS && monitor.sumMetric("stratagraph_store_pending_compaction_bytes") > 0;
@@ -169,11 +175,16 @@ public final class CacheRatioBenchmark {
                 }
             }
         }
-        LocalCluster cluster = LocalCluster.open(copyDirectory)
-                .setJavaOptions(node -> node.hasRole(NodeRole.STORAGE) ? storageJavaOptions : List.of())
-                .start();
+        LocalCluster cluster = LocalCluster.open(copyDirectory);
+        startCluster(cluster, storageJavaOptions);
         warmUpCluster(cluster);
         return cluster;
+    }
+
+    private static void startCluster(LocalCluster cluster, List<String> storageJavaOptions)
+            throws IOException, InterruptedException {
+        cluster.setJavaOptions(node -> node.hasRole(NodeRole.STORAGE) ? storageJavaOptions : List.of())
+                .start();
     }
 
     private void warmUpCluster(LocalCluster cluster) throws InterruptedException {
