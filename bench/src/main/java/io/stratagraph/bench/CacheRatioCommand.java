@@ -94,8 +94,15 @@ final class CacheRatioCommand implements Callable<Integer> {
         Path temporaryDirectory = Files.createTempDirectory(Files.createDirectories(directory), "cache-ratio-");
         CacheRatioBenchmark benchmark = new CacheRatioBenchmark(
                 temporaryDirectory,
-                new CacheRatioBenchmark.Settings(edgeCount, basePort, warmUpSeconds, durationSeconds, startKeys, cases, rates,
- keepsData ? directory.resolve("loaded-%d-edges-port-%d".formatted(edgeCount, basePort)) : null),
+                new CacheRatioBenchmark.Settings(
+                        edgeCount,
+                        basePort,
+                        warmUpSeconds,
+                        durationSeconds,
+                        startKeys,
+                        cases,
+                        rates,
+                        keepsData ? directory.resolve("loaded-%d-edges-port-%d".formatted(edgeCount, basePort)) : null),
                 command.commandLine().getErr());
         // The hook also runs after a failure or an interrupt.
         Runtime.getRuntime().addShutdownHook(new Thread(() -> deleteData(benchmark, temporaryDirectory)));

@@ -163,7 +163,8 @@ public final class CacheRatioBenchmark {
     }
 
     /** Table files are immutable, so the copy links them. */
-    private LocalCluster startCopy(Path loadedDirectory, List<String> storageJavaOptions) throws IOException, InterruptedException {
+    private LocalCluster startCopy(Path loadedDirectory, List<String> storageJavaOptions)
+            throws IOException, InterruptedException {
         deleteCluster(copyDirectory);
         try (Stream<Path> sources = Files.walk(loadedDirectory)) {
             for (Path source : sources.toList()) {
@@ -193,7 +194,8 @@ public final class CacheRatioBenchmark {
         }
     }
 
-    private void measureRates(LocalCluster cluster, CacheCase cacheCase, Integer... defaultRates) throws InterruptedException {
+    private void measureRates(LocalCluster cluster, CacheCase cacheCase, Integer... defaultRates)
+            throws InterruptedException {
         ClusterMonitor monitor = createMonitor(cluster);
         try (Benchmark benchmark = openBenchmark(cluster, monitor, RATE_WARM_UP_SECONDS, settings.durationSeconds())) {
             for (int rate : settings.rates().isEmpty() ? List.of(defaultRates) : settings.rates()) {
@@ -210,7 +212,8 @@ public final class CacheRatioBenchmark {
                         rate,
                         report.operationsPerSecond(),
                         report.operationsPerSecondPerCore(),
-                        Objects.requireNonNull(report.resources().tiers().get("storage")).cores(),
+                        Objects.requireNonNull(report.resources().tiers().get("storage"))
+                                .cores(),
                         missCount / Math.max(1, report.operationsPerSecond() * report.durationSeconds()),
                         traversals.p50Ms(),
                         traversals.p99Ms(),

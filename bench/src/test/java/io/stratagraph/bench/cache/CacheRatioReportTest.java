@@ -22,7 +22,8 @@ class CacheRatioReportTest {
 
     @Test
     void leavesOutTheRatiosOfCasesThatWereNotRun() {
-        List<Run> runs = List.of(createRun(CacheCase.ALL_CACHED, 1000, 100), createRun(CacheCase.THIRD_CACHED, 800, 70));
+        List<Run> runs =
+                List.of(createRun(CacheCase.ALL_CACHED, 1000, 100), createRun(CacheCase.THIRD_CACHED, 800, 70));
 
         assertThat(CacheRatioReport.create(runs).formatText())
                 .endsWith("per_core_ratio=0.70, without the page cache unmeasured");

@@ -55,7 +55,8 @@ final class RocksReader implements KeyValueSnapshot {
         this.snapshot = snapshot;
         this.errorReporter = errorReporter;
         this.tier = tier;
-        this.pointOptions = new ReadOptions().setReadTier(tier).setSnapshot(snapshot).setValueSizeSoftLimit(MAX_BATCH_BYTES);
+        this.pointOptions =
+                new ReadOptions().setReadTier(tier).setSnapshot(snapshot).setValueSizeSoftLimit(MAX_BATCH_BYTES);
     }
 
     RocksReader createSnapshot() {

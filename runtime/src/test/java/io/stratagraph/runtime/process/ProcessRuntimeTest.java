@@ -29,8 +29,8 @@ import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Function;
-import java.util.stream.Stream;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -147,7 +147,14 @@ class ProcessRuntimeTest {
         try (ProcessRuntime process = new ProcessRuntime(OPTIONS)) {
             KeyValueStore store = process.createRuntime("node", directory).openStore("state");
             assertThatThrownBy(() -> {
- if (readsInBatch) { store.getAll(keys).forEachRemaining(value -> assertThat(value).isNotNull()); } else { keys.forEach(store::get); } }).isInstanceOf(UncheckedIOException.class);
+                        if (readsInBatch) {
+                            store.getAll(keys)
+                                    .forEachRemaining(value -> assertThat(value).isNotNull());
+                        } else {
+                            keys.forEach(store::get);
+                        }
+                    })
+                    .isInstanceOf(UncheckedIOException.class);
             assertThat(process.getFailure().join()).contains("checksum", "empty data directory");
         }
     }
@@ -157,7 +164,9 @@ class ProcessRuntimeTest {
     void readsLargeValuesOfBatchOnlyWhenTheyAreReached() {
         try (ProcessRuntime process = new ProcessRuntime(OPTIONS)) {
             KeyValueStore store = process.createRuntime("node", directory).openStore("state");
-            List<byte[]> keys = IntStream.range(0, 4).mapToObj(number -> new byte[] {(byte) number}).toList();
+            List<byte[]> keys = IntStream.range(0, 4)
+                    .mapToObj(number -> new byte[] {(byte) number})
+                    .toList();
             keys.forEach(key -> store.write(new WriteBatch().put(key, new byte[1 << 20])));
             store.flush().join();
 

@@ -9,9 +9,12 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.EnumSet;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,11 +25,9 @@ import org.jspecify.annotations.Nullable;
  * so warming at most doubles the cost of misses, and a bulk load, which reads no edges, does not warm them. It scans one
  * page at a time on a background thread and stops when the cache has no room left, so it never evicts anything.
  *
- * <p>The room may not suffice for all spaces, so the one whose misses cost most comes first. Sorted and long lists are most of
- * the bytes and few of the reads, so the first pass of a space leaves them to a further one, which comes last.
- *
- * <p>A follower starts a pass only while no leader of its loop runs one. So that it can take over, it also warms, once, each
- * space that such a leader has warmed, but leaves more of the cache free for what is being read.
+ * <p>The room may not suffice for all spaces, so the one whose misses cost most comes first, and a pass pauses while one of a
+ * higher {@link Priority} is due on its loop. Sorted and long lists are most of the bytes and few of the reads, so the first pass
+ * of a space leaves them to a further one.
  */
 final class CacheWarmer {
     private static final long CHECK_PERIOD_NANOS = TimeUnit.SECONDS.toNanos(1);
@@ -34,7 +35,7 @@ final class CacheWarmer {
     private static final long SCANNED_GROUPS_PER_MISS = 10;
     private static final int PAGE_BYTES = 128 << 10;
     private static final int BYTES_PER_GROUP = 64;
-    private static final int MAX_FILL_PERCENT = 90;
+    private static final int MAX_FILL_PERCENT = 95;
     private static final int MAX_STANDBY_FILL_PERCENT = 60;
 
     /** A miss of edges is a seek, which costs about this many look-ups of a row. */
@@ -44,24 +45,54 @@ final class CacheWarmer {
     private static final List<KeySpace> SPACES =
             List.of(KeySpace.VERTEX, KeySpace.CLAIM, KeySpace.IN_EDGE, KeySpace.OUT_EDGE);
 
-    /** What the warmers of one node share. */
-    static final class Budget {
-        private final CacheRing cache;
-        private final Set<KeySpace> leaderWarmedSpaces = EnumSet.noneOf(KeySpace.class);
-        private int leaderPassCount;
+    /** Why a pass runs, from the most urgent reason. */
+    private enum Priority {
+        LEADER_MISSES,
+        /** See {@link #requestPreload}. */
+        PRELOAD,
+        FOLLOWER_MISSES,
+        LEADER_LISTS,
+        /** So that it can take over, a follower warms each space that a leader of its loop has warmed. */
+        STANDBY,
+        STANDBY_LISTS;
 
-        Budget(CacheRing cache) {
+        boolean isLeaderPass() {
+            return this == LEADER_MISSES || this == LEADER_LISTS;
+        }
+
+        /** Passes that no miss has asked for leave more of the cache free for what is being read. */
+        int getMaxFillPercent() {
+            return isLeaderPass() || this == FOLLOWER_MISSES ? MAX_FILL_PERCENT : MAX_STANDBY_FILL_PERCENT;
+        }
+    }
+
+    /** What the warmers of one loop share. */
+    static final class Budget {
+        private final CacheTable cache;
+        private final Set<KeySpace> leaderWarmedSpaces = EnumSet.noneOf(KeySpace.class);
+        /** One element per page that is being read. */
+        private final List<Priority> runningPriorities = new ArrayList<>();
+
+        Budget(CacheTable cache) {
             this.cache = cache;
         }
 
-        private boolean hasRoom(int maxFillPercent) {
-            return !cache.hasEvicted() && cache.getUsedBytes() < cache.getRingBytes() * maxFillPercent / 100;
+        private boolean hasRoom(Priority priority) {
+            return cache.getUsedBytes() < cache.getCapacityBytes() * priority.getMaxFillPercent() / 100;
+        }
+
+        private boolean allows(Priority priority) {
+            return hasRoom(priority)
+                    && runningPriorities.stream().allMatch(running -> running.compareTo(priority) >= 0);
         }
     }
 
     private record Group(GroupKind kind, byte[] key, byte[] value) {}
 
-    private record Pass(KeySpace space, int maxFillPercent, boolean isLeaderPass, boolean includesLists) {}
+    private record Pass(KeySpace space, Priority priority, boolean includesLists) {}
+
+    /** Where an unfinished pass continues. */
+    private record Position(byte[] nextKey, long scannedGroupCount) {}
 
     private record Page(List<Group> groups, byte @Nullable [] nextKey) {}
 
@@ -72,9 +103,11 @@ final class CacheWarmer {
     private final Budget budget;
     private final Cancellable timer;
     private boolean isLeader;
+    private boolean isPreloadRequested;
     private boolean isStopped;
 
-    private boolean passRunning;
+    private boolean isReadingPage;
+    private final Map<Pass, Position> unfinishedPasses = new LinkedHashMap<>();
     private final Set<KeySpace> warmedSpaces = EnumSet.noneOf(KeySpace.class);
     /** The spaces whose last pass left out the lists that are cached separately. */
     private final Set<KeySpace> spacesWithoutLists = EnumSet.noneOf(KeySpace.class);
@@ -94,11 +127,19 @@ final class CacheWarmer {
         this.layout = layout;
         this.store = store;
         this.budget = budget;
-        this.timer = loop.scheduleRepeating(CHECK_PERIOD_NANOS, this::startPassIfUseful);
+        this.timer = loop.scheduleRepeating(CHECK_PERIOD_NANOS, this::loadNextPage);
     }
 
     void setLeader(boolean leader) {
+        if (leader != isLeader) {
+            unfinishedPasses.clear();
+        }
         isLeader = leader;
+    }
+
+    /** Warms each space once, without waiting for misses. */
+    void requestPreload() {
+        isPreloadRequested = true;
     }
 
     void stop() {
@@ -106,33 +147,57 @@ final class CacheWarmer {
         timer.cancel();
     }
 
-    private void startPassIfUseful() {
-        Pass pass = passRunning || isStopped || !budget.hasRoom(MAX_FILL_PERCENT) ? null : choosePass();
-        if (pass != null) {
-            passRunning = true;
-            budget.leaderPassCount += pass.isLeaderPass ? 1 : 0;
-            loadPages(pass, layout.getFirstKey(pass.space), 0);
+    private void loadNextPage() {
+        Pass pass = isReadingPage || isStopped ? null : choosePass();
+        if (pass == null) {
+            return;
         }
+        Position position =
+                unfinishedPasses.computeIfAbsent(pass, _ -> new Position(layout.getFirstKey(pass.space), 0));
+        long loadAddress = store.getWrittenAddress();
+        isReadingPage = true;
+        budget.runningPriorities.add(pass.priority);
+        diskReads
+                .addScan(WorkClass.BACKGROUND, null, () -> readPage(pass, position.nextKey))
+                .exceptionally(failure -> new Page(List.of(), null))
+                .thenAccept(page -> {
+                    isReadingPage = false;
+                    budget.runningPriorities.remove(pass.priority);
+                    long scannedGroupCount = position.scannedGroupCount + page.groups.size();
+                    if (offerPage(pass, page, loadAddress) && page.nextKey != null) {
+                        unfinishedPasses.replace(pass, new Position(page.nextKey, scannedGroupCount));
+                    } else {
+                        endPass(pass, scannedGroupCount);
+                    }
+                    loadNextPage();
+                });
     }
 
+    /** Among passes of one priority, an unfinished one comes first. */
     private @Nullable Pass choosePass() {
-        if (!isLeader && budget.leaderPassCount > 0) {
-            return null;
-        }
+        return Stream.concat(unfinishedPasses.keySet().stream(), listDuePasses().stream())
+                .filter(pass -> budget.allows(pass.priority))
+                .min(Comparator.comparing(Pass::priority))
+                .orElse(null);
+    }
+
+    private List<Pass> listDuePasses() {
+        List<Pass> passes = new ArrayList<>();
         KeySpace dueSpace = findCostliestDueSpace();
         if (dueSpace != null) {
-            return new Pass(
-                    dueSpace, MAX_FILL_PERCENT, isLeader, !hasLists(dueSpace) || warmedSpaces.contains(dueSpace));
+            Priority priority = isLeader ? Priority.LEADER_MISSES : Priority.FOLLOWER_MISSES;
+            passes.add(new Pass(dueSpace, priority, !hasLists(dueSpace) || warmedSpaces.contains(dueSpace)));
         }
         for (KeySpace space : SPACES) {
             if (spacesWithoutLists.contains(space)) {
-                return new Pass(space, MAX_FILL_PERCENT, isLeader, true);
-            }
-            if (!isLeader && budget.leaderWarmedSpaces.contains(space) && !warmedSpaces.contains(space)) {
-                return new Pass(space, MAX_STANDBY_FILL_PERCENT, false, true);
+                passes.add(new Pass(space, isLeader ? Priority.LEADER_LISTS : Priority.STANDBY_LISTS, true));
+            } else if (isPreloadRequested && !warmedSpaces.contains(space)) {
+                passes.add(new Pass(space, Priority.PRELOAD, !hasLists(space)));
+            } else if (!isLeader && budget.leaderWarmedSpaces.contains(space) && !warmedSpaces.contains(space)) {
+                passes.add(new Pass(space, Priority.STANDBY, !hasLists(space)));
             }
         }
-        return null;
+        return passes;
     }
 
     private @Nullable KeySpace findCostliestDueSpace() {
@@ -151,27 +216,17 @@ final class CacheWarmer {
         return layout.isEdgeKey(layout.getFirstKey(space));
     }
 
-    private void loadPages(Pass pass, byte @Nullable [] fromKey, long scannedGroupCount) {
-        if (fromKey == null || isStopped || !budget.hasRoom(pass.maxFillPercent)) {
-            endPass(pass, scannedGroupCount);
-            return;
-        }
-        long loadAddress = store.getWrittenAddress();
-        diskReads
-                .addScan(WorkClass.BACKGROUND, null, () -> readPage(pass, fromKey))
-                .exceptionally(failure -> new Page(List.of(), null))
-                .thenAccept(page -> {
-                    long refusedCount = page.groups.stream()
-                            .takeWhile(_ -> budget.hasRoom(pass.maxFillPercent))
-                            .filter(group -> !store.offerLoadedGroup(group.kind, group.key, group.value, loadAddress))
-                            .count();
-                    // Small entries fill the index before the ring.
-                    boolean isIndexFull = refusedCount > page.groups.size() / 2;
-                    loadPages(pass, isIndexFull ? null : page.nextKey, scannedGroupCount + page.groups.size());
-                });
+    /** Returns whether the cache has room for a further page. Its buckets fill unevenly, so it refuses some groups long before that. */
+    private boolean offerPage(Pass pass, Page page, long loadAddress) {
+        long refusedCount = page.groups.stream()
+                .takeWhile(_ -> !isStopped)
+                .filter(group -> !store.offerLoadedGroup(group.kind, group.key, group.value, loadAddress))
+                .count();
+        return budget.hasRoom(pass.priority) && refusedCount <= page.groups.size() * 3L / 4;
     }
 
     private void endPass(Pass pass, long scannedGroupCount) {
+        unfinishedPasses.keySet().removeIf(other -> other.space == pass.space);
         dueMissCounts[pass.space.ordinal()] =
                 store.getFoundMissCount(pass.space) + scannedGroupCount / SCANNED_GROUPS_PER_MISS;
         warmedSpaces.add(pass.space);
@@ -180,11 +235,8 @@ final class CacheWarmer {
         } else {
             spacesWithoutLists.add(pass.space);
         }
-        passRunning = false;
-        if (pass.isLeaderPass) {
-            budget.leaderPassCount--;
+        if (pass.priority.isLeaderPass()) {
             budget.leaderWarmedSpaces.add(pass.space);
-            startPassIfUseful();
         }
     }
 

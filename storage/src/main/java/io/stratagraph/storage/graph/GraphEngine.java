@@ -46,7 +46,7 @@ public final class GraphEngine {
                 new DiskReadQueue(loop, stateStore, runtime.getLoopRuntimes().size());
         historyBytes = Math.clamp(cacheBytes / 4, MIN_HISTORY_BYTES, MAX_HISTORY_BYTES);
         cache = new ReadCache(loop, cacheBytes - Math.min(historyBytes, cacheBytes / 4));
-        warmingBudget = new CacheWarmer.Budget(cache.getMainRing());
+        warmingBudget = new CacheWarmer.Budget(cache.getMainTable());
         registerMetrics(runtime.getMeterRegistry(), Tags.of("loop", String.valueOf(runtime.getLoopIndex())));
     }
 
@@ -143,7 +143,7 @@ public final class GraphEngine {
                 .description("Loads and scans that wait for a thread to read the state store")
                 .tags(tags)
                 .register(registry);
-        Gauge.builder("stratagraph.graph.cache.bytes", cache.getMainRing(), CacheRing::getUsedBytes)
+        Gauge.builder("stratagraph.graph.cache.bytes", cache.getMainTable(), CacheTable::getUsedBytes)
                 .description("Used bytes of the read cache")
                 .tags(tags)
                 .register(registry);

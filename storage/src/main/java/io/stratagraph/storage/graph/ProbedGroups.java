@@ -72,9 +72,12 @@ final class ProbedGroups {
         bytes = writer.getBuffer();
     }
 
-    /** Looks up all keys. From then on, this object is valid only until the next commit. */
+    /** Looks up all keys. A key that moves in the cache afterwards is only found more slowly. */
     void probeKeys() {
-        cache.probe(headers, keyCount, addresses);
+        for (int key = 0; key < keyCount; key++) {
+            addresses[key] = cache.computeHash(headers[key], bytes, keyOffsets[key], keyLengths[key]);
+        }
+        cache.probe(addresses, keyCount);
     }
 
     /** Returns the keys from {@code firstKey} to {@code endKey - 1}, not probed. */
@@ -108,7 +111,7 @@ final class ProbedGroups {
     Slice findGroup(GroupKind kind, int key, ReadProgress progress) {
         if (cache.isEntryAt(addresses[key], headers[key], bytes, keyOffsets[key], keyLengths[key])) {
             store.countLookup();
-            return cache.getValueAt(addresses[key]);
+            return cache.useValueAt(addresses[key]);
         }
         return progress.findGroup(store, kind, createGroupKey(key));
     }

@@ -1,86 +1,99 @@
 package io.stratagraph.storage.graph;
 
 import io.stratagraph.runtime.EventLoop;
+import io.stratagraph.storage.graph.CacheTable.Insertion;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The read cache of one loop: a main {@link CacheRing} that, once full, admits only keys that it has repeatedly lacked, so a
- * traversal of cold vertices evicts nothing from it. Other loaded keys go to a small probation ring. It serves the look-ups that
- * closely follow a load, such as those of a commit.
+ * The read cache of one loop. Its main part evicts only for keys that it has repeatedly lacked, so a traversal of cold vertices
+ * evicts nothing from it. Other loaded keys go to a small probation part. That serves the look-ups that closely follow a load,
+ * such as those of a commit.
  *
- * <p>A hit in the main ring is not counted, and so costs nothing extra. Invariant: a key is in at most one ring.
+ * <p>Invariant: a key is in at most one part.
  */
 final class ReadCache {
-
-    private static final int CAPACITY_PER_PROBATION_BYTE = 48;
-    private static final int CAPACITY_PER_SKETCH_BYTE = 48;
+    private static final int CAPACITY_PER_PROBATION_BYTE = 64;
+    private static final int CAPACITY_PER_SKETCH_BYTE = 64;
     private static final long MAX_PROBATION_BYTES = 16 << 20;
+    /** A value up to this length is admitted on its second recent use, and a longer one, which evicts more, on its third. */
+    private static final int MAX_SHORT_VALUE_BYTES = 128;
 
-    private final CacheRing main;
-    private final CacheRing probation;
+    private final ChunkedCache main;
+    private final ChunkedCache probation;
     private final FrequencySketch misses;
 
     ReadCache(EventLoop loop, long capacityBytes) {
         long probationBytes = Math.min(MAX_PROBATION_BYTES, capacityBytes / CAPACITY_PER_PROBATION_BYTE);
         long sketchBytes = capacityBytes / CAPACITY_PER_SKETCH_BYTE;
-        main = new CacheRing(loop, capacityBytes - probationBytes - sketchBytes);
-        probation = new CacheRing(loop, probationBytes);
+        main = new ChunkedCache(loop, capacityBytes - probationBytes - sketchBytes);
+        probation = new ChunkedCache(loop, probationBytes);
         misses = new FrequencySketch(sketchBytes);
     }
 
-    /** Returns the ring that holds nearly all entries, for batched look-ups and for its fill level. */
-    CacheRing getMainRing() {
-        return main;
+    /** Returns the table that holds nearly all entries; see {@link ChunkedCache#getTable}. */
+    CacheTable getMainTable() {
+        return main.getTable();
     }
 
+    /** See {@link ChunkedCache#get}. */
     @Nullable
-    Slice get(int namespace, long hash, Slice key) {
-        Slice value = main.get(namespace, hash, key);
-        return value != null || !main.hasEvicted() ? value : probation.get(namespace, hash, key);
+    Slice get(int namespace, Slice key, boolean isUse) {
+        Slice value = main.get(namespace, key, isUse);
+        return value != null || isProbationEmpty() ? value : probation.get(namespace, key, false);
     }
 
     /** Like {@link #get}, for a client's read, which counts toward admission. */
     @Nullable
-    Slice getAndRecordUse(int namespace, long hash, Slice key) {
-        Slice value = main.get(namespace, hash, key);
-        if (value != null) {
+    Slice getAndRecordUse(int namespace, Slice key) {
+        Slice value = main.get(namespace, key, true);
+        if (value != null || isProbationEmpty()) {
             return value;
         }
-        value = probation.get(namespace, hash, key);
-        if (value != null && recordUse(namespace, hash)) {
-            probation.remove(namespace, hash, key);
-            main.put(namespace, hash, key, value);
+        value = probation.get(namespace, key, false);
+        if (value != null && recordMiss(namespace, key, value)) {
+            value = Slice.of(value.toByteArray());
+            probation.remove(namespace, key);
+            main.put(namespace, key, value, Insertion.EVICTING);
         }
         return value;
     }
 
     /** Adds a key that has missed, unless it is cached. */
-    void offer(int namespace, long hash, Slice key, Slice value) {
-        if (findRing(namespace, hash, key) == null) {
-            boolean isAdmitted = !main.hasEvicted() || recordUse(namespace, hash);
-            (isAdmitted ? main : probation).put(namespace, hash, key, value);
+    void offer(int namespace, Slice key, Slice value) {
+        if (!offerIfFree(namespace, key, value)) {
+            (recordMiss(namespace, key, value) ? main : probation).put(namespace, key, value, Insertion.EVICTING);
         }
+    }
+
+    /** Adds a key unless it is cached. Returns false instead if that would evict another. */
+    boolean offerIfFree(int namespace, Slice key, Slice value) {
+        return findPart(namespace, key) != null || main.put(namespace, key, value, Insertion.IF_FREE);
     }
 
     /** Changes the value of {@code key} if it is cached. A null {@code value} removes it. */
-    void replace(int namespace, long hash, Slice key, @Nullable Slice value) {
-        CacheRing ring = findRing(namespace, hash, key);
-        if (ring != null && value != null) {
-            ring.put(namespace, hash, key, value);
-        } else if (ring != null) {
-            ring.remove(namespace, hash, key);
+    void replace(int namespace, Slice key, @Nullable Slice value) {
+        ChunkedCache part = findPart(namespace, key);
+        if (part != null && value != null) {
+            part.put(namespace, key, value, Insertion.EVICTING);
+        } else if (part != null) {
+            part.remove(namespace, key);
         }
     }
 
-    /** Returns whether the key is now used often enough for the main ring. */
-    private boolean recordUse(int namespace, long hash) {
-        return misses.incrementCount(CacheRing.mixHash(namespace, hash)) == FrequencySketch.MAX_COUNT;
+    /** Returns whether the key is now used often enough to evict from the main part. */
+    private boolean recordMiss(int namespace, Slice key, Slice value) {
+        int count = misses.incrementCount(CacheTable.computeHash(namespace, key.array(), key.offset(), key.length()));
+        return count >= (value.length() <= MAX_SHORT_VALUE_BYTES ? 2 : FrequencySketch.MAX_COUNT);
     }
 
-    private @Nullable CacheRing findRing(int namespace, long hash, Slice key) {
-        if (main.contains(namespace, hash, key)) {
+    private @Nullable ChunkedCache findPart(int namespace, Slice key) {
+        if (main.contains(namespace, key)) {
             return main;
         }
-        return main.hasEvicted() && probation.contains(namespace, hash, key) ? probation : null;
+        return !isProbationEmpty() && probation.contains(namespace, key) ? probation : null;
+    }
+
+    private boolean isProbationEmpty() {
+        return probation.getTable().getUsedBytes() == 0;
     }
 }

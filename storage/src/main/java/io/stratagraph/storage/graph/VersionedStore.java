@@ -144,21 +144,21 @@ final class VersionedStore {
         if (held != null && kind == GroupKind.HEAD) {
             historyFilter.recordHeadLoad(layout.getHeader(key.array()), Slice.of(held));
         }
-        return held == null ? cache.getAndRecordUse(kind, key) : Slice.of(held);
+        return held == null ? cache.getAndRecordUse(key) : Slice.of(held);
     }
 
     /** Like {@link #findGroup}, for a row or claim of a commit, which looks it up several times. */
     @Nullable
     Slice findValue(Slice key) {
         countLookup();
-        Slice cached = cache.get(GroupKind.VALUE, key);
+        Slice cached = cache.get(key);
         byte[] held = cached == null ? loads.findValue(GroupKind.VALUE, key) : null;
         return held == null ? cached : Slice.of(held);
     }
 
     /** Returns whether a row or claim is cached in full. */
     boolean isCached(Slice key) {
-        Slice cached = cache.get(GroupKind.VALUE, key);
+        Slice cached = cache.get(key);
         return cached != null && !isStub(key, cached);
     }
 
@@ -168,7 +168,7 @@ final class VersionedStore {
 
     /** Gives a new {@code load} its value if that is in memory, or else the changes that the state store lacks. */
     void beginLoad(GroupLoad load) {
-        Slice cached = load.kind.isCacheable() ? cache.get(load.kind, Slice.of(load.key)) : null;
+        Slice cached = load.kind.isCacheable() ? cache.get(Slice.of(load.key)) : null;
         if (cached != null) {
             load.value = cached.toByteArray();
         } else if (load.kind == GroupKind.EDGE) {
@@ -224,14 +224,16 @@ final class VersionedStore {
 
     /**
      * Caches {@code value}, which was read when {@link #getWrittenAddress} was {@code loadAddress} or higher, if it is current.
-     * Returns false instead if it would take another entry's slot in the cache's index.
+     * Returns false instead if that would evict another group.
      */
     boolean offerLoadedGroup(GroupKind kind, byte[] key, byte[] value, long loadAddress) {
-        boolean hasSlot = cache.hasFreeSlot(kind, Slice.of(key));
-        if (hasSlot && log.isRetained(loadAddress) && !hasChangeFrom(loadAddress, KeyRange.ofPrefix(key))) {
-            cacheGroup(kind, key, value);
+        if (!log.isRetained(loadAddress) || hasChangeFrom(loadAddress, KeyRange.ofPrefix(key))) {
+            return true;
         }
-        return hasSlot;
+        if (kind == GroupKind.HEAD) {
+            historyFilter.recordHeadLoad(layout.getHeader(key), Slice.of(value));
+        }
+        return cache.offerIfFree(kind, Slice.of(key), Slice.of(value));
     }
 
     /** Returns whether a key of {@code range}, which is within one group, changed at or after the retained {@code address}. */

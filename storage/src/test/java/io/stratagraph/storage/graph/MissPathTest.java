@@ -110,7 +110,7 @@ class MissPathTest {
 
     @Test
     void warmingEvictsNothing() {
-        StoreFixture fixture = createColdStore(512 << 10, IDS.size());
+        StoreFixture fixture = createColdStore(128 << 10, IDS.size());
         List<ElementId> ids = IDS.subList(0, 1100);
         fixture.simulation.await(startRead(fixture, ids));
 
@@ -137,9 +137,8 @@ class MissPathTest {
         fixture.simulation.runFor(Duration.ofSeconds(10));
         AdjacencyQuery payments = AdjacencyQuery.of(Direction.OUT, List.of("paid"), 20, AdjacencyQuery.Output.COUNT);
 
-        // The rows of the closed replica fill a few sets of the cache's index, so about 3% of the heads miss.
         assertThat(fixture.disk.countAccesses(() -> fixture.read(new ReadOperation.Adjacency(NEIGHBORS, ids, null), 1)))
-                .isLessThan(ids.size() / 8);
+                .isZero();
         assertThat(fixture.disk.countAccesses(() -> fixture.read(new ReadOperation.Adjacency(payments, ids, null), 1))
                         == 0)
                 .isEqualTo(listsFit);
@@ -156,6 +155,34 @@ class MissPathTest {
 
         assertThat(fixture.disk.countAccesses(
                         () -> fixture.read(new ReadOperation.Adjacency(NEIGHBORS, IDS.subList(0, 3000), null), 1)))
+                .isZero();
+    }
+
+    @Test
+    void followerWarmsHeadsOfBothDirectionsBeforeSortedLists() {
+        StoreFixture fixture = createColdStore(8 << 20, 2000);
+        List<ElementId> ids = IDS.subList(0, 2000);
+        fixture.setSchema(List.of(), List.of(new EdgeOrder("paid", "time")));
+        for (ElementId id : ids) {
+            EdgeKey key = new EdgeKey(id, "paid", id, id, false);
+            fixture.commit(1, new Mutation.AddEdge(Direction.IN, new EdgeRecord(key, Map.of("time", 1L))));
+        }
+        AdjacencyQuery incoming = AdjacencyQuery.of(Direction.IN, List.of("uses"), 20, AdjacencyQuery.Output.COUNT);
+        fixture.reopen();
+        fixture.graph.setLeader(true);
+        fixture.read(new ReadOperation.Adjacency(incoming, ids, null), 1);
+        fixture.read(new ReadOperation.Adjacency(NEIGHBORS, ids, null), 1);
+        fixture.simulation.runFor(Duration.ofSeconds(3));
+        fixture.reopen();
+        for (ElementId id : ids) {
+            EdgeKey key = new EdgeKey(id, "paid", id, ElementId.of("large"), true);
+            Map<String, Object> properties = Map.of("time", 2L, "note", "x".repeat(4000));
+            fixture.commit(2, new Mutation.AddEdge(Direction.IN, new EdgeRecord(key, properties)));
+        }
+        fixture.reopen();
+        fixture.simulation.runFor(Duration.ofSeconds(10));
+
+        assertThat(fixture.disk.countAccesses(() -> fixture.read(new ReadOperation.Adjacency(NEIGHBORS, ids, null), 2)))
                 .isZero();
     }
 

@@ -25,20 +25,19 @@ class ReadCacheTest {
     }
 
     @Test
-    void returnsLatestValueFromEitherRing() {
+    void returnsLatestValueFromEitherPart() {
         Random random = new Random(1);
         int[] versions = new int[40_000];
         for (int step = 0; step < 400_000; step++) {
             int number = random.nextInt(random.nextInt(versions.length) + 1);
-            Slice cached = cache.getAndRecordUse(0, number, encode(number, Integer.BYTES));
+            Slice cached = cache.getAndRecordUse(1, encode(number, Integer.BYTES));
             if (cached == null) {
-                cache.offer(0, number, encode(number, Integer.BYTES), encode(versions[number], 100));
+                cache.offer(1, encode(number, Integer.BYTES), encode(versions[number], 100));
             } else {
                 assertThat(cached.newReader().readInt()).isEqualTo(versions[number]);
             }
             if (random.nextInt(4) == 0) {
-                cache.replace(
-                        0, number, encode(number, Integer.BYTES), encode(++versions[number], random.nextInt(4, 200)));
+                cache.replace(1, encode(number, Integer.BYTES), encode(++versions[number], random.nextInt(4, 200)));
             }
         }
     }
@@ -46,8 +45,8 @@ class ReadCacheTest {
     private int countMisses(int firstNumber, int count) {
         int missCount = 0;
         for (int number = firstNumber; number < firstNumber + count; number++) {
-            if (cache.getAndRecordUse(0, number, encode(number, Integer.BYTES)) == null) {
-                cache.offer(0, number, encode(number, Integer.BYTES), encode(0, 100));
+            if (cache.getAndRecordUse(1, encode(number, Integer.BYTES)) == null) {
+                cache.offer(1, encode(number, Integer.BYTES), encode(0, 100));
                 missCount++;
             }
         }

@@ -1,0 +1,300 @@
+package io.stratagraph.storage.graph;
+
+import io.stratagraph.model.Slots;
+import io.stratagraph.runtime.EventLoop;
+import it.unimi.dsi.fastutil.HashCommon;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.nio.ByteOrder;
+import java.util.Arrays;
+
+/**
+ * A hash table of short keys and values that evicts within a {@link CacheBucket}. An entry costs 5 bytes beyond its key and value,
+ * and no object, so the garbage collector's work does not grow with the table.
+ *
+ * <p>A hash selects one of as many <b>slots</b> as the capacity has buckets. A bucket serves a range of slots, and is split when
+ * it is full, so memory grows with the contents. Only a bucket with a single slot evicts.
+ *
+ * <p>An entry is {@code namespace:varint | key length << 1 | marked | key | value}. Its <b>address</b> is valid until the next
+ * change of the table. Invariant: at most one entry has a given namespace and key. Not thread-safe.
+ */
+final class CacheTable {
+    static final long ABSENT = 0;
+    static final int MAX_KEY_BYTES = 127;
+    static final int MAX_VALUE_BYTES = 448;
+
+    /** How {@link #put} treats a new key. */
+    enum Insertion {
+        /** It is refused if its bucket is full, and is the first to be evicted until it is used. */
+        IF_FREE,
+        /** It evicts the least used entries, and counts as used once. */
+        EVICTING
+    }
+
+    private static final VarHandle LONG = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
+    private static final int MIN_SLOT_COUNT = 32;
+    /** Bounds the slots that one split rewrites. */
+    private static final int INITIAL_SLOTS_PER_BUCKET = 1024;
+
+    private static final int TAG_MASK = (1 << CacheBucket.TAG_BITS) - 1;
+    private static final int CACHE_LINE_BYTES = 64;
+
+    private final BucketAllocator buckets;
+    /** Per slot, the id of its bucket. The slots of a bucket are adjacent. */
+    private final int[] bucketIds;
+
+    private final CacheBucket splitBuffer = new CacheBucket(new byte[CacheBucket.LENGTH], 0);
+    private long usedBytes;
+
+    @SuppressWarnings("UnusedVariable") // Keeps the compiler from removing the loads of probe.
+    private long probeChecksum;
+
+    CacheTable(EventLoop loop, long capacityBytes) {
+        bucketIds = new int
+                [Math.clamp(
+                        capacityBytes / (CacheBucket.LENGTH + Integer.BYTES),
+                        MIN_SLOT_COUNT,
+                        BucketAllocator.MAX_BUCKET_COUNT)];
+        buckets = new BucketAllocator(loop, bucketIds.length);
+        for (int slot = 0; slot < bucketIds.length; slot += INITIAL_SLOTS_PER_BUCKET) {
+            Arrays.fill(
+                    bucketIds,
+                    slot,
+                    Math.min(bucketIds.length, slot + INITIAL_SLOTS_PER_BUCKET),
+                    buckets.allocateBucket());
+        }
+    }
+
+    /** Accepts keys of any length. */
+    static long computeHash(int namespace, byte[] array, int offset, int length) {
+        long word = length > Long.BYTES ? Slots.hash(array, offset, length) : readWord(array, offset, length);
+        return HashCommon.murmurHash3(word + ((long) namespace << Byte.SIZE | length) * 0x9E3779B97F4A7C15L);
+    }
+
+    /** Returns the address of {@code key}, or {@link #ABSENT}. */
+    long find(int namespace, Slice key) {
+        long hash = computeHash(namespace, key.array(), key.offset(), key.length());
+        int bucketId = bucketIds[getSlot(hash)];
+        CacheBucket bucket = buckets.getBucket(bucketId);
+        int tag = (int) hash & TAG_MASK;
+        for (int index = bucket.findTag(tag, 0); index >= 0; index = bucket.findTag(tag, index + 1)) {
+            if (hasKey(bucket, index, namespace, key.array(), key.offset(), key.length())) {
+                return toAddress(bucketId, index);
+            }
+        }
+        return ABSENT;
+    }
+
+    /**
+     * Replaces each of the first {@code count} {@link #computeHash}es by the address that its key probably has, or by {@link
+     * #ABSENT}, and brings those entries into the processor's cache. Within each phase, the loads of all keys overlap.
+     */
+    void probe(long[] hashes, int count) {
+        long checksum = 0;
+        for (int key = 0; key < count; key++) {
+            hashes[key] = (long) bucketIds[getSlot(hashes[key])] << Integer.SIZE | (hashes[key] & TAG_MASK);
+        }
+        for (int key = 0; key < count; key++) {
+            CacheBucket bucket = buckets.getBucket((int) (hashes[key] >>> Integer.SIZE));
+            checksum += bucket.array()[bucket.start()] + bucket.array()[bucket.start() + CACHE_LINE_BYTES];
+        }
+        for (int key = 0; key < count; key++) {
+            int bucketId = (int) (hashes[key] >>> Integer.SIZE);
+            CacheBucket bucket = buckets.getBucket(bucketId);
+            int index = bucket.findTag((int) hashes[key], 0);
+            hashes[key] = index < 0 ? ABSENT : toAddress(bucketId, index);
+            if (index >= 0) {
+                checksum += bucket.array()[bucket.getEntryStart(index)] + bucket.array()[bucket.getEntryEnd(index) - 1];
+            }
+        }
+        probeChecksum = checksum;
+    }
+
+    /** Returns whether a key is now at {@code address}, which may be outdated or {@link #ABSENT}. */
+    boolean isKeyAt(long address, int namespace, byte[] key, int keyOffset, int keyLength) {
+        if (address == ABSENT) {
+            return false;
+        }
+        CacheBucket bucket = getBucket(address);
+        int index = getIndex(address);
+        return index < bucket.getEntryCount() && hasKey(bucket, index, namespace, key, keyOffset, keyLength);
+    }
+
+    Slice getValue(long address) {
+        CacheBucket bucket = getBucket(address);
+        int lengthPosition = findKeyLength(bucket, getIndex(address));
+        int valueStart = lengthPosition + 1 + ((bucket.array()[lengthPosition] & 0xFF) >>> 1);
+        return new Slice(bucket.array(), valueStart, bucket.getEntryEnd(getIndex(address)) - valueStart);
+    }
+
+    boolean isMarked(long address) {
+        CacheBucket bucket = getBucket(address);
+        return (bucket.array()[findKeyLength(bucket, getIndex(address))] & 1) != 0;
+    }
+
+    void recordUse(long address) {
+        getBucket(address).recordUse(getIndex(address));
+    }
+
+    /**
+     * Sets the value of {@code key}, and returns false if {@code insertion} refuses it. A key that is present is never refused.
+     * {@code address} is the result of {@link #find}. Neither slice is part of the table.
+     */
+    boolean put(long address, int namespace, Slice key, Slice value, boolean isMarked, Insertion insertion) {
+        if (key.length() > MAX_KEY_BYTES || value.length() > MAX_VALUE_BYTES) {
+            throw new IllegalArgumentException(
+                    "An entry has keyBytes=%d and valueBytes=%d".formatted(key.length(), value.length()));
+        }
+        int useCount = insertion == Insertion.EVICTING ? 1 : 0;
+        if (address != ABSENT) {
+            Slice oldValue = getValue(address);
+            if (oldValue.length() == value.length() && isMarked(address) == isMarked) {
+                System.arraycopy(value.array(), value.offset(), oldValue.array(), oldValue.offset(), value.length());
+                return true;
+            }
+            useCount = getBucket(address).getUseCount(getIndex(address));
+            remove(address);
+        }
+        long hash = computeHash(namespace, key.array(), key.offset(), key.length());
+        int namespaceLength = Math.ceilDiv(Integer.SIZE - Integer.numberOfLeadingZeros(namespace | 1), 7);
+        int entryLength = namespaceLength + 1 + key.length() + value.length();
+        int slot = getSlot(hash);
+        if (!makeRoom(slot, entryLength, address != ABSENT || insertion == Insertion.EVICTING)) {
+            return false;
+        }
+        CacheBucket bucket = buckets.getBucket(bucketIds[slot]);
+        byte[] array = bucket.array();
+        int position = bucket.addEntry((int) hash & TAG_MASK, useCount, entryLength);
+        for (int shift = 7 * (namespaceLength - 1); shift >= 0; shift -= 7) {
+            array[position++] = (byte) (((namespace >>> shift) & 0x7F) | (shift > 0 ? 0x80 : 0));
+        }
+        array[position++] = (byte) (key.length() << 1 | (isMarked ? 1 : 0));
+        System.arraycopy(key.array(), key.offset(), array, position, key.length());
+        System.arraycopy(value.array(), value.offset(), array, position + key.length(), value.length());
+        usedBytes += entryLength + CacheBucket.OVERHEAD_BYTES_PER_ENTRY;
+        return true;
+    }
+
+    void remove(long address) {
+        removeEntry(getBucket(address), getIndex(address));
+    }
+
+    long getUsedBytes() {
+        return usedBytes;
+    }
+
+    long getCapacityBytes() {
+        return (long) bucketIds.length * CacheBucket.LENGTH;
+    }
+
+    private void removeEntry(CacheBucket bucket, int index) {
+        usedBytes -= bucket.removeEntry(index) + CacheBucket.OVERHEAD_BYTES_PER_ENTRY;
+    }
+
+    private boolean makeRoom(int slot, int entryLength, boolean mayEvict) {
+        while (true) {
+            CacheBucket bucket = buckets.getBucket(bucketIds[slot]);
+            if (bucket.hasRoom(entryLength)) {
+                return true;
+            }
+            if (!trySplitBucket(slot)) {
+                if (!mayEvict) {
+                    return false;
+                }
+                removeEntry(bucket, bucket.chooseVictim());
+            }
+        }
+    }
+
+    /** Gives the upper half of the slots that share the bucket of {@code slot} a new one. Returns false if it has no other slot. */
+    private boolean trySplitBucket(int slot) {
+        int bucketId = bucketIds[slot];
+        int firstSlot = slot;
+        while (firstSlot > 0 && bucketIds[firstSlot - 1] == bucketId) {
+            firstSlot--;
+        }
+        int endSlot = slot + 1;
+        while (endSlot < bucketIds.length && bucketIds[endSlot] == bucketId) {
+            endSlot++;
+        }
+        if (endSlot - firstSlot == 1) {
+            return false;
+        }
+        Arrays.fill(bucketIds, (firstSlot + endSlot) >>> 1, endSlot, buckets.allocateBucket());
+        CacheBucket bucket = buckets.getBucket(bucketId);
+        byte[] entries = splitBuffer.array();
+        System.arraycopy(bucket.array(), bucket.start(), entries, 0, CacheBucket.LENGTH);
+        bucket.clear();
+        for (int index = 0; index < splitBuffer.getEntryCount(); index++) {
+            int entryStart = splitBuffer.getEntryStart(index);
+            int entryLength = splitBuffer.getEntryEnd(index) - entryStart;
+            int lengthPosition = findKeyLength(splitBuffer, index);
+            long hash = computeHash(
+                    readNamespace(entries, entryStart),
+                    entries,
+                    lengthPosition + 1,
+                    (entries[lengthPosition] & 0xFF) >>> 1);
+            CacheBucket target = buckets.getBucket(bucketIds[getSlot(hash)]);
+            int position = target.addEntry(splitBuffer.getTag(index), splitBuffer.getUseCount(index), entryLength);
+            System.arraycopy(entries, entryStart, target.array(), position, entryLength);
+        }
+        return true;
+    }
+
+    private static boolean hasKey(CacheBucket bucket, int index, int namespace, byte[] key, int offset, int length) {
+        byte[] array = bucket.array();
+        int keyStart = findKeyLength(bucket, index) + 1;
+        if (readNamespace(array, bucket.getEntryStart(index)) != namespace
+                || (array[keyStart - 1] & 0xFF) >>> 1 != length) {
+            return false;
+        }
+        return length <= Long.BYTES
+                ? readWord(array, keyStart, length) == readWord(key, offset, length)
+                : Arrays.equals(array, keyStart, keyStart + length, key, offset, offset + length);
+    }
+
+    /** Returns the position of the byte with the key's length. */
+    private static int findKeyLength(CacheBucket bucket, int index) {
+        int position = bucket.getEntryStart(index);
+        while (bucket.array()[position] < 0) {
+            position++;
+        }
+        return position + 1;
+    }
+
+    private static int readNamespace(byte[] array, int entryStart) {
+        int namespace = array[entryStart] & 0x7F;
+        for (int position = entryStart; array[position] < 0; position++) {
+            namespace = namespace << 7 | (array[position + 1] & 0x7F);
+        }
+        return namespace;
+    }
+
+    /** Returns up to 8 bytes as a little-endian number. */
+    private static long readWord(byte[] array, int offset, int length) {
+        if (length > 0 && offset <= array.length - Long.BYTES) {
+            return (long) LONG.get(array, offset) & (-1L >>> (Long.SIZE - Byte.SIZE * length));
+        }
+        long word = 0;
+        for (int index = length - 1; index >= 0; index--) {
+            word = word << Byte.SIZE | (array[offset + index] & 0xFF);
+        }
+        return word;
+    }
+
+    private int getSlot(long hash) {
+        return (int) Math.unsignedMultiplyHigh(hash, bucketIds.length);
+    }
+
+    private static long toAddress(int bucketId, int index) {
+        return (long) bucketId << Integer.SIZE | (index + 1);
+    }
+
+    private CacheBucket getBucket(long address) {
+        return buckets.getBucket((int) (address >>> Integer.SIZE));
+    }
+
+    private static int getIndex(long address) {
+        return (int) address - 1;
+    }
+}
