@@ -82,7 +82,8 @@ public final class CredentialOptions {
         return password;
     }
 
-    private @Nullable String getAuthorization() {
+    /** Returns the value of the {@code Authorization} header, or null without {@code --user}. */
+    public @Nullable String getAuthorization() {
         return user == null ? null : new Credentials(user, Objects.requireNonNull(getPassword())).toBasicHeader();
     }
 }

@@ -7,6 +7,7 @@ import io.stratagraph.verification.faults.scenario.EventLog;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Collectors;
 
@@ -24,16 +25,16 @@ final class BackgroundBenchmark implements AutoCloseable {
         String endpoints = cluster.getLauncher().getEndpoints().stream()
                 .map(Object::toString)
                 .collect(Collectors.joining(","));
-        process = Commands.createStratagraphProcess(
-                        List.of("-XX:+UseZGC"),
-                        List.of(
-                                "bench",
-                                "run",
-                                "--windows",
-                                "--endpoints=" + endpoints,
-                                "--rate=" + rate,
-                                "--warm-up=" + WARM_UP.toSeconds(),
-                                "--duration=" + duration.toSeconds()))
+        List<String> arguments = new ArrayList<>(List.of(
+                "bench",
+                "run",
+                "--windows",
+                "--endpoints=" + endpoints,
+                "--rate=" + rate,
+                "--warm-up=" + WARM_UP.toSeconds(),
+                "--duration=" + duration.toSeconds()));
+        arguments.addAll(cluster.getCredentials().toArguments());
+        process = Commands.createStratagraphProcess(List.of("-XX:+UseZGC"), arguments)
                 .redirectErrorStream(true)
                 .redirectOutput(reportFile.toFile())
                 .start();

@@ -46,6 +46,6 @@ final class FaultRound extends Round {
             cluster.waitUntilReady(lastFront);
         }
         clients.stop();
-        return clients.readFinalState(0);
+        return clients.readFinalState();
     }
 }

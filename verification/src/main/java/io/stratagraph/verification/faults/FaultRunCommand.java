@@ -2,8 +2,6 @@ package io.stratagraph.verification.faults;
 
 import io.stratagraph.protocol.cluster.NodeRole;
 import io.stratagraph.runtime.NodeAddress;
-import io.stratagraph.verification.faults.client.Clients;
-import io.stratagraph.verification.faults.client.FrontConnections;
 import io.stratagraph.verification.faults.cluster.ClusterOptions;
 import io.stratagraph.verification.faults.cluster.ClusterUnderTest;
 import io.stratagraph.verification.faults.history.HistoryChecker;
@@ -13,17 +11,17 @@ import io.stratagraph.verification.faults.scenario.EventLog;
 import io.stratagraph.verification.faults.scenario.NamedScenario;
 import io.stratagraph.verification.faults.scenario.RandomFaults;
 import io.stratagraph.verification.faults.scenario.RandomFaults.Fault;
+import io.stratagraph.verification.faults.scenario.ReleaseUpgrade;
 import io.stratagraph.verification.faults.scenario.Scenario;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Random;
 import java.util.concurrent.Callable;
+import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeoutException;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
@@ -86,6 +84,14 @@ public final class FaultRunCommand implements Callable<Integer> {
     @Option(names = "--verify-at-end", description = "Run `index verify` only in the last round, for large graphs.")
     private boolean verifiesOnlyAtEnd;
 
+    @Option(
+            names = "--backup-interval",
+            paramLabel = "ROUNDS",
+            description =
+                    "During the random faults of one round in this many, take a backup and restore it into 5 further"
+                            + " nodes with 4 GB in all; 0 for none (default: ${DEFAULT-VALUE}).")
+    private int backupInterval = 5;
+
     @Spec
     private CommandSpec command;
 
@@ -104,21 +110,14 @@ public final class FaultRunCommand implements Callable<Integer> {
     @Override
     public Integer call() throws Exception {
         EventLog log = new EventLog(command.commandLine().getOut());
-        try (ClusterUnderTest cluster = ClusterUnderTest.start(clusterOptions);
-                FrontConnections connections = new FrontConnections(cluster)) {
+        try (ClusterUnderTest cluster = ClusterUnderTest.start(clusterOptions)) {
             Path outputDirectory =
                     Files.createTempDirectory(cluster.getLauncher().getDirectory(), "fault-run-");
             log.printEvent("seed=%d output_directory=%s".formatted(seed, outputDirectory));
             prepareGraph(cluster, outputDirectory);
-            Duration benchmarkDuration = BENCHMARK_MARGIN.plusSeconds(durationSeconds);
-            try (BackgroundBenchmark benchmark = benchmarkRate == 0
-                    ? null
-                    : new BackgroundBenchmark(cluster, benchmarkRate, benchmarkDuration, outputDirectory)) {
-                runRounds(cluster, connections, log, outputDirectory);
-                if (benchmark != null) {
-                    benchmark.checkAnswers(log);
-                }
-            } catch (TimeoutException | IllegalStateException | IOException e) {
+            try {
+                runWithBenchmark(cluster, log, outputDirectory);
+            } catch (TimeoutException | IllegalStateException | IOException | ExecutionException e) {
                 log.reportViolation(Promise.PROGRESS, e.toString());
                 cluster.sendSignal("CONT", cluster.getAllNames());
                 cluster.launchNodes(cluster.getNames(NodeRole.FRONT));
@@ -144,51 +143,48 @@ public final class FaultRunCommand implements Callable<Integer> {
         Round.applySchema(cluster, outputDirectory);
     }
 
-    private void runRounds(ClusterUnderTest cluster, FrontConnections connections, EventLog log, Path outputDirectory)
-            throws Exception {
+    private void runWithBenchmark(ClusterUnderTest cluster, EventLog log, Path outputDirectory) throws Exception {
         Random random = new Random(seed);
         Random faultRandom = new Random(random.nextLong());
+        try (RoundSeries rounds = new RoundSeries(cluster, clientOptions, log, outputDirectory, random)) {
+            if (cluster.runsOldRelease()) {
+                Scenario upgrade = new ReleaseUpgrade(cluster, log);
+                rounds.runRound(
+                        backupInterval > 0 ? rounds.createBackupCheck().runAround(upgrade) : upgrade,
+                        ROUND_DURATION,
+                        !verifiesOnlyAtEnd,
+                        true);
+            }
+            Duration benchmarkDuration = BENCHMARK_MARGIN.plusSeconds(durationSeconds);
+            try (BackgroundBenchmark benchmark = benchmarkRate == 0
+                    ? null
+                    : new BackgroundBenchmark(cluster, benchmarkRate, benchmarkDuration, outputDirectory)) {
+                runRounds(cluster, rounds, log, faultRandom);
+                rounds.checkFinalStates();
+                if (benchmark != null) {
+                    benchmark.checkAnswers(log);
+                }
+            }
+        }
+    }
+
+    private void runRounds(ClusterUnderTest cluster, RoundSeries rounds, EventLog log, Random faultRandom)
+            throws Exception {
         Scenario randomFaults = new RandomFaults(cluster, log, faultRandom, faults);
         List<Scenario> steps = new ArrayList<>();
         namedScenarios.forEach(named -> steps.addAll(named.createSteps(cluster, log, faultRandom)));
-        String runId = Round.createRunId();
-        Map<String, Long> stateHashes = new LinkedHashMap<>();
         long endNanos = System.nanoTime() + Duration.ofSeconds(durationSeconds).toNanos();
         boolean isLast = false;
-        for (int number = 1; !isLast; number++) {
-            Duration remaining = Duration.ofNanos(endNanos - System.nanoTime());
-            isLast = steps.isEmpty() ? remaining.compareTo(ROUND_DURATION.multipliedBy(2)) < 0 : number == steps.size();
-            Scenario scenario = steps.isEmpty() ? randomFaults : steps.get(number - 1);
-            String keyPrefix = runId + "." + number;
-            log.printEvent("round " + number);
-            Clients clients = clientOptions.startClients(connections, keyPrefix, scenario.getMix(), random.nextLong());
-            FaultRound round = new FaultRound(cluster, clients, log);
-            if (scenario.losesData()) {
-                round.runWithDataLoss(scenario);
-                stateHashes.clear();
-                continue;
+        for (int index = 0; !isLast; index++) {
+            Duration remaining = Duration.ofNanos(Math.max(0, endNanos - System.nanoTime()));
+            isLast = steps.isEmpty()
+                    ? remaining.compareTo(ROUND_DURATION.multipliedBy(2)) < 0
+                    : index == steps.size() - 1;
+            Scenario scenario = steps.isEmpty() ? randomFaults : steps.get(index);
+            if (steps.isEmpty() && backupInterval > 0 && index % backupInterval == 0) {
+                scenario = rounds.createBackupCheck().runDuring(scenario);
             }
-            Path historyFile = outputDirectory.resolve("history-" + number + ".jsonl.gz");
-            int violationCount = log.getViolationCount();
-            try {
-                stateHashes.put(
-                        keyPrefix,
-                        round.run(scenario, isLast ? remaining : ROUND_DURATION, isLast || !verifiesOnlyAtEnd));
-            } finally {
-                clients.stop();
-                round.checkHistory(historyFile);
-            }
-            if (!isLast && log.getViolationCount() == violationCount) {
-                Files.delete(historyFile);
-            }
+            rounds.runRound(scenario, isLast ? remaining : ROUND_DURATION, isLast || !verifiesOnlyAtEnd, isLast);
         }
-        for (Map.Entry<String, Long> round : stateHashes.entrySet()) {
-            if (new Clients(connections, round.getKey()).readFinalState(0) != round.getValue()) {
-                log.reportViolation(
-                        Promise.DURABILITY,
-                        "The vertices with prefix=%s changed after their round".formatted(round.getKey()));
-            }
-        }
-        log.addCount("rounds", stateHashes.size());
     }
 }

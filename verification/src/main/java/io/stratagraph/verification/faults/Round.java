@@ -7,12 +7,14 @@ import io.stratagraph.verification.faults.cluster.Deployment;
 import io.stratagraph.verification.faults.history.HistoryChecker;
 import io.stratagraph.verification.faults.history.HistoryFile;
 import io.stratagraph.verification.faults.history.Operation;
+import io.stratagraph.verification.faults.history.Operation.Transport;
 import io.stratagraph.verification.faults.history.Promise;
 import io.stratagraph.verification.faults.scenario.EventLog;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.EnumSet;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -62,7 +64,7 @@ sealed class Round permits FaultRound {
         }
         checkIndexConvergence();
         clients.stop();
-        clients.readFinalState(0);
+        clients.readFinalState();
     }
 
     /** Saves the history, and checks it. */
@@ -72,30 +74,33 @@ sealed class Round permits FaultRound {
         HistoryChecker.findViolations(history).forEach(log::reportViolation);
         for (Operation operation : history) {
             log.addCount("%s %s".formatted(operation.kind().isWrite() ? "writes" : "reads", operation.outcome()), 1);
+            log.addCount("successful requests by " + operation.transport(), operation.isOk() ? 1 : 0);
         }
         log.printEvent("checked %d operations, %d of them successful; %d violations so far"
                 .formatted(
                         history.size(), history.stream().filter(Operation::isOk).count(), log.getViolationCount()));
     }
 
-    /** Every front server must complete a write and a search that were sent after the faults. */
+    /** Every front server must complete a write and a search that were sent after the faults, and every transport a request. */
     void checkProgress() throws InterruptedException {
         long startNanos = System.nanoTime();
         Set<String> withoutWrite = new HashSet<>(deployment.getFrontAddresses().keySet());
         Set<String> withoutSearch = new HashSet<>(withoutWrite);
+        Set<Transport> withoutSuccess = EnumSet.copyOf(Clients.SINGLE_REQUEST_TRANSPORTS);
         int seenCount = 0;
-        while (!withoutWrite.isEmpty() || !withoutSearch.isEmpty()) {
+        while (!withoutWrite.isEmpty() || !withoutSearch.isEmpty() || !withoutSuccess.isEmpty()) {
             if (System.nanoTime() - startNanos > PROGRESS_TIMEOUT.toNanos()) {
                 log.reportViolation(
                         Promise.PROGRESS,
-                        "After timeout=%s, fronts=%s have completed no write and fronts=%s no search"
-                                .formatted(PROGRESS_TIMEOUT, withoutWrite, withoutSearch));
+                        "After timeout=%s, fronts=%s have completed no write, fronts=%s no search, and transports=%s no request"
+                                .formatted(PROGRESS_TIMEOUT, withoutWrite, withoutSearch, withoutSuccess));
                 return;
             }
             Thread.sleep(POLL_INTERVAL);
             for (Operation operation : clients.copyHistory(seenCount)) {
                 seenCount++;
                 if (operation.isOk() && operation.startNanos() > startNanos) {
+                    withoutSuccess.remove(operation.transport());
                     if (operation.kind().isWrite()) {
                         withoutWrite.remove(operation.front());
                     } else if (operation.kind().isSearch() && operation.kind() != Operation.Kind.READ_OWNERS) {

@@ -18,12 +18,16 @@ import org.junit.jupiter.api.io.TempDir;
 @Tag("cluster")
 class FaultRunTest {
     @Test
-    void promisesHoldThroughDiskLossPartitionsAndCrashes(@TempDir(cleanup = CleanupMode.ON_SUCCESS) Path directory) {
-        runFaults(
+    void promisesHoldThroughDiskLossPartitionsAndCrashesWithTlsAndBackup(
+            @TempDir(cleanup = CleanupMode.ON_SUCCESS) Path directory) {
+        String report = runFaults(
                 directory,
                 "--duration=25",
+                "--tls",
                 "--node-option=--storage-loops=2",
                 "--faults=empty_and_pause_storage,partition_within_storage,roll_back_and_restart_storage");
+
+        assertThat(report).contains("backups restored and checked");
     }
 
     @Test
@@ -31,7 +35,7 @@ class FaultRunTest {
         runFaults(directory, "--no-proxies", "--scenario=empty_majority");
     }
 
-    private static void runFaults(Path directory, String... faultOptions) {
+    private static String runFaults(Path directory, String... faultOptions) {
         Stream<String> options = Stream.of(
                 "--directory=" + directory.resolve("cluster"),
                 "--base-port=" + TestCluster.findFreeBasePort(),
@@ -48,5 +52,6 @@ class FaultRunTest {
                 .execute(Stream.concat(options, Stream.of(faultOptions)).toArray(String[]::new));
         assertThat(exitStatus).as(output.toString()).isZero();
         assertThat(output.toString()).contains("writes OK", "reads OK", "PASSED");
+        return output.toString();
     }
 }

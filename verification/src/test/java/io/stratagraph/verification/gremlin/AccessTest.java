@@ -14,6 +14,7 @@ import io.stratagraph.front.server.access.Role;
 import io.stratagraph.front.server.access.UserFile;
 import io.stratagraph.protocol.cluster.ClusterShape;
 import io.stratagraph.verification.cluster.TestCluster;
+import io.stratagraph.verification.faults.cluster.Certificates;
 import java.io.IOException;
 import java.net.http.HttpClient;
 import java.nio.charset.StandardCharsets;
@@ -79,17 +80,8 @@ class AccessTest {
         cluster.close();
     }
 
-    /** Writes a self-signed NAME.crt for localhost, which it returns, and NAME.key. */
     private static Path createCertificate(Path directory, String name) throws Exception {
-        String command =
-                "openssl req -x509 -newkey rsa:2048 -nodes -subj /CN=localhost -addext subjectAltName=DNS:localhost"
-                        + " -keyout %1$s.key -out %1$s.crt".formatted(name);
-        Process openssl = new ProcessBuilder(command.split(" "))
-                .directory(directory.toFile())
-                .redirectError(ProcessBuilder.Redirect.DISCARD)
-                .start();
-        assertThat(openssl.waitFor()).isZero();
-        return directory.resolve(name + ".crt");
+        return Certificates.createCertificate(directory, name, "DNS:localhost");
     }
 
     private static SslContext createClientContext(Path trusted) throws SSLException {

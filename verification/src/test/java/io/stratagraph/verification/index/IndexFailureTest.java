@@ -79,6 +79,22 @@ class IndexFailureTest {
     }
 
     @Test
+    void refusesTheDirectoryOfAnotherCluster() {
+        IndexCluster foreignCluster = new IndexCluster(3, 2, 1);
+        foreignCluster.runForSeconds(1);
+        SimulatedNode foreignReplica = foreignCluster.indexNodes.getFirst();
+        foreignReplica.kill();
+        replica.kill();
+        replica.restoreDisk(foreignReplica.captureDisk());
+        replica.expectFailure();
+
+        cluster.startIndexNode(replica);
+        cluster.simulation.runUntil(() -> !replica.isRunning());
+
+        assertThat(replica.getFailureMessage().orElseThrow()).containsPattern("clusterId=\\w+.*clusterId=\\w+");
+    }
+
+    @Test
     void rebuildsFromDiskOlderThanTrimmedLog() {
         cluster.runForSeconds(15);
         replica.kill();

@@ -2,11 +2,13 @@ package io.stratagraph.verification.faults.client;
 
 import io.stratagraph.verification.faults.history.Operation;
 import io.stratagraph.verification.faults.history.Operation.Row;
+import io.stratagraph.verification.faults.history.Operation.Transport;
 import io.stratagraph.verification.faults.history.Operation.View;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
@@ -25,6 +27,10 @@ public final class Clients {
         REGISTERS
     }
 
+    /** Each request, except an explicit transaction, takes one of these at random. */
+    public static final List<Transport> SINGLE_REQUEST_TRANSPORTS =
+            List.of(Transport.BYTECODE, Transport.SCRIPT, Transport.HTTP);
+
     private static final Duration RETRY_TIMEOUT = Duration.ofSeconds(60);
     private static final Duration RETRY_DELAY = Duration.ofMillis(20);
 
@@ -38,6 +44,18 @@ public final class Clients {
         this.connections = connections;
         this.requests = new Requests(keyPrefix);
         this.recorder = new Recorder(connections);
+    }
+
+    /** Returns the key prefixes of the rounds whose vertices no longer have the hash that {@link #readFinalState} returned. */
+    public static List<String> findChangedRounds(FrontConnections connections, Map<String, Long> stateHashes)
+            throws InterruptedException, TimeoutException {
+        List<String> keyPrefixes = new ArrayList<>();
+        for (Map.Entry<String, Long> round : stateHashes.entrySet()) {
+            if (new Clients(connections, round.getKey()).readFinalState() != round.getValue()) {
+                keyPrefixes.add(round.getKey());
+            }
+        }
+        return keyPrefixes;
     }
 
     /** Creates the round's vertices and gives every register its first value. */
@@ -124,21 +142,26 @@ public final class Clients {
     }
 
     /** Reads everything that the round wrote, as part of its history, and returns a hash of the answers. */
-    public long readFinalState(int frontIndex) throws InterruptedException, TimeoutException {
-        long deadlineNanos = System.nanoTime() + RETRY_TIMEOUT.toNanos();
+    public long readFinalState() throws InterruptedException, TimeoutException {
         long hash = 0;
-        for (Request request : requests.createFullRead()) {
-            Operation read = recorder.execute(frontIndex, request);
-            while (!read.isOk()) {
-                waitForRetry(deadlineNanos, read.error());
-                read = recorder.execute(frontIndex, request);
-            }
+        for (Operation read : readAllVertices(recorder)) {
             hash = 31 * hash
                     + read.rows().stream()
                             .mapToLong(row -> row.toString().hashCode())
                             .sum();
         }
         return hash;
+    }
+
+    /**
+     * Reads the round's vertices from a restored cluster. A backup is a snapshot, so the answers enter the history as
+     * reads from {@code startNanos} to {@code endNanos}, the interval of {@code backup create}.
+     */
+    public void recordRestoredState(FrontConnections restored, long startNanos, long endNanos)
+            throws InterruptedException, TimeoutException {
+        for (Operation read : readAllVertices(new Recorder(restored))) {
+            recorder.record(read.withInterval(startNanos, endNanos));
+        }
     }
 
     /** Returns the operations in the order in which they were recorded, without the first {@code fromIndex}. */
@@ -149,6 +172,20 @@ public final class Clients {
     /** Returns when the history has every request that was sent before this call. */
     public void waitForRunningRequests() throws InterruptedException {
         recorder.waitForRunningRequests();
+    }
+
+    private List<Operation> readAllVertices(Recorder reader) throws InterruptedException, TimeoutException {
+        long deadlineNanos = System.nanoTime() + RETRY_TIMEOUT.toNanos();
+        List<Operation> reads = new ArrayList<>();
+        for (Request request : requests.createFullRead()) {
+            Operation read = reader.execute(0, request);
+            while (!read.isOk()) {
+                waitForRetry(deadlineNanos, read.error());
+                read = reader.execute(0, request);
+            }
+            reads.add(read);
+        }
+        return reads;
     }
 
     private void runStep(Mix mix, int frontIndex, Random random) throws InterruptedException {
@@ -165,12 +202,12 @@ public final class Clients {
     private void runRegisterStep(int frontIndex, Random random) throws InterruptedException {
         int register = pickSkewed(random, Requests.REGISTER_COUNT);
         switch (random.nextInt(5)) {
-            case 0 -> recorder.execute(frontIndex, requests.createRegisterRead(register));
-            case 1 -> recorder.execute(frontIndex, requests.createRegisterSearch(register));
+            case 0 -> sendRequest(random, frontIndex, requests.createRegisterRead(register));
+            case 1 -> sendRequest(random, frontIndex, requests.createRegisterSearch(register));
             default -> {
                 Request write = requests.createRegisterWrite(register);
-                if (recorder.execute(frontIndex, write).isOk() && random.nextInt(3) == 0) {
-                    recorder.execute(pickOtherFront(frontIndex), requests.createValueSearch(write));
+                if (sendRequest(random, frontIndex, write).isOk() && random.nextInt(3) == 0) {
+                    sendRequest(random, pickOtherFront(frontIndex), requests.createValueSearch(write));
                 }
             }
         }
@@ -180,8 +217,8 @@ public final class Clients {
         int group = pickSkewed(random, Requests.GROUP_COUNT);
         int color = random.nextInt(Requests.COLOR_COUNT);
         switch (random.nextInt(6)) {
-            case 0 -> recorder.execute(frontIndex, requests.createGroupRead(group, color));
-            case 1, 2 -> recorder.execute(frontIndex, requests.createGroupSearch(group, color));
+            case 0 -> sendRequest(random, frontIndex, requests.createGroupRead(group, color));
+            case 1, 2 -> sendRequest(random, frontIndex, requests.createGroupSearch(group, color));
             default -> {
                 List<String> items = new ArrayList<>(requests.getItems(group));
                 Collections.shuffle(items, random);
@@ -192,11 +229,12 @@ public final class Clients {
                 Request append =
                         requests.createAppend(group, items.subList(0, itemCount), writeCount, color, isIdempotent);
                 if (isIdempotent) {
-                    recorder.executeRepeatedly(frontIndex, append, 2);
+                    recorder.executeRepeatedly(
+                            frontIndex, append, List.of(pickTransport(random), pickTransport(random)));
                 } else if (random.nextInt(8) == 0) {
-                    recorder.executeInSession(frontIndex, append);
+                    recorder.execute(frontIndex, append, Transport.TRANSACTION);
                 } else {
-                    recorder.execute(frontIndex, append);
+                    sendRequest(random, frontIndex, append);
                 }
             }
         }
@@ -205,17 +243,26 @@ public final class Clients {
     private void runOwnerStep(int frontIndex, Random random) throws InterruptedException {
         int hub = pickSkewed(random, Requests.HUB_COUNT);
         if (random.nextBoolean()) {
-            recorder.execute(frontIndex, requests.createClaim(hub, random.nextInt(Requests.EMAILS_PER_HUB)));
+            sendRequest(random, frontIndex, requests.createClaim(hub, random.nextInt(Requests.EMAILS_PER_HUB)));
             return;
         }
-        List<Row> owners = recorder.execute(frontIndex, requests.createOwnerRead(hub, random.nextBoolean()))
+        List<Row> owners = sendRequest(random, frontIndex, requests.createOwnerRead(hub, random.nextBoolean()))
                 .getRows(View.SEARCH);
         if (!owners.isEmpty() && random.nextInt(3) > 0) {
-            recorder.execute(
+            sendRequest(
+                    random,
                     frontIndex,
                     requests.createRelease(
                             hub, owners.get(random.nextInt(owners.size())).key()));
         }
+    }
+
+    private Operation sendRequest(Random random, int frontIndex, Request request) throws InterruptedException {
+        return recorder.execute(frontIndex, request, pickTransport(random));
+    }
+
+    private static Transport pickTransport(Random random) {
+        return SINGLE_REQUEST_TRANSPORTS.get(random.nextInt(SINGLE_REQUEST_TRANSPORTS.size()));
     }
 
     private int pickOtherFront(int frontIndex) {

@@ -1,12 +1,16 @@
 package io.stratagraph.verification.faults.client;
 
+import io.stratagraph.cli.options.CredentialOptions;
 import io.stratagraph.runtime.NodeAddress;
 import io.stratagraph.verification.faults.cluster.Deployment;
+import io.stratagraph.verification.faults.history.Operation.Transport;
+import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SequencedMap;
 import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
@@ -15,13 +19,15 @@ import org.apache.tinkerpop.gremlin.driver.Cluster;
 import org.apache.tinkerpop.gremlin.driver.RequestOptions;
 import org.apache.tinkerpop.gremlin.driver.Result;
 import org.apache.tinkerpop.gremlin.driver.ResultSet;
+import org.apache.tinkerpop.gremlin.driver.exception.ResponseException;
 import org.apache.tinkerpop.gremlin.process.traversal.Bytecode;
 import org.apache.tinkerpop.gremlin.process.traversal.GraphOp;
 import org.apache.tinkerpop.gremlin.process.traversal.Traversal;
 import org.apache.tinkerpop.gremlin.process.traversal.Traverser;
+import org.apache.tinkerpop.gremlin.process.traversal.translator.GroovyTranslator;
 import org.apache.tinkerpop.gremlin.util.ser.Serializers;
 
-/** One stock driver per front server, so that the caller chooses the server of each request. */
+/** One stock driver and one HTTP client per front server, so that the caller chooses the server of each request. */
 public final class FrontConnections implements AutoCloseable {
     private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(10);
     private static final int CONNECTION_TIMEOUT_MILLIS = 1000;
@@ -34,13 +40,13 @@ public final class FrontConnections implements AutoCloseable {
     private final List<String> frontNames;
     private final List<Cluster> drivers = new ArrayList<>();
     private final List<Client> clients = new ArrayList<>();
+    private final List<HttpConnection> httpConnections = new ArrayList<>();
 
     public FrontConnections(Deployment deployment) {
         SequencedMap<String, NodeAddress> fronts = deployment.getFrontAddresses();
         frontNames = List.copyOf(fronts.keySet());
         for (NodeAddress front : fronts.values()) {
-            Cluster driver = deployment
-                    .configureDriver(Cluster.build(front.host()))
+            Cluster driver = createDriverBuilder(front, deployment.getCredentials())
                     .port(front.port())
                     .serializer(Serializers.GRAPHBINARY_V1)
                     .nioPoolSize(1)
@@ -55,6 +61,7 @@ public final class FrontConnections implements AutoCloseable {
                     .create();
             drivers.add(driver);
             clients.add(driver.connect().alias("g"));
+            httpConnections.add(new HttpConnection(front, deployment.getCredentials(), REQUEST_TIMEOUT));
         }
     }
 
@@ -73,8 +80,33 @@ public final class FrontConnections implements AutoCloseable {
                 sendBytecode(clients.get(frontIndex), traversal.asAdmin().getBytecode()));
     }
 
-    /** Sends the traversal and then the commit in a new session, as {@code g.tx()} does. */
-    List<Object> submitInSession(int frontIndex, Traversal<?, ?> traversal)
+    List<Object> submit(int frontIndex, Traversal<?, ?> traversal, Transport transport)
+            throws InterruptedException, ExecutionException, TimeoutException, IOException, ResponseException {
+        return switch (transport) {
+            case BYTECODE -> submit(frontIndex, traversal);
+            case TRANSACTION -> submitInSession(frontIndex, traversal);
+            case SCRIPT ->
+                waitForResults(clients.get(frontIndex).submitAsync(toScript(traversal))).stream()
+                        .map(Result::getObject)
+                        .toList();
+            case HTTP -> httpConnections.get(frontIndex).submit(toScript(traversal));
+        };
+    }
+
+    private static Cluster.Builder createDriverBuilder(NodeAddress front, CredentialOptions credentials) {
+        Cluster.Builder builder = Cluster.build(front.host());
+        if (credentials.getUser() != null) {
+            builder.credentials(credentials.getUser(), credentials.getPassword());
+        }
+        var sslContext = credentials.createSslContext();
+        return sslContext == null ? builder : builder.enableSsl(true).sslContext(sslContext);
+    }
+
+    private static String toScript(Traversal<?, ?> traversal) {
+        return GroovyTranslator.of("g").translate(traversal).getScript();
+    }
+
+    private List<Object> submitInSession(int frontIndex, Traversal<?, ?> traversal)
             throws InterruptedException, ExecutionException, TimeoutException {
         Client session = drivers.get(frontIndex).connect(UUID.randomUUID().toString());
         try {
@@ -89,9 +121,12 @@ public final class FrontConnections implements AutoCloseable {
 
     private static List<Result> sendBytecode(Client client, Bytecode bytecode)
             throws InterruptedException, ExecutionException, TimeoutException {
-        return client.submitAsync(bytecode, RequestOptions.EMPTY)
-                .thenCompose(ResultSet::all)
-                .get(REQUEST_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS);
+        return waitForResults(client.submitAsync(bytecode, RequestOptions.EMPTY));
+    }
+
+    private static List<Result> waitForResults(CompletableFuture<ResultSet> response)
+            throws InterruptedException, ExecutionException, TimeoutException {
+        return response.thenCompose(ResultSet::all).get(REQUEST_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS);
     }
 
     private static List<Object> toValues(List<Result> results) {
@@ -107,6 +142,7 @@ public final class FrontConnections implements AutoCloseable {
 
     @Override
     public void close() {
+        httpConnections.forEach(HttpConnection::close);
         drivers.parallelStream().forEach(Cluster::close);
     }
 }

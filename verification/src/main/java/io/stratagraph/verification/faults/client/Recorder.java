@@ -4,7 +4,9 @@ import io.stratagraph.verification.faults.history.ConflictChecker;
 import io.stratagraph.verification.faults.history.Operation;
 import io.stratagraph.verification.faults.history.Operation.Outcome;
 import io.stratagraph.verification.faults.history.Operation.Row;
+import io.stratagraph.verification.faults.history.Operation.Transport;
 import io.stratagraph.verification.faults.history.Operation.View;
+import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashSet;
@@ -26,25 +28,25 @@ final class Recorder {
         this.connections = connections;
     }
 
-    /** Sends a request once and records it. */
+    /** Sends a request once as bytecode and records it. */
     Operation execute(int frontIndex, Request request) throws InterruptedException {
-        return record(send(frontIndex, request, false));
+        return execute(frontIndex, request, Transport.BYTECODE);
     }
 
-    /** Sends a request in an explicit transaction and records it. */
-    Operation executeInSession(int frontIndex, Request request) throws InterruptedException {
-        return record(send(frontIndex, request, true));
+    Operation execute(int frontIndex, Request request, Transport transport) throws InterruptedException {
+        return record(send(frontIndex, request, transport));
     }
 
     /**
-     * Sends a request with an idempotency key to {@code sendCount} front servers in turn, whatever they answer, and
-     * records one operation: the first acknowledgement, or else the weakest statement about its outcome.
+     * Sends a request with an idempotency key once by each of {@code transports}, to the front servers in turn and
+     * whatever they answer. Records one operation: the first acknowledgement, or else the weakest statement about its outcome.
      */
-    Operation executeRepeatedly(int frontIndex, Request request, int sendCount) throws InterruptedException {
-        Operation first = send(frontIndex, request, false);
+    Operation executeRepeatedly(int frontIndex, Request request, List<Transport> transports)
+            throws InterruptedException {
+        Operation first = send(frontIndex, request, transports.getFirst());
         Operation decisive = first;
-        for (int i = 1; i < sendCount; i++) {
-            Operation next = send((frontIndex + i) % connections.getFrontCount(), request, false);
+        for (int i = 1; i < transports.size(); i++) {
+            Operation next = send((frontIndex + i) % connections.getFrontCount(), request, transports.get(i));
             if (next.outcome() == Outcome.UNEXPECTED || next.outcome() == Outcome.CONSTRAINT_VIOLATION) {
                 decisive = next;
                 break;
@@ -57,6 +59,7 @@ final class Recorder {
                 request.id(),
                 request.kind(),
                 decisive.front(),
+                decisive.transport(),
                 request.keys(),
                 request.readOnlyKeys(),
                 request.value(),
@@ -88,33 +91,31 @@ final class Recorder {
         notifyAll();
     }
 
-    private synchronized Operation record(Operation operation) {
+    synchronized Operation record(Operation operation) {
         history.add(operation);
         markEnded(operation.id());
         return operation;
     }
 
-    private Operation send(int frontIndex, Request request, boolean usesSession) throws InterruptedException {
+    private Operation send(int frontIndex, Request request, Transport transport) throws InterruptedException {
         markRunning(request);
         long startNanos = System.nanoTime();
         List<Object> results = List.of();
         Outcome outcome = Outcome.OK;
         String error = "";
         try {
-            results = usesSession
-                    ? connections.submitInSession(frontIndex, request.traversal())
-                    : connections.submit(frontIndex, request.traversal());
+            results = connections.submit(frontIndex, request.traversal(), transport);
         } catch (InterruptedException e) {
             markEnded(request.id());
             throw e;
-        } catch (ExecutionException | TimeoutException | RuntimeException e) {
+        } catch (ExecutionException | TimeoutException | IOException | ResponseException | RuntimeException e) {
             Throwable cause = e;
             while (!(cause instanceof ResponseException) && cause.getCause() != null) {
                 cause = cause.getCause();
             }
             error = cause instanceof ResponseException ? String.valueOf(cause.getMessage()) : cause.toString();
             outcome = cause instanceof ResponseException ? classifyError(error) : Outcome.UNKNOWN;
-            if (usesSession && ConflictChecker.isConflictMessage(error)) {
+            if (transport == Transport.TRANSACTION && ConflictChecker.isConflictMessage(error)) {
                 outcome = Outcome.CONFLICT;
             }
         }
@@ -123,6 +124,7 @@ final class Recorder {
                 request.id(),
                 request.kind(),
                 connections.getFrontName(frontIndex),
+                transport,
                 request.keys(),
                 request.readOnlyKeys(),
                 request.value(),
@@ -154,7 +156,7 @@ final class Recorder {
         boolean isItem = map.containsKey("log");
         return new Row(
                 isItem ? View.SEARCH : View.VALUE,
-                String.valueOf(map.get(T.id)).intern(),
+                String.valueOf(map.get(map.containsKey(T.id) ? T.id : "id")).intern(),
                 String.valueOf(map.get(isItem ? "log" : "value")).intern());
     }
 }

@@ -3,6 +3,7 @@ package io.stratagraph.verification.faults.cluster;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
 /** The cluster that the fault runner starts or uses. */
@@ -44,4 +45,18 @@ public final class ClusterOptions {
             names = "--no-proxies",
             description = "Connect the nodes of a new cluster directly: no network partitions, but true latencies.")
     boolean isDirect;
+
+    @Option(
+            names = "--tls",
+            description = "Give a new cluster a certificate, for clients and between the nodes. Needs `openssl`.")
+    boolean usesTls;
+
+    @Option(
+            names = "--upgrade-from",
+            paramLabel = "LAUNCHER",
+            description =
+                    "The bin/stratagraph of release 0.1.0, which then creates the cluster. The first round backs it"
+                            + " up, kills it during writes and starts it with this build.")
+    @Nullable
+    Path oldLauncher;
 }

@@ -4,10 +4,12 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import io.stratagraph.cli.cluster.ClusterLayout;
 import io.stratagraph.cli.cluster.LocalCluster;
+import io.stratagraph.cli.options.CredentialOptions;
 import io.stratagraph.protocol.admin.Json;
 import io.stratagraph.protocol.admin.StatusReport;
 import io.stratagraph.protocol.cluster.NodeRole;
 import io.stratagraph.runtime.NodeAddress;
+import io.stratagraph.server.local.ClusterFile;
 import io.stratagraph.server.local.LocalNode;
 import java.io.IOException;
 import java.net.HttpURLConnection;
@@ -25,6 +27,7 @@ import java.util.concurrent.TimeoutException;
 import java.util.function.BiPredicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import picocli.CommandLine;
 
 /** A local cluster, and what an operator or a failure can do to it: commands, signals and changes to its files. */
 public final class ClusterUnderTest implements Deployment, AutoCloseable {
@@ -32,68 +35,112 @@ public final class ClusterUnderTest implements Deployment, AutoCloseable {
     private static final Duration POLL_INTERVAL = Duration.ofMillis(50);
     private static final int HTTP_TIMEOUT_MILLIS = 2000;
     private static final int SPARE_NODE_COUNT = 8;
-    private static final int EMPTY_CLUSTER_MEBIBYTES = 2000;
+    private static final int SMALL_NODE_MEBIBYTES = 1000;
+    private static final String TLS_CA_OPTION = "--tls-ca=";
     private static final String BIND_OPTION = "--bind=" + ProxyNetwork.NODE_HOST;
 
     private final LocalCluster launcher;
     private final @Nullable ProxyNetwork network;
     private final boolean stopsOnClose;
+    private final CredentialOptions credentials;
 
-    private ClusterUnderTest(LocalCluster launcher, @Nullable ProxyNetwork network, boolean stopsOnClose) {
-        this.launcher = launcher;
+    /** The release that runs the nodes and the commands until {@link #upgradeNodes}; null for this build. */
+    private volatile @Nullable Path oldLauncher;
+
+    private ClusterUnderTest(ClusterOptions options, @Nullable ProxyNetwork network, boolean stopsOnClose)
+            throws IOException {
+        this.launcher = LocalCluster.open(options.directory);
         this.network = network;
         this.stopsOnClose = stopsOnClose;
+        this.oldLauncher = options.oldLauncher;
+        this.credentials = CommandLine.populateCommand(
+                new CredentialOptions(),
+                ClusterFile.read(options.directory).nodeArguments().stream()
+                        .filter(argument -> argument.startsWith(TLS_CA_OPTION))
+                        .toArray(String[]::new));
     }
 
     public static ClusterUnderTest start(ClusterOptions options) throws IOException, InterruptedException {
         boolean isNew = !LocalCluster.exists(options.directory);
+        List<String> storedOptions =
+                isNew ? List.of() : ClusterFile.read(options.directory).nodeArguments();
         ProxyNetwork network = null;
         if (isNew && !options.isDirect) {
             int nodeCount = options.frontCount + options.storageCount + options.indexCount;
             network = new ProxyNetwork(options.basePort, 2 * (nodeCount + SPARE_NODE_COUNT));
-        } else if (!isNew
-                && Files.readString(options.directory.resolve("cluster.json")).contains(BIND_OPTION)) {
+        } else if (storedOptions.contains(BIND_OPTION)) {
             List<LocalNode> nodes = LocalCluster.open(options.directory).getNodes();
             int firstPort = nodes.getFirst().port();
             network = new ProxyNetwork(firstPort, nodes.getLast().adminPort() - firstPort + 2 * SPARE_NODE_COUNT);
         }
-        List<String> arguments = new ArrayList<>(List.of(
-                "cluster",
-                "start",
-                "--directory=" + options.directory,
-                "--front=" + options.frontCount,
-                "--storage=" + options.storageCount,
-                "--index=" + options.indexCount,
-                "--replicas=" + options.replicaCount,
-                "--base-port=" + options.basePort,
-                "--memory-mib=" + options.memoryMebibytes));
-        options.nodeOptions.forEach(option -> arguments.add("--node-option=" + option));
+        List<String> nodeOptions = new ArrayList<>(options.nodeOptions);
         // A warm-up after each restart would leave time for few faults.
-        if (options.nodeOptions.stream().noneMatch(option -> option.startsWith("--warm-up"))
-                && (isNew
-                        || Files.readString(options.directory.resolve("cluster.json"))
-                                .contains(ClusterLayout.NO_WARM_UP_OPTION))) {
-            arguments.add("--node-option=" + ClusterLayout.NO_WARM_UP_OPTION);
+        if (isNew
+                && options.oldLauncher == null
+                && nodeOptions.stream().noneMatch(option -> option.startsWith("--warm-up"))) {
+            nodeOptions.add(ClusterLayout.NO_WARM_UP_OPTION);
+        }
+        if (isNew && options.usesTls) {
+            nodeOptions.addAll(createTlsOptions(Path.of(options.directory.toAbsolutePath() + ".tls")));
         }
         if (network != null) {
-            arguments.add("--node-option=" + BIND_OPTION);
+            nodeOptions.add(BIND_OPTION);
         }
-        Commands.runStratagraph(arguments.toArray(String[]::new)).requireSuccess();
-        return new ClusterUnderTest(LocalCluster.open(options.directory), network, isNew || network != null);
+        List<String> arguments = new ArrayList<>(List.of("cluster", "start", "--directory=" + options.directory));
+        if (isNew) {
+            arguments.addAll(List.of(
+                    "--front=" + options.frontCount,
+                    "--storage=" + options.storageCount,
+                    "--index=" + options.indexCount,
+                    "--replicas=" + options.replicaCount,
+                    "--base-port=" + options.basePort));
+        }
+        if (options.memoryMebibytes != 0) {
+            arguments.add("--memory-mib=" + options.memoryMebibytes);
+        }
+        nodeOptions.forEach(option -> arguments.add("--node-option=" + option));
+        Commands.runRelease(options.oldLauncher, arguments).requireSuccess();
+        return new ClusterUnderTest(options, network, isNew || network != null);
     }
 
-    /** Starts another cluster with one node per role, on ports above those that this one can use. */
-    public ClusterUnderTest startEmptyCluster(Path directory) throws IOException, InterruptedException {
+    /** All nodes share one self-signed certificate, which is also the authority. */
+    private static List<String> createTlsOptions(Path directory) throws IOException, InterruptedException {
+        Path certificate = Certificates.createCertificate(directory, "node", "IP:" + LocalNode.HOST);
+        return List.of(
+                TLS_CA_OPTION + certificate,
+                "--tls-certificate=" + certificate,
+                "--tls-key=" + directory.resolve("node.key"));
+    }
+
+    /** Starts another cluster with one front server and one index node, on ports above those that this one can use. */
+    public ClusterUnderTest startEmptyCluster(Path directory, int storageCount)
+            throws IOException, InterruptedException {
         ClusterOptions options = new ClusterOptions();
         options.directory = directory;
         options.frontCount = 1;
-        options.storageCount = 1;
+        options.storageCount = storageCount;
         options.indexCount = 1;
-        options.replicaCount = 1;
+        options.replicaCount = storageCount;
         options.basePort = launcher.getNodes().getLast().adminPort() + 2 * SPARE_NODE_COUNT + 1;
-        options.memoryMebibytes = EMPTY_CLUSTER_MEBIBYTES;
+        options.memoryMebibytes = SMALL_NODE_MEBIBYTES * (storageCount + 1L);
         options.isDirect = true;
+        options.usesTls = credentials.createSslContext() != null;
         return start(options);
+    }
+
+    public boolean runsOldRelease() {
+        return oldLauncher != null;
+    }
+
+    /** Starts the nodes, which must all be down, with this build, and returns when they serve. */
+    public void upgradeNodes() throws IOException, InterruptedException {
+        oldLauncher = null;
+        Commands.runStratagraph(
+                        "cluster",
+                        "start",
+                        "--directory=" + launcher.getDirectory(),
+                        "--node-option=" + ClusterLayout.NO_WARM_UP_OPTION)
+                .requireSuccess();
     }
 
     public LocalCluster getLauncher() {
@@ -140,9 +187,15 @@ public final class ClusterUnderTest implements Deployment, AutoCloseable {
 
     @Override
     public Commands.Result runCommand(String... arguments) throws IOException, InterruptedException {
-        return Commands.runStratagraph(
-                Stream.concat(Stream.of(arguments), Stream.of("--endpoint=" + launcher.findRunningFront("")))
-                        .toArray(String[]::new));
+        List<String> command = new ArrayList<>(List.of(arguments));
+        command.add("--endpoint=" + launcher.findRunningFront(""));
+        command.addAll(credentials.toArguments());
+        return Commands.runRelease(oldLauncher, command);
+    }
+
+    @Override
+    public CredentialOptions getCredentials() {
+        return credentials;
     }
 
     /** Returns the answer of {@code cluster status}, which is retried while an election is in progress. */

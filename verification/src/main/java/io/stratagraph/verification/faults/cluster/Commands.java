@@ -5,6 +5,8 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Runs {@code stratagraph} commands and system tools as processes, as an operator does. */
 public final class Commands {
@@ -36,6 +38,14 @@ public final class Commands {
     public static Result runStratagraph(String... arguments) throws IOException, InterruptedException {
         return runProcess(
                 createStratagraphProcess(List.of("-XX:+UseSerialGC", "-XX:TieredStopAtLevel=1"), List.of(arguments)));
+    }
+
+    /** Runs a command of the release of {@code launcher}, or of this build if that is null. */
+    static Result runRelease(@Nullable Path launcher, List<String> arguments) throws IOException, InterruptedException {
+        return launcher == null
+                ? runStratagraph(arguments.toArray(String[]::new))
+                : runProcess(new ProcessBuilder(Stream.concat(Stream.of(launcher.toString()), arguments.stream())
+                        .toList()));
     }
 
     public static void runTool(String... command) throws IOException, InterruptedException {

@@ -1,9 +1,9 @@
 package io.stratagraph.verification.faults.cluster;
 
+import io.stratagraph.cli.options.CredentialOptions;
 import io.stratagraph.runtime.NodeAddress;
 import java.io.IOException;
 import java.util.SequencedMap;
-import org.apache.tinkerpop.gremlin.driver.Cluster;
 
 /** A cluster as its clients see it: front servers that take requests and commands. */
 public interface Deployment {
@@ -13,8 +13,6 @@ public interface Deployment {
     /** Runs a command against a running front server. */
     Commands.Result runCommand(String... arguments) throws IOException, InterruptedException;
 
-    /** Adds the credentials, if the front servers need any. */
-    default Cluster.Builder configureDriver(Cluster.Builder builder) {
-        return builder;
-    }
+    /** Returns the user and the trusted certificates that the front servers require, if any. */
+    CredentialOptions getCredentials();
 }

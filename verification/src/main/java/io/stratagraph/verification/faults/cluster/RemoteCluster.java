@@ -7,7 +7,6 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.SequencedMap;
-import org.apache.tinkerpop.gremlin.driver.Cluster;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
@@ -40,11 +39,7 @@ public final class RemoteCluster implements Deployment {
     }
 
     @Override
-    public Cluster.Builder configureDriver(Cluster.Builder builder) {
-        if (credentials.getUser() != null) {
-            builder.credentials(credentials.getUser(), credentials.getPassword());
-        }
-        var sslContext = credentials.createSslContext();
-        return sslContext == null ? builder : builder.enableSsl(true).sslContext(sslContext);
+    public CredentialOptions getCredentials() {
+        return credentials;
     }
 }

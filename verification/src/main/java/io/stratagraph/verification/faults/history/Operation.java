@@ -13,6 +13,7 @@ public record Operation(
         long id,
         Kind kind,
         String front,
+        Transport transport,
         List<String> keys,
         List<String> readOnlyKeys,
         String value,
@@ -50,6 +51,17 @@ public record Operation(
         public boolean isSearch() {
             return !isWrite() && this != READ_REGISTER;
         }
+    }
+
+    /** How a request is encoded and sent. */
+    public enum Transport {
+        BYTECODE,
+        /** Bytecode in a session, followed by a commit, as {@code g.tx()} sends it. */
+        TRANSACTION,
+        /** A script over the driver's WebSocket. */
+        SCRIPT,
+        /** A script in an HTTP request, with results as plain JSON. */
+        HTTP
     }
 
     public enum Outcome {
@@ -97,6 +109,22 @@ public record Operation(
     /** A write with an unknown outcome may take effect at any later time. */
     public long getLatestEffectNanos() {
         return isOk() ? endNanos : Long.MAX_VALUE;
+    }
+
+    public Operation withInterval(long newStartNanos, long newEndNanos) {
+        return new Operation(
+                id,
+                kind,
+                front,
+                transport,
+                keys,
+                readOnlyKeys,
+                value,
+                newStartNanos,
+                newEndNanos,
+                outcome,
+                error,
+                rows);
     }
 
     public List<Row> getRows(View view) {

@@ -26,6 +26,8 @@ public enum Promise {
     TIME_LIMIT,
     /** A corrupt or full disk takes its node out of service with a message that names the cause. */
     DISK_FAILURE,
+    /** A backup is one snapshot, or is visibly incomplete. Its restore can be resumed after any fault. */
+    BACKUP,
     /** The benchmark that runs in the background gets no wrong answer. */
     BENCHMARK_ANSWERS
 }

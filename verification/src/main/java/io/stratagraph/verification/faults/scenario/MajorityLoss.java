@@ -183,7 +183,7 @@ final class MajorityLoss implements Scenario {
             log.reportViolation(Promise.ATOMICITY, audit.output());
         }
         cluster.runCommand("backup", "create", backupDirectory).requireSuccess();
-        try (ClusterUnderTest target = cluster.startEmptyCluster(directory.resolve("cluster"));
+        try (ClusterUnderTest target = cluster.startEmptyCluster(directory.resolve("cluster"), 1);
                 FrontConnections connections = new FrontConnections(target)) {
             log.printEvent(target.runCommand("backup", "restore", backupDirectory)
                     .requireSuccess()

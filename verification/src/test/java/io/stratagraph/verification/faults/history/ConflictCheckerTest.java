@@ -50,6 +50,7 @@ class ConflictCheckerTest {
                 id,
                 Kind.APPEND,
                 "front1",
+                Operation.Transport.TRANSACTION,
                 List.of(writtenItem),
                 List.of(readItem),
                 "",

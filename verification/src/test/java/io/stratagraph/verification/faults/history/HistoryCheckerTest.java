@@ -284,7 +284,18 @@ class HistoryCheckerTest {
 
     private void add(Kind kind, List<String> keys, String value, long start, long end, Outcome outcome, Row... rows) {
         history.add(new Operation(
-                history.size() + 1, kind, "front1", keys, List.of(), value, start, end, outcome, "", List.of(rows)));
+                history.size() + 1,
+                kind,
+                "front1",
+                Operation.Transport.BYTECODE,
+                keys,
+                List.of(),
+                value,
+                start,
+                end,
+                outcome,
+                "",
+                List.of(rows)));
     }
 
     private List<Promise> findBrokenPromises() {

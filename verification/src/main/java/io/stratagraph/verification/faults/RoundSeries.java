@@ -1,0 +1,83 @@
+package io.stratagraph.verification.faults;
+
+import io.stratagraph.verification.faults.client.Clients;
+import io.stratagraph.verification.faults.client.FrontConnections;
+import io.stratagraph.verification.faults.cluster.ClusterUnderTest;
+import io.stratagraph.verification.faults.history.Promise;
+import io.stratagraph.verification.faults.scenario.BackupCheck;
+import io.stratagraph.verification.faults.scenario.EventLog;
+import io.stratagraph.verification.faults.scenario.Scenario;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.Random;
+import java.util.concurrent.TimeoutException;
+
+/** The rounds of one run. Of each finished round, only the hash of its final state remains. */
+final class RoundSeries implements AutoCloseable {
+    private final ClusterUnderTest cluster;
+    private final FrontConnections connections;
+    private final ClientOptions clientOptions;
+    private final EventLog log;
+    private final Path outputDirectory;
+    private final Random random;
+    private final String runId = Round.createRunId();
+    private final Map<String, Long> stateHashes = new LinkedHashMap<>();
+    private int roundNumber;
+
+    RoundSeries(
+            ClusterUnderTest cluster, ClientOptions clientOptions, EventLog log, Path outputDirectory, Random random) {
+        this.cluster = cluster;
+        this.connections = new FrontConnections(cluster);
+        this.clientOptions = clientOptions;
+        this.log = log;
+        this.outputDirectory = outputDirectory;
+        this.random = random;
+    }
+
+    /** Returns a check for the next round. */
+    BackupCheck createBackupCheck() {
+        return new BackupCheck(cluster, log, new Random(random.nextLong()), Map.copyOf(stateHashes));
+    }
+
+    /** The round's history file stays if {@code keepsHistory} or after a violation. */
+    void runRound(Scenario scenario, Duration duration, boolean verifiesIndex, boolean keepsHistory) throws Exception {
+        roundNumber++;
+        String keyPrefix = runId + "." + roundNumber;
+        log.printEvent("round " + roundNumber);
+        Clients clients = clientOptions.startClients(connections, keyPrefix, scenario.getMix(), random.nextLong());
+        FaultRound round = new FaultRound(cluster, clients, log);
+        if (scenario.losesData()) {
+            round.runWithDataLoss(scenario);
+            stateHashes.clear();
+            return;
+        }
+        Path historyFile = outputDirectory.resolve("history-" + roundNumber + ".jsonl.gz");
+        int violationCount = log.getViolationCount();
+        try {
+            stateHashes.put(keyPrefix, round.run(scenario, duration, verifiesIndex));
+        } finally {
+            clients.stop();
+            round.checkHistory(historyFile);
+        }
+        if (!keepsHistory && log.getViolationCount() == violationCount) {
+            Files.delete(historyFile);
+        }
+    }
+
+    /** The vertices of every round must be as that round left them. */
+    void checkFinalStates() throws InterruptedException, TimeoutException {
+        for (String keyPrefix : Clients.findChangedRounds(connections, stateHashes)) {
+            log.reportViolation(
+                    Promise.DURABILITY, "The vertices with prefix=%s changed after their round".formatted(keyPrefix));
+        }
+        log.addCount("rounds", stateHashes.size());
+    }
+
+    @Override
+    public void close() {
+        connections.close();
+    }
+}
