@@ -97,13 +97,14 @@ public final class MajorityRecovery {
             Map<Outage, List<Integer>> partitionsByOutage = new LinkedHashMap<>();
             for (int partition = ClusterMap.METADATA_PARTITION; partition < map.getPartitionCount(); partition++) {
                 List<String> placedNodes = map.getPlacement(partition).replicas();
-                if (partition != ClusterMap.METADATA_PARTITION
-                        && !request.lostNodes().isEmpty()
-                        && Collections.disjoint(request.lostNodes(), placedNodes)) {
-                    continue;
-                }
                 PartitionSurvey survey = new PartitionSurvey(
                         partition, map.isPlaced() ? placedNodes : listMetadataVoters(), inventories, hasStoredMap);
+                if (partition != ClusterMap.METADATA_PARTITION
+                        && !request.lostNodes().isEmpty()
+                        && Collections.disjoint(request.lostNodes(), placedNodes)
+                        && Collections.disjoint(request.lostNodes(), survey.getVoters())) {
+                    continue;
+                }
                 Outage outage = survey.findOutage(request.lostNodes(), expelledNodes);
                 if (outage == null
                         && sendsWaivers

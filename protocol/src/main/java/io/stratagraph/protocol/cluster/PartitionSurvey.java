@@ -66,6 +66,11 @@ final class PartitionSurvey {
                 .orElse(null);
     }
 
+    /** After a loss, these can include a node from which the cluster map has already moved the replica. */
+    List<String> getVoters() {
+        return voters;
+    }
+
     /**
      * Returns null if the partition serves, or if it is new and will be created without the unreachable nodes.
      *

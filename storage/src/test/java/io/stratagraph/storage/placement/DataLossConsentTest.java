@@ -6,11 +6,15 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.stratagraph.protocol.cluster.ClusterMap;
 import io.stratagraph.protocol.cluster.Outage;
 import io.stratagraph.protocol.cluster.Outage.Cause;
+import io.stratagraph.protocol.cluster.PartitionPlacement;
 import io.stratagraph.raft.RaftGroup;
 import io.stratagraph.runtime.Cancellable;
 import io.stratagraph.simulation.SimulatedNode;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
@@ -132,6 +136,39 @@ class DataLossConsentTest {
         cluster.startNode("storage2");
         cluster.decommission("storage1");
         cluster.waitUntilSettled();
+    }
+
+    @Test
+    void decommissionCoversPartitionWhoseOldDisksStillListTheNode() {
+        startCluster(6);
+        ClusterMap oldMap = cluster.getMap();
+        Map<String, SimulatedNode.DiskImage> oldDisks = new HashMap<>();
+        cluster.machines.forEach((name, machine) -> oldDisks.put(name, machine.captureDisk()));
+        String addedName = cluster.addNode();
+        cluster.waitUntilSettled();
+        PartitionPlacement moved = cluster.getMap().partitions().stream()
+                .filter(placement -> placement.replicas().contains(addedName))
+                .filter(placement -> oldMap.getPlacement(placement.id()).replicas().stream()
+                                .filter(oldMap.metadata().replicas()::contains)
+                                .count()
+                        <= 1)
+                .findFirst()
+                .orElseThrow();
+        List<String> formerNames =
+                new ArrayList<>(oldMap.getPlacement(moved.id()).replicas());
+        formerNames.removeAll(moved.replicas());
+
+        crashNodes(formerNames.getFirst());
+        moved.replicas().forEach(name -> cluster.machines.get(name).crash());
+        cluster.machines.get(addedName).wipeDisk();
+        moved.replicas().stream()
+                .filter(oldDisks::containsKey)
+                .forEach(name -> cluster.machines.get(name).restoreDisk(oldDisks.get(name)));
+        moved.replicas().forEach(cluster::startNode);
+        cluster.simulation.runFor(Duration.ofSeconds(5));
+
+        assertThat(cluster.pollRecovery(formerNames, List.of()).outages())
+                .anyMatch(outage -> outage.partitions().contains(moved.id()));
     }
 
     @Test
