@@ -78,6 +78,10 @@ final class LeanConnection {
         return firstAttempt;
     }
 
+    int getOpenRequestCount() {
+        return openRequests.size();
+    }
+
     boolean canSend() {
         return channel != null && openRequests.size() < MAX_OPEN_REQUESTS;
     }

@@ -60,6 +60,21 @@ public final class LeanSender implements Sender {
                 new RequestFailure(ErrorCode.RETRYABLE, "Every connection is closed or has too many open requests"));
     }
 
+    /** Chooses the connection with the fewest open requests. */
+    @Override
+    public int chooseEndpointIndex(int defaultIndex) {
+        int bestIndex = defaultIndex;
+        int bestCount = Integer.MAX_VALUE;
+        for (int index = defaultIndex; index < defaultIndex + connections.size(); index++) {
+            LeanConnection connection = connections.get(index % connections.size());
+            if (connection.canSend() && connection.getOpenRequestCount() < bestCount) {
+                bestIndex = index;
+                bestCount = connection.getOpenRequestCount();
+            }
+        }
+        return bestIndex;
+    }
+
     @Override
     public void flush() {
         connections.forEach(LeanConnection::flush);

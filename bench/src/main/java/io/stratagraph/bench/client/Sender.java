@@ -11,6 +11,11 @@ public interface Sender extends AutoCloseable {
      */
     CompletableFuture<List<Object>> send(int endpointIndex, Query query);
 
+    /** Returns the {@code endpointIndex} for a request that may go to any endpoint. {@code defaultIndex} breaks a tie. */
+    default int chooseEndpointIndex(int defaultIndex) {
+        return defaultIndex;
+    }
+
     /** Writes the requests that {@link #send} has buffered. */
     default void flush() {}
 

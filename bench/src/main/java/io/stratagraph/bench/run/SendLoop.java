@@ -26,6 +26,10 @@ final class SendLoop {
     /** Requests that fall due within this interval share a flush. */
     private static final long MIN_BURST_INTERVAL_MICROS = 500;
 
+    /** On a cluster with long round trips, the interval is a share of the mean latency, since each flush is a packet. */
+    private static final int BURSTS_PER_LATENCY = 32;
+
+    private static final long MAX_BATCHING_INTERVAL_MICROS = 2_000;
     private static final long MAX_BURST_INTERVAL_MICROS = 10_000;
     /** Lets a loop that is behind its schedule read answers between bursts. */
     private static final int MAX_REQUESTS_PER_BURST = 128;
@@ -67,6 +71,7 @@ final class SendLoop {
     private List<CheckerPool.Answer> uncheckedReads = new ArrayList<>();
     private long nextIndex;
     private int nextEndpointIndex;
+    private long meanLatencyMicros;
 
     SendLoop(
             EventLoop loop,
@@ -110,7 +115,7 @@ final class SendLoop {
         int sentCount = 0;
         for (; sentCount < MAX_REQUESTS_PER_BURST && isDue(schedule, nowMicros); sentCount++) {
             nextEndpointIndex = (nextEndpointIndex + 1) & 0xFFFFFF;
-            startCall(new Call(sampler.getRequest(nextIndex), schedule.getSendMicros(nextIndex), nextEndpointIndex));
+            startCall(new Call(sampler.getRequest(nextIndex), schedule.getSendMicros(nextIndex), sender.chooseEndpointIndex(nextEndpointIndex)));
             nextIndex += indexStride;
         }
         sender.flush();
@@ -122,8 +127,7 @@ final class SendLoop {
             long delayMicros = sentCount == MAX_REQUESTS_PER_BURST
                     ? 1
                     : Math.clamp(
-                            schedule.getSendMicros(nextIndex) - nowMicros,
-                            MIN_BURST_INTERVAL_MICROS,
+                            schedule.getSendMicros(nextIndex) - nowMicros, Math.clamp(meanLatencyMicros / BURSTS_PER_LATENCY, MIN_BURST_INTERVAL_MICROS, MAX_BATCHING_INTERVAL_MICROS),
                             MAX_BURST_INTERVAL_MICROS);
             loop.schedule(() -> runGuarded(this::sendBurst), delayMicros, TimeUnit.MICROSECONDS);
         }
@@ -197,6 +201,7 @@ final class SendLoop {
         long receiveMicros = EpochClock.getMicros();
         Request request = call.request;
         call.isDone = true;
+        meanLatencyMicros += (receiveMicros - sendMicros - meanLatencyMicros) / 256;
         measurements.recordSuccess(request.operation(), getSecond(call), receiveMicros - call.intendedMicros);
         CheckerPool.Answer answer = new CheckerPool.Answer(request, results, sendMicros, receiveMicros);
         if (request.isWrite()) {
