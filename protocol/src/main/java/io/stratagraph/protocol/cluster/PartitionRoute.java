@@ -30,6 +30,9 @@ public final class PartitionRoute {
     private static final long REDIRECT_NANOS = TimeUnit.SECONDS.toNanos(1);
 
     private static final long LATENCY_ROUND_PERIOD_NANOS = TimeUnit.MILLISECONDS.toNanos(300);
+    /** The period while reads are no slower than when all replicas were alike. Overload would otherwise add probes. */
+    private static final long UNIFORM_LATENCY_ROUND_PERIOD_NANOS = TimeUnit.SECONDS.toNanos(5);
+
     private static final int FAILURES_PER_MAP_REQUEST = 12;
 
     /** The calls that wait in an outage back off for seconds, so a new one is admitted this often. */
@@ -76,14 +79,17 @@ public final class PartitionRoute {
     private long meanReadLatencyNanos;
     private boolean hasReadSinceRound;
     private boolean isLatencyRoundRunning;
-    private long nextLatencyRoundNanos;
+    private long lastLatencyRoundNanos;
+
+    /** The mean read latency at the last round if that found all replicas alike, and otherwise 0. */
+    private long uniformLatencyNanos;
 
     PartitionRoute(NodeRuntime runtime, ClusterView view, int partition) {
         this.runtime = runtime;
         this.view = view;
         this.partition = partition;
         this.unavailableUntilNanos = runtime.getLoop().getNanos();
-        this.nextLatencyRoundNanos = unavailableUntilNanos;
+        this.lastLatencyRoundNanos = unavailableUntilNanos - LATENCY_ROUND_PERIOD_NANOS;
     }
 
     /** Returns the replica for the next reads, or null if none is reachable. */
@@ -255,11 +261,8 @@ public final class PartitionRoute {
             needsTick |= replica.monitor.tick();
             hasSlowReplica |= replica.detector.isSlow();
         }
-        if ((hasSlowReplica || meanReadLatencyNanos > SlowReplicaDetector.MARGIN_NANOS)
-                && hasReadSinceRound
-                && !isLatencyRoundRunning
-                && nowNanos - nextLatencyRoundNanos >= 0) {
-            nextLatencyRoundNanos = nowNanos + LATENCY_ROUND_PERIOD_NANOS;
+        long periodNanos = hasSlowReplica || meanReadLatencyNanos > uniformLatencyNanos + SlowReplicaDetector.MARGIN_NANOS ? LATENCY_ROUND_PERIOD_NANOS : UNIFORM_LATENCY_ROUND_PERIOD_NANOS;
+        if ((hasSlowReplica || meanReadLatencyNanos > SlowReplicaDetector.MARGIN_NANOS) && hasReadSinceRound && !isLatencyRoundRunning && nowNanos - lastLatencyRoundNanos >= periodNanos) { lastLatencyRoundNanos = nowNanos;
             startLatencyRound();
         }
         return needsTick;
@@ -280,6 +283,8 @@ public final class PartitionRoute {
     private void finishLatencyRound(List<Replica> measured, List<Long> latencies) {
         isLatencyRoundRunning = false;
         long medianNanos = latencies.stream().sorted().toList().get(latencies.size() / 2);
+        boolean isUniform = latencies.stream().noneMatch(latencyNanos -> SlowReplicaDetector.isOutlier(latencyNanos, medianNanos));
+        uniformLatencyNanos = isUniform ? meanReadLatencyNanos : 0;
         for (int index = 0; index < measured.size(); index++) {
             Replica replica = measured.get(index);
             if (replica.detector.recordRound(latencies.get(index), medianNanos, getNanos())) {

@@ -22,6 +22,10 @@ final class SlowReplicaDetector {
     private long changeNanos;
     private long avoidanceNanos;
 
+    static boolean isOutlier(long latencyNanos, long medianLatencyNanos) {
+        return latencyNanos > medianLatencyNanos * 2 + MARGIN_NANOS;
+    }
+
     boolean isSlow() {
         return isSlow;
     }
@@ -30,7 +34,7 @@ final class SlowReplicaDetector {
     boolean recordRound(long latencyNanos, long medianLatencyNanos, long nowNanos) {
         boolean isContrary = isSlow
                 ? latencyNanos <= medianLatencyNanos * 3 / 2 + MARGIN_NANOS / 2
-                : latencyNanos > medianLatencyNanos * 2 + MARGIN_NANOS;
+                : isOutlier(latencyNanos, medianLatencyNanos);
         contraryRoundCount = isContrary ? contraryRoundCount + 1 : 0;
         if (contraryRoundCount < REQUIRED_ROUND_COUNT || (isSlow && nowNanos - changeNanos < avoidanceNanos)) {
             return false;
