@@ -18,7 +18,7 @@ final class SendPacer {
     /** Frames per second and core. */
     static final double IDLE_FRAME_BUDGET = 4000;
 
-    static final double BUSY_FRAME_BUDGET = 1100;
+    static final double BUSY_FRAME_BUDGET = 2200;
 
     private static final double IDLE_UTILIZATION = 0.2;
     private static final double BUSY_UTILIZATION = 0.6;
