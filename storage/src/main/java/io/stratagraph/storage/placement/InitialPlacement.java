@@ -66,27 +66,35 @@ public final class InitialPlacement {
                                 .filter(partition -> partition % shardCount == index)
                                 .boxed()
                                 .toList(),
-                        chooseReplicas(orderedNodes, index * replicaCount, replicaCount),
+                        chooseReplicas(rotateNodes(orderedNodes, index * replicaCount), replicaCount),
                         List.of()))
                 .toList();
     }
 
     /**
-     * The first replica leads, and the second succeeds it with a cold cache. The followers' order alternates between
-     * the partitions that one node leads, so that two nodes share its reads when it fails.
+     * The first replica leads, and the second succeeds it. The partitions that one node leads get different successors as far
+     * as the node count allows, so that its failure adds little load to each.
      */
     private static List<String> choosePartitionReplicas(List<NodeInfo> nodes, int partition, int replicaCount) {
-        List<String> replicas = chooseReplicas(nodes, partition, replicaCount);
-        if (partition / nodes.size() % 2 == 1) {
+        int round = partition / nodes.size();
+        List<NodeInfo> candidates = rotateNodes(nodes, partition);
+        int skippedCount = round / 2 % (nodes.size() / replicaCount) * replicaCount;
+        Collections.rotate(candidates.subList(1, candidates.size()), -skippedCount);
+        List<String> replicas = chooseReplicas(candidates, replicaCount);
+        if (round % 2 == 1) {
             Collections.reverse(replicas.subList(1, replicas.size()));
         }
         return replicas;
     }
 
-    /** Takes consecutive nodes from {@code start} on, preferring the zones that hold the fewest replicas so far. */
-    private static List<String> chooseReplicas(List<NodeInfo> nodes, int start, int replicaCount) {
-        List<NodeInfo> candidates = new ArrayList<>(nodes);
-        Collections.rotate(candidates, -start);
+    private static List<NodeInfo> rotateNodes(List<NodeInfo> nodes, int firstIndex) {
+        List<NodeInfo> rotated = new ArrayList<>(nodes);
+        Collections.rotate(rotated, -firstIndex);
+        return rotated;
+    }
+
+    /** Removes nodes from the start of {@code candidates}, preferring the zones that hold the fewest replicas so far. */
+    private static List<String> chooseReplicas(List<NodeInfo> candidates, int replicaCount) {
         List<String> replicas = new ArrayList<>();
         List<String> zones = new ArrayList<>();
         while (replicas.size() < replicaCount) {
