@@ -115,7 +115,10 @@ final class SendLoop {
         int sentCount = 0;
         for (; sentCount < MAX_REQUESTS_PER_BURST && isDue(schedule, nowMicros); sentCount++) {
             nextEndpointIndex = (nextEndpointIndex + 1) & 0xFFFFFF;
-            startCall(new Call(sampler.getRequest(nextIndex), schedule.getSendMicros(nextIndex), sender.chooseEndpointIndex(nextEndpointIndex)));
+            startCall(new Call(
+                    sampler.getRequest(nextIndex),
+                    schedule.getSendMicros(nextIndex),
+                    sender.chooseEndpointIndex(nextEndpointIndex)));
             nextIndex += indexStride;
         }
         sender.flush();
@@ -127,7 +130,11 @@ final class SendLoop {
             long delayMicros = sentCount == MAX_REQUESTS_PER_BURST
                     ? 1
                     : Math.clamp(
-                            schedule.getSendMicros(nextIndex) - nowMicros, Math.clamp(meanLatencyMicros / BURSTS_PER_LATENCY, MIN_BURST_INTERVAL_MICROS, MAX_BATCHING_INTERVAL_MICROS),
+                            schedule.getSendMicros(nextIndex) - nowMicros,
+                            Math.clamp(
+                                    meanLatencyMicros / BURSTS_PER_LATENCY,
+                                    MIN_BURST_INTERVAL_MICROS,
+                                    MAX_BATCHING_INTERVAL_MICROS),
                             MAX_BURST_INTERVAL_MICROS);
             loop.schedule(() -> runGuarded(this::sendBurst), delayMicros, TimeUnit.MICROSECONDS);
         }

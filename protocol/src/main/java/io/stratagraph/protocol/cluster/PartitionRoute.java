@@ -261,8 +261,15 @@ public final class PartitionRoute {
             needsTick |= replica.monitor.tick();
             hasSlowReplica |= replica.detector.isSlow();
         }
-        long periodNanos = hasSlowReplica || meanReadLatencyNanos > uniformLatencyNanos + SlowReplicaDetector.MARGIN_NANOS ? LATENCY_ROUND_PERIOD_NANOS : UNIFORM_LATENCY_ROUND_PERIOD_NANOS;
-        if ((hasSlowReplica || meanReadLatencyNanos > SlowReplicaDetector.MARGIN_NANOS) && hasReadSinceRound && !isLatencyRoundRunning && nowNanos - lastLatencyRoundNanos >= periodNanos) { lastLatencyRoundNanos = nowNanos;
+        long periodNanos =
+                hasSlowReplica || meanReadLatencyNanos > uniformLatencyNanos + SlowReplicaDetector.MARGIN_NANOS
+                        ? LATENCY_ROUND_PERIOD_NANOS
+                        : UNIFORM_LATENCY_ROUND_PERIOD_NANOS;
+        if ((hasSlowReplica || meanReadLatencyNanos > SlowReplicaDetector.MARGIN_NANOS)
+                && hasReadSinceRound
+                && !isLatencyRoundRunning
+                && nowNanos - lastLatencyRoundNanos >= periodNanos) {
+            lastLatencyRoundNanos = nowNanos;
             startLatencyRound();
         }
         return needsTick;
@@ -283,7 +290,8 @@ public final class PartitionRoute {
     private void finishLatencyRound(List<Replica> measured, List<Long> latencies) {
         isLatencyRoundRunning = false;
         long medianNanos = latencies.stream().sorted().toList().get(latencies.size() / 2);
-        boolean isUniform = latencies.stream().noneMatch(latencyNanos -> SlowReplicaDetector.isOutlier(latencyNanos, medianNanos));
+        boolean isUniform =
+                latencies.stream().noneMatch(latencyNanos -> SlowReplicaDetector.isOutlier(latencyNanos, medianNanos));
         uniformLatencyNanos = isUniform ? meanReadLatencyNanos : 0;
         for (int index = 0; index < measured.size(); index++) {
             Replica replica = measured.get(index);

@@ -26,8 +26,8 @@ import org.jspecify.annotations.Nullable;
  * One end of a TCP connection, which carries requests in one direction and their responses in the other. Every loop of the
  * node may append messages to it. One loop, the socket loop, reads and writes the socket.
  *
- * <p>After the {@link Handshake}, the stream consists of frames: a 4-byte length, the client's send interval as 4 bytes of
- * microseconds, and {@link Envelopes messages}.
+ * <p>After the {@link Handshake}, the stream consists of frames: a length, the client's send interval and a send time, of 4 bytes
+ * each, and {@link Envelopes messages}. A response frame repeats the send time of the request frame that it completes, if any.
  */
 abstract class Connection extends ChannelInboundHandlerAdapter {
     /** Above this many queued bytes, a server stops reading requests. */
@@ -39,6 +39,10 @@ abstract class Connection extends ChannelInboundHandlerAdapter {
     /** A frame is sent at once when it reaches this size. */
     static final int FULL_FRAME_BYTES = 256 << 10;
 
+    /** The send time of a response frame that has only late responses. */
+    static final int NO_SEND_TIME = 0;
+
+    private static final int HEADER_BYTES = 3 * Integer.BYTES;
     private static final int MAX_FRAME_BYTES = Envelopes.MAX_MESSAGE_BYTES + 2 * FULL_FRAME_BYTES;
 
     /** Due times are rounded to this, or to a shorter interval, so that one timer serves several connections. */
@@ -65,7 +69,10 @@ abstract class Connection extends ChannelInboundHandlerAdapter {
     }
 
     /** Handles the messages of one frame, on the socket loop. The reader's array is not reused. */
-    abstract void onFrame(ByteReader messages, long peerIntervalNanos);
+    abstract void onFrame(ByteReader messages, long peerIntervalNanos, int sendTimeMicros);
+
+    /** Returns the send time for the header of the frame that is being sealed. */
+    abstract int getSendTimeMicros();
 
     abstract void onClosed(String reason);
 
@@ -123,10 +130,7 @@ abstract class Connection extends ChannelInboundHandlerAdapter {
             }
             frame = getOpenFrame();
             if (openFrameBytes == null) {
-                openFrameBytes = ByteBufAllocator.DEFAULT
-                        .directBuffer(8 << 10)
-                        .writeInt(0)
-                        .writeInt(0);
+                openFrameBytes = ByteBufAllocator.DEFAULT.directBuffer(8 << 10).writeZero(HEADER_BYTES);
             }
             openFrameBytes.writeBytes(message.getBuffer(), 0, message.getSize());
             unwrittenBytes += message.getSize();
@@ -195,7 +199,7 @@ abstract class Connection extends ChannelInboundHandlerAdapter {
             received.release();
         }
         if (isEstablished && isOpen() && !transport.isStopped()) {
-            onFrame(reader, TimeUnit.MICROSECONDS.toNanos(reader.readInt()));
+            onFrame(reader, TimeUnit.MICROSECONDS.toNanos(reader.readInt()), reader.readInt());
         }
     }
 
@@ -238,13 +242,14 @@ abstract class Connection extends ChannelInboundHandlerAdapter {
         lastSendNanos = socketLoop.getNanos();
         bytes.setInt(0, bytes.readableBytes() - Integer.BYTES);
         bytes.setInt(Integer.BYTES, (int) TimeUnit.NANOSECONDS.toMicros(getIntervalNanos()));
+        bytes.setInt(2 * Integer.BYTES, getSendTimeMicros());
         return sealedFrames.add(bytes);
     }
 
     private synchronized @Nullable ByteBuf pollSealedFrame() {
         ByteBuf bytes = sealedFrames.poll();
         if (bytes != null) {
-            unwrittenBytes -= bytes.readableBytes() - 2L * Integer.BYTES;
+            unwrittenBytes -= bytes.readableBytes() - HEADER_BYTES;
         }
         return bytes;
     }

@@ -27,9 +27,12 @@ final class InboundConnection extends Connection {
     private final long connectionId;
     private final Channel channel;
     private final AtomicLong undispatchedBytes = new AtomicLong();
-    private final Runnable sendTask = this::sendOpenFrame;
+
     private volatile long peerIntervalNanos;
     private volatile long lastReceiveNanos;
+
+    /** That of the request frame whose responses are being sent. Loops race for it, which at worst loses a sample. */
+    private volatile int echoedSendTimeMicros = NO_SEND_TIME;
 
     InboundConnection(RpcTransport transport, NettyLoop socketLoop, Channel channel, long connectionId) {
         super(transport, socketLoop);
@@ -54,7 +57,12 @@ final class InboundConnection extends Connection {
     }
 
     @Override
-    void onFrame(ByteReader messages, long newPeerIntervalNanos) {
+    int getSendTimeMicros() {
+        return echoedSendTimeMicros;
+    }
+
+    @Override
+    void onFrame(ByteReader messages, long newPeerIntervalNanos, int sendTimeMicros) {
         long nowNanos = socketLoop.getNanos();
         lastReceiveNanos = nowNanos;
         peerIntervalNanos = newPeerIntervalNanos;
@@ -72,7 +80,7 @@ final class InboundConnection extends Connection {
                     CallResponder responder = new Responder(this, rpc);
                     Runnable onDispatched = () -> {
                         if (undispatchedCount.decrementAndGet() == 0) {
-                            finishFrame(rpc.loop, byteCount);
+                            finishFrame(rpc.loop, byteCount, sendTimeMicros);
                         }
                     };
                     for (Envelopes.Request request : share) {
@@ -92,8 +100,12 @@ final class InboundConnection extends Connection {
         transport.onInboundClosed(connectionId);
     }
 
-    private void finishFrame(NettyLoop currentLoop, int byteCount) {
-        currentLoop.scheduleFlush(sendTask);
+    private void finishFrame(NettyLoop currentLoop, int byteCount, int sendTimeMicros) {
+        currentLoop.scheduleFlush(() -> {
+            echoedSendTimeMicros = sendTimeMicros;
+            sendOpenFrame();
+            echoedSendTimeMicros = NO_SEND_TIME;
+        });
         if (undispatchedBytes.getAndAdd(-byteCount) > MAX_UNDISPATCHED_BYTES) {
             socketLoop.execute(this::updateAutoRead);
         }

@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
+import java.util.concurrent.TimeUnit;
 
 /**
  * The client end of a connection. Requests queue until the handshake succeeds, so every call of a connection that
@@ -28,6 +29,9 @@ final class OutboundConnection extends Connection {
 
     private final NodeAddress address;
     private final ConnectionKind kind;
+
+    /** The usual time from sending a frame to its responses. Only the socket loop changes it. */
+    private volatile long roundTripNanos;
 
     OutboundConnection(RpcTransport transport, NettyLoop socketLoop, NodeAddress address, ConnectionKind kind) {
         super(transport, socketLoop);
@@ -55,7 +59,12 @@ final class OutboundConnection extends Connection {
 
     @Override
     long getIntervalNanos() {
-        return kind != ConnectionKind.DATA ? 0 : transport.pacer.getIntervalNanos();
+        return kind != ConnectionKind.DATA ? 0 : transport.pacer.getConnectionIntervalNanos(roundTripNanos);
+    }
+
+    @Override
+    int getSendTimeMicros() {
+        return (int) TimeUnit.NANOSECONDS.toMicros(socketLoop.getNanos());
     }
 
     @Override
@@ -64,7 +73,11 @@ final class OutboundConnection extends Connection {
     }
 
     @Override
-    void onFrame(ByteReader messages, long peerIntervalNanos) {
+    void onFrame(ByteReader messages, long peerIntervalNanos, int sendTimeMicros) {
+        if (sendTimeMicros != NO_SEND_TIME) {
+            roundTripNanos = transport.pacer.smoothRoundTrip(
+                    roundTripNanos, TimeUnit.MICROSECONDS.toNanos(getSendTimeMicros() - sendTimeMicros));
+        }
         List<Envelopes.Response> responses = new ArrayList<>();
         while (messages.hasRemaining()) {
             responses.add(Envelopes.readResponse(messages));

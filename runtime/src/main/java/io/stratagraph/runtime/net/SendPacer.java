@@ -32,6 +32,11 @@ final class SendPacer {
      */
     private static final double CALLER_INTERVAL_SHARE = 0.85;
 
+    /** A peer or link that responds slowly is often short of CPU for its packets, so fewer frames also shorten the round trip. */
+    private static final double ROUND_TRIPS_PER_INTERVAL = 1.5;
+
+    private static final int MAX_CONNECTION_INTERVAL_MULTIPLE = 5;
+
     /** A shorter interval is dominated by the cost of its timer. */
     private static final long MIN_INTERVAL_NANOS = TimeUnit.MICROSECONDS.toNanos(100);
 
@@ -56,6 +61,21 @@ final class SendPacer {
 
     long getIntervalNanos() {
         return intervalNanos;
+    }
+
+    /** Returns the interval of a connection whose frames take {@code roundTripNanos}. It is 0 whenever the node's is. */
+    long getConnectionIntervalNanos(long roundTripNanos) {
+        long nodeIntervalNanos = intervalNanos;
+        return Math.clamp(
+                (long) (roundTripNanos * ROUND_TRIPS_PER_INTERVAL),
+                nodeIntervalNanos,
+                Math.min(maxIntervalNanos, nodeIntervalNanos * MAX_CONNECTION_INTERVAL_MULTIPLE));
+    }
+
+    /** Returns the estimate after {@code sampleNanos}. It rises slowly and falls fast, so that one pause has little effect. */
+    long smoothRoundTrip(long estimateNanos, long sampleNanos) {
+        long errorNanos = Math.clamp(sampleNanos, 0, maxIntervalNanos) - estimateNanos;
+        return estimateNanos + errorNanos / (errorNanos > 0 ? 16 : 4);
     }
 
     synchronized void recordPacedRequestFrame(NodeAddress peer, long nowNanos) {

@@ -48,6 +48,23 @@ class SendPacerTest {
     }
 
     @Test
+    void sendsFewerFramesToASlowPeerOnlyWhileBusy() {
+        assertThat(pacer.getConnectionIntervalNanos(18_000_000)).isZero();
+        sendForOneSecond(20, 100_000, 0.9);
+        assertThat(pacer.getConnectionIntervalNanos(1_000_000)).isEqualTo(pacer.getIntervalNanos());
+        assertThat(pacer.getConnectionIntervalNanos(4_000_000)).isEqualTo(6_000_000);
+    }
+
+    @Test
+    void forgetsOnePauseWithinAFewRoundTrips() {
+        long estimateNanos = pacer.smoothRoundTrip(1_000_000, 5_000_000_000L);
+        for (int count = 0; count < 6; count++) {
+            estimateNanos = pacer.smoothRoundTrip(estimateNanos, 1_000_000);
+        }
+        assertThat(estimateNanos).isBetween(1_000_000L, 2_000_000L);
+    }
+
+    @Test
     void neverExceedsTheMaximumInterval() {
         sendForOneSecond(500, 100_000, 0.9);
         assertThat(pacer.getIntervalNanos()).isEqualTo(MAX_INTERVAL_NANOS);

@@ -45,8 +45,15 @@ class InitialPlacementTest {
 
     @Property(seed = "1", tries = 20)
     void givesThePartitionsOfOneLeaderDifferentSuccessors(@ForAll @IntRange(min = 3, max = 60) int storageCount) {
-        ClusterMap map = createPlacement(new ClusterShape(storageCount, 2, (storageCount < 6 ? 2 : 4) * storageCount, 3, 2), storageCount, storageCount);
-        assertThat(map.partitions().stream().flatMap(partition -> partition.replicas().stream()).collect(Collectors.groupingBy(name -> name, Collectors.counting())).values()).containsOnly(storageCount < 6 ? 6L : 12L);
+        ClusterMap map = createPlacement(
+                new ClusterShape(storageCount, 2, (storageCount < 6 ? 2 : 4) * storageCount, 3, 2),
+                storageCount,
+                storageCount);
+        assertThat(map.partitions().stream()
+                        .flatMap(partition -> partition.replicas().stream())
+                        .collect(Collectors.groupingBy(name -> name, Collectors.counting()))
+                        .values())
+                .containsOnly(storageCount < 6 ? 6L : 12L);
 
         assertThat(map.partitions())
                 .map(partition -> partition.replicas().subList(0, 2))
