@@ -8,15 +8,12 @@ import io.stratagraph.raft.RaftGroup;
 import io.stratagraph.raft.ReplicaCondition;
 import io.stratagraph.raft.StateMachine;
 import io.stratagraph.raft.Survivors;
-import io.stratagraph.raft.UnanimousElection;
 import io.stratagraph.raft.core.Leader;
-import io.stratagraph.raft.core.LogEntry;
 import io.stratagraph.raft.core.Message;
 import io.stratagraph.raft.core.Replica;
 import io.stratagraph.raft.core.ReplicaEffects;
 import io.stratagraph.raft.core.RestartRecord;
 import io.stratagraph.raft.core.SyncedState;
-import io.stratagraph.raft.core.Terms;
 import io.stratagraph.raft.host.RaftMethods.SnapshotFragment;
 import io.stratagraph.raft.host.RaftMethods.SnapshotOffer;
 import io.stratagraph.raft.wal.GroupLog;
@@ -31,22 +28,11 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Connects one {@link Replica} to its state machine. Entries are applied in tasks of their own, and a step-down is
+ * Connects one {@link Replica} to its state machine. The {@link EntryApplier} runs in tasks of its own, and a step-down is
  * reported directly after the event that caused it, so no callback runs inside the protocol code.
- *
- * <p>Invariant: an entry is applied only when it is committed and durable here, so the state machine is never ahead of
- * the log.
  */
 final class HostedGroup implements RaftGroup, ReplicaEffects {
     private static final Logger LOGGER = LoggerFactory.getLogger(HostedGroup.class);
-
-    /** Converts the loop's slice size to the bytes that one task applies, so that catching up delays no heartbeat. */
-    private static final int APPLY_BYTES_PER_WORK_UNIT = 32;
-
-    /** A follower collects this share of a slice. Applying many entries together takes less CPU time per entry. */
-    private static final int COLLECTED_BYTES_PER_WORK_UNIT = APPLY_BYTES_PER_WORK_UNIT / 4;
-
-    private static final int EAGER_APPLY_TICKS = 20;
 
     private final DefaultRaftHost host;
     private final NodeRuntime runtime;
@@ -54,6 +40,7 @@ final class HostedGroup implements RaftGroup, ReplicaEffects {
     private final StateMachine stateMachine;
     private final Replica replica;
     private final SnapshotReceiver snapshotReceiver;
+    private final EntryApplier applier;
 
     /** By node name, the {@link StallMonitor#getStallTicks} of the loop that runs the group there. */
     private final Map<String, Integer> peerStallTicks = new HashMap<>();
@@ -62,17 +49,6 @@ final class HostedGroup implements RaftGroup, ReplicaEffects {
     private @Nullable Leadership leadership;
 
     private boolean isFlushRequested;
-    private boolean isApplyQueued;
-
-    /** Entries through this index are applied without waiting for further ones. */
-    private long dueIndex;
-
-    /** While positive, reads may be waiting for this follower, so it collects no entries. */
-    private int eagerApplyTicks;
-
-    /** Set while the state machine loads what the next entry reads. */
-    private boolean isApplyLoading;
-
     private boolean isClosed;
 
     HostedGroup(
@@ -95,6 +71,7 @@ final class HostedGroup implements RaftGroup, ReplicaEffects {
                 log,
                 this);
         this.snapshotReceiver = new SnapshotReceiver(replica, stateMachine);
+        this.applier = new EntryApplier(this, host, runtime.getLoop(), log, stateMachine);
         host.getRestartRecords().readRecord(getGroupId()).ifPresent(replica::tryResume);
         updateRestartRecord(replica.getActivationIndex());
         log.setSyncListener(() -> {
@@ -127,9 +104,9 @@ final class HostedGroup implements RaftGroup, ReplicaEffects {
 
     @Override
     public void learnCommitIndex(long term, long index) {
-        eagerApplyTicks = EAGER_APPLY_TICKS;
+        applier.expectReads();
         replica.learnCommitIndex(term, index);
-        enqueueApplyTaskIfDue();
+        applier.enqueueTaskIfDue();
     }
 
     @Override
@@ -252,7 +229,7 @@ final class HostedGroup implements RaftGroup, ReplicaEffects {
             isFlushRequested = true;
             host.enqueueFlush(this);
         }
-        enqueueApplyTaskIfDue();
+        applier.enqueueTaskIfDue();
     }
 
     @Override
@@ -344,11 +321,7 @@ final class HostedGroup implements RaftGroup, ReplicaEffects {
     void tick(boolean isHeartbeatTick) {
         replica.tick(isHeartbeatTick);
         endOutdatedLeadership();
-        eagerApplyTicks = Math.max(0, eagerApplyTicks - 1);
-        if (hasEntriesToApply()) {
-            dueIndex = getApplicableIndex();
-            requestFlush();
-        }
+        applier.tick();
         Leader leader = replica.getLeader();
         if (leader != null) {
             // The address of a follower may have become known.
@@ -383,7 +356,7 @@ final class HostedGroup implements RaftGroup, ReplicaEffects {
         if (replica.isStateMissing()) {
             return;
         }
-        long index = Math.min(log.findLastIndexBefore(position), getApplicableIndex());
+        long index = Math.min(log.findLastIndexBefore(position), applier.getApplicableIndex());
         Leader leader = replica.getLeader();
         if (leader != null) {
             index = Math.min(index, Math.max(leader.getRetainedIndex(false), log.findLastIndexBefore(forcedPosition)));
@@ -396,6 +369,16 @@ final class HostedGroup implements RaftGroup, ReplicaEffects {
         if (durableAppliedIndex < index && mayRequestCheckpoint) {
             stateMachine.requestCheckpoint();
         }
+    }
+
+    void onApplied(long index, int commandBytes) {
+        if (leadership != null) {
+            leadership.onApplied(index, commandBytes);
+        }
+    }
+
+    boolean isClosed() {
+        return isClosed;
     }
 
     void close() {
@@ -420,94 +403,11 @@ final class HostedGroup implements RaftGroup, ReplicaEffects {
         return leader.equals(replica.getLeader());
     }
 
-    private long getApplicableIndex() {
-        return Math.min(replica.getCommitIndex(), log.getDurableIndex());
-    }
-
-    private boolean hasEntriesToApply() {
-        return !isClosed && replica.getAppliedIndex() < getApplicableIndex() && !replica.isStateMissing();
-    }
-
-    private void enqueueApplyTaskIfDue() {
-        if (isApplyQueued || !hasEntriesToApply()) {
-            return;
-        }
-        if (!isCollectingEntries()) {
-            dueIndex = getApplicableIndex();
-        }
-        if (replica.getAppliedIndex() < dueIndex) {
-            isApplyQueued = true;
-            host.enqueueApplyTask(this::runApplyTask);
-        }
-    }
-
-    /** Returns whether this is a follower without readers whose few unapplied entries are followed by uncommitted ones. */
-    private boolean isCollectingEntries() {
-        return replica.getLeader() == null
-                && eagerApplyTicks == 0
-                && replica.getCommitIndex() < log.getLastIndex()
-                && log.getCachedBytes() < (long) runtime.getLoop().getSliceWorkUnits() * COLLECTED_BYTES_PER_WORK_UNIT;
-    }
-
     /** Runs ahead of {@link #flush}, so that the entries are applied in this loop iteration. */
     private void advanceCommitIndex() {
         if (replica.getLeader() != null) {
             replica.flush();
         }
-    }
-
-    private void runApplyTask() {
-        boolean canApply = !isApplyLoading && hasEntriesToApply() && stateMachine.isReadyToApply();
-        if (canApply) {
-            endOutdatedLeadership();
-            applyEntries();
-        }
-        isApplyQueued = false;
-        if (canApply) {
-            requestFlush();
-        }
-    }
-
-    private void applyEntries() {
-        int maxBytes = runtime.getLoop().getSliceWorkUnits() * APPLY_BYTES_PER_WORK_UNIT;
-        long index = replica.getAppliedIndex();
-        List<LogEntry> entries = selectPreparedEntries(index + 1, maxBytes);
-        isApplyLoading = entries.isEmpty();
-        for (LogEntry entry : entries) {
-            stateMachine.apply(++index, entry.term(), entry.command());
-            LogEntry.Activation activation = entry.activation();
-            if (activation != null && activation.lacksActiveMajority()) {
-                long electionId = activation.incarnations().values().stream().reduce(entry.term(), Long::sum);
-                stateMachine.onUnanimousElection(
-                        index, new UnanimousElection(Terms.getEpoch(entry.term()), electionId));
-            }
-            replica.setAppliedIndex(index);
-            if (leadership != null) {
-                leadership.onApplied(index, entry.command().length);
-            }
-            if (isClosed) {
-                return;
-            }
-        }
-        stateMachine.onBatchApplied();
-    }
-
-    /** Prepares a bounded run of entries from {@code firstIndex}, and returns those that can be applied now. */
-    private List<LogEntry> selectPreparedEntries(long firstIndex, int maxBytes) {
-        List<LogEntry> entries = log.getEntries(firstIndex, getApplicableIndex(), maxBytes);
-        Runnable onReady = () -> {
-            isApplyLoading = false;
-            requestFlush();
-        };
-        int readyCount = 0;
-        for (int offset = 0; offset < entries.size(); offset++) {
-            if (stateMachine.prepareToApply(
-                            firstIndex + offset, entries.get(offset).command(), onReady)
-                    && readyCount == offset) {
-                readyCount++;
-            }
-        }
-        return entries.subList(0, readyCount);
     }
 
     private void continueLeadership(Leader leader) {
@@ -522,7 +422,7 @@ final class HostedGroup implements RaftGroup, ReplicaEffects {
         }
     }
 
-    private void endOutdatedLeadership() {
+    void endOutdatedLeadership() {
         Leadership ended = leadership;
         if (ended != null && !ended.isCurrent()) {
             leadership = null;
