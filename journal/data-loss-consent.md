@@ -56,6 +56,10 @@ rather than a waiver, it never lets empty disks win, and without it each restart
 Waiving every unreachable voter once the operator names one would keep the 0.1.0 procedure of one command per dead node. With
 five voters it loses a write when one is dead, one has an old disk and one is merely cut off. So the command takes several names.
 
+A decommission at first examined only the partitions that the map places on the named nodes. Seed 1113 of 2,000 lost a majority just
+after a move: the map had finished it, and the surviving logs still listed the former replica as a voter. The status advised to
+decommission that node, and the command skipped the partition. It now also examines the partitions whose longest log lists the node.
+
 The guard of the last replica now asks for a leader on another node, which proves a majority and a whole state at once.
 
 ## Remaining weakness

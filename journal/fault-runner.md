@@ -20,6 +20,16 @@ unless stated. They show that things work, and are poor latency figures.
 
 Proxies cost latency and a pair of sockets per connection, so timed scenarios and large clusters run without them.
 
+## Transports, backups and the upgrade
+
+| Question | Chosen | Rejected |
+| --- | --- | --- |
+| Scripts and HTTP | TinkerPop's translator turns each traversal into a script, so one workload and one checker serve all transports. A resend under an idempotency key draws its transport again | Handwritten scripts, which would duplicate every request |
+| A transport that always fails | Each round demands a success on each | Nothing: the checkers accept any number of unknown outcomes |
+| Is a backup a snapshot? | The restored vertices enter the history as reads that last as long as `backup create` | Comparing with a quiescent source, which needs the writes to stop |
+| The source's faults during a restore | They continue | Waiting for the restore, as at first: on a busy host, a round of 5 minutes had one fault |
+| The upgrade | The first round runs on the old release's launcher, and the history continues across the kill | Archived directories, which exist too, but have no unresolved transaction |
+
 ## Can it fail?
 
 The simulator's deliberate bugs, compiled into real nodes; one run of 20 s each on 2 front, 3 storage and 2 index nodes:

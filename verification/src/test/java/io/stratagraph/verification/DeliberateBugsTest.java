@@ -29,5 +29,9 @@ class DeliberateBugsTest {
         String output = new String(patch.getInputStream().readAllBytes(), StandardCharsets.UTF_8);
 
         assertThat(patch.waitFor()).as("%s: %s", patchFile, output).isZero();
+        assertThat(patchFile)
+                .content()
+                .as("A hunk without an old line applies at its line number, wherever the code has moved")
+                .doesNotContainPattern("(?m)^@@ -\\d+,0 ");
     }
 }
