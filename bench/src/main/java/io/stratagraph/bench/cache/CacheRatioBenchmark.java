@@ -51,7 +51,7 @@ public final class CacheRatioBenchmark {
 
     private static final int BASE_RATE = 10_000;
     private static final int RATE_WARM_UP_SECONDS = 5;
-    private static final int MAX_COMPACTION_SECONDS = 120;
+    private static final int MAX_SETTLING_SECONDS = 120;
     private static final String MISS_METRIC = "stratagraph_graph_cache_misses_total";
 
     /**
@@ -155,7 +155,7 @@ public final class CacheRatioBenchmark {
         startCluster(cluster, createSmallHeapOptions());
         ClusterMonitor monitor = createMonitor(cluster);
         for (int second = 0;
-                second < MAX_COMPACTION_SECONDS && monitor.sumMetric("stratagraph_store_pending_compaction_bytes") > 0;
+                second < MAX_SETTLING_SECONDS && monitor.sumMetric("stratagraph_store_pending_compaction_bytes") > 0;
                 second++) {
             Thread.sleep(Duration.ofSeconds(1));
         }
@@ -179,7 +179,21 @@ public final class CacheRatioBenchmark {
         LocalCluster cluster = LocalCluster.open(copyDirectory);
         startCluster(cluster, storageJavaOptions);
         warmUpCluster(cluster);
+        waitUntilCachesAreWarm(createMonitor(cluster));
         return cluster;
+    }
+
+    /** A large cache takes longer to fill, and that work must not count against the case with all data cached. */
+    private static void waitUntilCachesAreWarm(ClusterMonitor monitor) throws InterruptedException {
+        double previousBytes = 0;
+        for (int second = 0; second < MAX_SETTLING_SECONDS; second += 2) {
+            double cacheBytes = monitor.sumMetric("stratagraph_graph_cache_bytes");
+            if (cacheBytes == previousBytes) {
+                return;
+            }
+            previousBytes = cacheBytes;
+            Thread.sleep(Duration.ofSeconds(2));
+        }
     }
 
     private static void startCluster(LocalCluster cluster, List<String> storageJavaOptions)
