@@ -3,6 +3,7 @@ package io.stratagraph.storage.graph;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
+import java.util.stream.IntStream;
 
 /**
  * A view of one bucket of a {@link CacheTable}: byte strings that are packed without gaps, numbered from the oldest.
@@ -16,6 +17,7 @@ record CacheBucket(byte[] array, int start) {
     /** An odd number of cache lines, so that the tags of different buckets use all sets of the processor's cache. */
     static final int LENGTH = 31 * 64;
 
+    static final int BLOCK_ENTRY_COUNT = Long.SIZE;
     static final int TAG_BITS = 11;
     static final int OVERHEAD_BYTES_PER_ENTRY = 1 + Character.BYTES;
 
@@ -29,26 +31,39 @@ record CacheBucket(byte[] array, int start) {
     private static final long LOW_BITS = 0x0101_0101_0101_0101L;
     private static final long HIGH_BITS = LOW_BITS << 7;
 
+    /** Per count, the set of the entries below it. */
+    private static final long[] FIRST_ENTRY_SETS = IntStream.rangeClosed(0, BLOCK_ENTRY_COUNT)
+            .mapToLong(count -> IntStream.range(0, count)
+                    .mapToLong(index -> 1L << transpose(index))
+                    .sum())
+            .toArray();
+
     int getEntryCount() {
         return array[start] & 0xFF;
     }
 
-    /** Returns the first entry from {@code fromIndex} on with the {@link #TAG_BITS} of {@code tag}, or -1. Compares 8 tags at once. */
-    int findTag(int tag, int fromIndex) {
-        int count = getEntryCount();
+    /**
+     * Returns a set with every entry that has the low byte of {@code tag}, and few others, among the {@link #BLOCK_ENTRY_COUNT} from
+     * {@code firstIndex} on. It compares 8 tags at a time, without a branch that the processor could mispredict.
+     */
+    long matchTag(int tag, int firstIndex) {
         long pattern = (tag & 0xFF) * LOW_BITS;
-        for (int firstIndex = fromIndex; firstIndex < count; firstIndex += Long.BYTES) {
-            long difference = (long) LONG.get(array, start + 1 + firstIndex) ^ pattern;
-            for (long matches = (difference - LOW_BITS) & ~difference & HIGH_BITS;
-                    matches != 0;
-                    matches &= matches - 1) {
-                int index = firstIndex + (Long.numberOfTrailingZeros(matches) >>> 3);
-                if (index < count && getTag(index) == tag) {
-                    return index;
-                }
-            }
+        long matches = 0;
+        for (int word = 0; word < Long.BYTES; word++) {
+            long difference = (long) LONG.get(array, start + 1 + firstIndex + word * Long.BYTES) ^ pattern;
+            matches = matches >>> 1 | ((difference - LOW_BITS) & ~difference & HIGH_BITS);
         }
-        return -1;
+        return matches & FIRST_ENTRY_SETS[Math.min(BLOCK_ENTRY_COUNT, getEntryCount() - firstIndex)];
+    }
+
+    /** Returns the entry for the lowest bit of a {@link #matchTag}, relative to its first index. */
+    static int getFirstMatch(long matches) {
+        return transpose(Long.numberOfTrailingZeros(matches));
+    }
+
+    /** Converts between an index and its bit in a set. */
+    private static int transpose(int number) {
+        return (number & 7) << 3 | number >>> 3;
     }
 
     int getTag(int index) {

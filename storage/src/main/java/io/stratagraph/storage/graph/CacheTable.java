@@ -7,6 +7,8 @@ import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
 import java.util.Arrays;
+import java.util.function.IntPredicate;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A hash table of short keys and values that evicts within a {@link CacheBucket}. An entry costs 5 bytes beyond its key and value,
@@ -23,12 +25,15 @@ final class CacheTable {
     static final int MAX_KEY_BYTES = 127;
     static final int MAX_VALUE_BYTES = 448;
 
-    /** How {@link #put} treats a new key. */
-    enum Insertion {
-        /** It is refused if its bucket is full, and is the first to be evicted until it is used. */
-        IF_FREE,
-        /** It evicts the least used entries, and counts as used once. */
-        EVICTING
+    /**
+     * How {@link #put} treats a new key whose bucket is full.
+     *
+     * @param isEvicting whether it evicts the least used entries. It then counts as used once, and otherwise as unused
+     * @param isReplaceable the namespaces whose unused entries it replaces if it does not evict
+     */
+    record Insertion(boolean isEvicting, IntPredicate isReplaceable) {
+        static final Insertion IF_FREE = new Insertion(false, _ -> false);
+        static final Insertion EVICTING = new Insertion(true, _ -> false);
     }
 
     private static final VarHandle LONG = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
@@ -37,6 +42,7 @@ final class CacheTable {
     private static final int INITIAL_SLOTS_PER_BUCKET = 1024;
 
     private static final int TAG_MASK = (1 << CacheBucket.TAG_BITS) - 1;
+    private static final int INDEX_BITS = 8;
     private static final int CACHE_LINE_BYTES = 64;
 
     private final BucketAllocator buckets;
@@ -77,9 +83,12 @@ final class CacheTable {
         int bucketId = bucketIds[getSlot(hash)];
         CacheBucket bucket = buckets.getBucket(bucketId);
         int tag = (int) hash & TAG_MASK;
-        for (int index = bucket.findTag(tag, 0); index >= 0; index = bucket.findTag(tag, index + 1)) {
-            if (hasKey(bucket, index, namespace, key.array(), key.offset(), key.length())) {
-                return toAddress(bucketId, index);
+        for (int first = 0; first < bucket.getEntryCount(); first += CacheBucket.BLOCK_ENTRY_COUNT) {
+            for (long matches = bucket.matchTag(tag, first); matches != 0; matches &= matches - 1) {
+                int index = first + CacheBucket.getFirstMatch(matches);
+                if (bucket.getTag(index) == tag && hasKey(bucket, index, namespace, key)) {
+                    return toAddress(bucketId, index);
+                }
             }
         }
         return ABSENT;
@@ -95,29 +104,44 @@ final class CacheTable {
             hashes[key] = (long) bucketIds[getSlot(hashes[key])] << Integer.SIZE | (hashes[key] & TAG_MASK);
         }
         for (int key = 0; key < count; key++) {
-            CacheBucket bucket = buckets.getBucket((int) (hashes[key] >>> Integer.SIZE));
+            CacheBucket bucket = getBucket(hashes[key]);
             checksum += bucket.array()[bucket.start()] + bucket.array()[bucket.start() + CACHE_LINE_BYTES];
         }
         for (int key = 0; key < count; key++) {
-            int bucketId = (int) (hashes[key] >>> Integer.SIZE);
-            CacheBucket bucket = buckets.getBucket(bucketId);
-            int index = bucket.findTag((int) hashes[key], 0);
-            hashes[key] = index < 0 ? ABSENT : toAddress(bucketId, index);
-            if (index >= 0) {
-                checksum += bucket.array()[bucket.getEntryStart(index)] + bucket.array()[bucket.getEntryEnd(index) - 1];
-            }
+            hashes[key] = findTag((int) (hashes[key] >>> Integer.SIZE), (int) hashes[key]);
+        }
+        for (int key = 0; key < count; key++) {
+            CacheBucket bucket = getBucket(hashes[key]);
+            int entryOffset = (int) hashes[key] >>> INDEX_BITS;
+            checksum += bucket.array()[bucket.start() + entryOffset]
+                    + bucket.array()[bucket.start() + Math.min(entryOffset + CACHE_LINE_BYTES, CacheBucket.LENGTH - 1)];
         }
         probeChecksum = checksum;
     }
 
-    /** Returns whether a key is now at {@code address}, which may be outdated or {@link #ABSENT}. */
-    boolean isKeyAt(long address, int namespace, byte[] key, int keyOffset, int keyLength) {
-        if (address == ABSENT) {
-            return false;
-        }
+    /**
+     * Returns the value at {@code address} and records its use. Returns null instead unless the key is there now, unmarked. {@code
+     * address} is from a {@link #probe}, and may be outdated or {@link #ABSENT}.
+     */
+    @Nullable
+    Slice useValueAt(long address, int namespace, byte[] key, int keyOffset, int keyLength) {
         CacheBucket bucket = getBucket(address);
         int index = getIndex(address);
-        return index < bucket.getEntryCount() && hasKey(bucket, index, namespace, key, keyOffset, keyLength);
+        if (index < 0 || index >= bucket.getEntryCount()) {
+            return null;
+        }
+        byte[] array = bucket.array();
+        int entryStart = bucket.getEntryStart(index);
+        int lengthPosition = skipNamespace(array, entryStart, namespace);
+        if (lengthPosition < 0
+                || (array[lengthPosition] & 0xFF) != keyLength << 1
+                || !areEqual(array, lengthPosition + 1, key, keyOffset, keyLength)) {
+            return null;
+        }
+        int valueStart = lengthPosition + 1 + keyLength;
+        int valueLength = bucket.getEntryEnd(index) - valueStart;
+        bucket.recordUse(index);
+        return new Slice(array, valueStart, valueLength);
     }
 
     Slice getValue(long address) {
@@ -145,7 +169,7 @@ final class CacheTable {
             throw new IllegalArgumentException(
                     "An entry has keyBytes=%d and valueBytes=%d".formatted(key.length(), value.length()));
         }
-        int useCount = insertion == Insertion.EVICTING ? 1 : 0;
+        int useCount = insertion.isEvicting ? 1 : 0;
         if (address != ABSENT) {
             Slice oldValue = getValue(address);
             if (oldValue.length() == value.length() && isMarked(address) == isMarked) {
@@ -156,10 +180,10 @@ final class CacheTable {
             remove(address);
         }
         long hash = computeHash(namespace, key.array(), key.offset(), key.length());
-        int namespaceLength = Math.ceilDiv(Integer.SIZE - Integer.numberOfLeadingZeros(namespace | 1), 7);
+        int namespaceLength = getNamespaceLength(namespace);
         int entryLength = namespaceLength + 1 + key.length() + value.length();
         int slot = getSlot(hash);
-        if (!makeRoom(slot, entryLength, address != ABSENT || insertion == Insertion.EVICTING)) {
+        if (!makeRoom(slot, entryLength, address == ABSENT ? insertion : Insertion.EVICTING)) {
             return false;
         }
         CacheBucket bucket = buckets.getBucket(bucketIds[slot]);
@@ -191,19 +215,30 @@ final class CacheTable {
         usedBytes -= bucket.removeEntry(index) + CacheBucket.OVERHEAD_BYTES_PER_ENTRY;
     }
 
-    private boolean makeRoom(int slot, int entryLength, boolean mayEvict) {
+    private boolean makeRoom(int slot, int entryLength, Insertion insertion) {
         while (true) {
             CacheBucket bucket = buckets.getBucket(bucketIds[slot]);
             if (bucket.hasRoom(entryLength)) {
                 return true;
             }
             if (!trySplitBucket(slot)) {
-                if (!mayEvict) {
+                int victim = insertion.isEvicting ? bucket.chooseVictim() : findReplaceable(bucket, insertion);
+                if (victim < 0) {
                     return false;
                 }
-                removeEntry(bucket, bucket.chooseVictim());
+                removeEntry(bucket, victim);
             }
         }
+    }
+
+    private static int findReplaceable(CacheBucket bucket, Insertion insertion) {
+        int index = insertion.equals(Insertion.IF_FREE) ? -1 : bucket.getEntryCount() - 1;
+        while (index >= 0
+                && (bucket.getUseCount(index) > 0
+                        || !insertion.isReplaceable.test(readNamespace(bucket.array(), bucket.getEntryStart(index))))) {
+            index--;
+        }
+        return index;
     }
 
     /** Gives the upper half of the slots that share the bucket of {@code slot} a new one. Returns false if it has no other slot. */
@@ -241,16 +276,47 @@ final class CacheTable {
         return true;
     }
 
-    private static boolean hasKey(CacheBucket bucket, int index, int namespace, byte[] key, int offset, int length) {
+    /** Returns the address of an entry with {@code tag}, which also holds the entry's offset, or {@link #ABSENT}. */
+    private long findTag(int bucketId, int tag) {
+        CacheBucket bucket = buckets.getBucket(bucketId);
+        int first = 0;
+        do {
+            for (long matches = bucket.matchTag(tag, first); matches != 0; matches &= matches - 1) {
+                int index = first + CacheBucket.getFirstMatch(matches);
+                if (bucket.getTag(index) == tag) {
+                    return toAddress(bucketId, index)
+                            | (long) (bucket.getEntryStart(index) - bucket.start()) << INDEX_BITS;
+                }
+            }
+            first += CacheBucket.BLOCK_ENTRY_COUNT;
+        } while (first < bucket.getEntryCount());
+        return ABSENT;
+    }
+
+    private static boolean hasKey(CacheBucket bucket, int index, int namespace, Slice key) {
         byte[] array = bucket.array();
-        int keyStart = findKeyLength(bucket, index) + 1;
-        if (readNamespace(array, bucket.getEntryStart(index)) != namespace
-                || (array[keyStart - 1] & 0xFF) >>> 1 != length) {
-            return false;
-        }
+        int lengthPosition = skipNamespace(array, bucket.getEntryStart(index), namespace);
+        return lengthPosition >= 0
+                && (array[lengthPosition] & 0xFF) >>> 1 == key.length()
+                && areEqual(array, lengthPosition + 1, key.array(), key.offset(), key.length());
+    }
+
+    private static boolean areEqual(byte[] left, int leftOffset, byte[] right, int rightOffset, int length) {
         return length <= Long.BYTES
-                ? readWord(array, keyStart, length) == readWord(key, offset, length)
-                : Arrays.equals(array, keyStart, keyStart + length, key, offset, offset + length);
+                ? readWord(left, leftOffset, length) == readWord(right, rightOffset, length)
+                : Arrays.equals(left, leftOffset, leftOffset + length, right, rightOffset, rightOffset + length);
+    }
+
+    /** Returns the position after the namespace of the entry at {@code entryStart}, or -1 if that is not {@code namespace}. */
+    private static int skipNamespace(byte[] array, int entryStart, int namespace) {
+        if (array[entryStart] == namespace) {
+            return entryStart + 1;
+        }
+        return readNamespace(array, entryStart) == namespace ? entryStart + getNamespaceLength(namespace) : -1;
+    }
+
+    private static int getNamespaceLength(int namespace) {
+        return Math.ceilDiv(Integer.SIZE - Integer.numberOfLeadingZeros(namespace | 1), 7);
     }
 
     /** Returns the position of the byte with the key's length. */
@@ -295,6 +361,6 @@ final class CacheTable {
     }
 
     private static int getIndex(long address) {
-        return (int) address - 1;
+        return ((int) address & ((1 << INDEX_BITS) - 1)) - 1;
     }
 }

@@ -4,11 +4,14 @@ import io.stratagraph.runtime.Cancellable;
 import io.stratagraph.runtime.EventLoop;
 import io.stratagraph.runtime.KeyValueIterator;
 import io.stratagraph.runtime.KeyValueReader;
+import io.stratagraph.runtime.work.ResumableTask;
 import io.stratagraph.runtime.work.WorkClass;
+import io.stratagraph.storage.graph.WarmingBudget.Priority;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.EnumSet;
+import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -21,9 +24,9 @@ import org.jspecify.annotations.Nullable;
  * Fills the unused part of the cache from a sequential scan of a partition. Under skewed traffic, reads of rarely used
  * keys keep missing for hours, and a scan loads a group for a fraction of the cost of a miss.
  *
- * <p>A pass covers one key space. It starts once the misses in that space have cost about as much as its previous pass,
- * so warming at most doubles the cost of misses, and a bulk load, which reads no edges, does not warm them. It scans one
- * page at a time on a background thread and stops when the cache has no room left, so it never evicts anything.
+ * <p>A pass covers one key space, one page at a time, and stops when the {@link WarmingBudget} has no room left. It starts once the
+ * misses in that space have cost about as much as its previous pass, so warming at most doubles the cost of misses. All spaces are
+ * also warmed soon after the replica is opened, and when it is idle after it has grown, as at the end of a bulk load.
  *
  * <p>The room may not suffice for all spaces, so the one whose misses cost most comes first, and a pass pauses while one of a
  * higher {@link Priority} is due on its loop. Sorted and long lists are most of the bytes and few of the reads, so the first pass
@@ -35,57 +38,19 @@ final class CacheWarmer {
     private static final long SCANNED_GROUPS_PER_MISS = 10;
     private static final int PAGE_BYTES = 128 << 10;
     private static final int BYTES_PER_GROUP = 64;
-    private static final int MAX_FILL_PERCENT = 95;
-    private static final int MAX_STANDBY_FILL_PERCENT = 60;
+
+    /** A replica is idle while it writes less than this per check. */
+    private static final long MAX_IDLE_BYTES = 32 << 10;
+
+    private static final int MIN_IDLE_CHECK_COUNT = 3;
+    private static final long MIN_GROWTH_BYTES = 1 << 20;
 
     /** A miss of edges is a seek, which costs about this many look-ups of a row. */
     private static final int EDGE_MISS_COST = 3;
 
-    /** In the order in which a follower warms them. */
+    /** In the order of the passes that no miss has asked for. */
     private static final List<KeySpace> SPACES =
-            List.of(KeySpace.VERTEX, KeySpace.CLAIM, KeySpace.IN_EDGE, KeySpace.OUT_EDGE);
-
-    /** Why a pass runs, from the most urgent reason. */
-    private enum Priority {
-        LEADER_MISSES,
-        /** See {@link #requestPreload}. */
-        PRELOAD,
-        FOLLOWER_MISSES,
-        LEADER_LISTS,
-        /** So that it can take over, a follower warms each space that a leader of its loop has warmed. */
-        STANDBY,
-        STANDBY_LISTS;
-
-        boolean isLeaderPass() {
-            return this == LEADER_MISSES || this == LEADER_LISTS;
-        }
-
-        /** Passes that no miss has asked for leave more of the cache free for what is being read. */
-        int getMaxFillPercent() {
-            return isLeaderPass() || this == FOLLOWER_MISSES ? MAX_FILL_PERCENT : MAX_STANDBY_FILL_PERCENT;
-        }
-    }
-
-    /** What the warmers of one loop share. */
-    static final class Budget {
-        private final CacheTable cache;
-        private final Set<KeySpace> leaderWarmedSpaces = EnumSet.noneOf(KeySpace.class);
-        /** One element per page that is being read. */
-        private final List<Priority> runningPriorities = new ArrayList<>();
-
-        Budget(CacheTable cache) {
-            this.cache = cache;
-        }
-
-        private boolean hasRoom(Priority priority) {
-            return cache.getUsedBytes() < cache.getCapacityBytes() * priority.getMaxFillPercent() / 100;
-        }
-
-        private boolean allows(Priority priority) {
-            return hasRoom(priority)
-                    && runningPriorities.stream().allMatch(running -> running.compareTo(priority) >= 0);
-        }
-    }
+            List.of(KeySpace.VERTEX, KeySpace.IN_EDGE, KeySpace.OUT_EDGE, KeySpace.CLAIM);
 
     private record Group(GroupKind kind, byte[] key, byte[] value) {}
 
@@ -96,11 +61,13 @@ final class CacheWarmer {
 
     private record Page(List<Group> groups, byte @Nullable [] nextKey) {}
 
+    private final EventLoop loop;
     private final DiskReadQueue diskReads;
     private final KeyValueReader disk;
     private final KeyLayout layout;
     private final VersionedStore store;
-    private final Budget budget;
+    private final GroupCache cache;
+    private final WarmingBudget budget;
     private final Cancellable timer;
     private boolean isLeader;
     private boolean isPreloadRequested;
@@ -115,36 +82,73 @@ final class CacheWarmer {
     /** Per key space, the {@link VersionedStore#getFoundMissCount} above which the next pass is due. */
     private final long[] dueMissCounts = new long[KeySpace.COUNT];
 
+    /** The groups that all passes have scanned, which estimates the size of the replica from above. */
+    private long totalScannedCount;
+
+    /** The {@link VersionedStore#getAppendedBytes} at the last check, and when {@link #warmedSpaces} was last cleared. */
+    private long checkedBytes;
+
+    private long warmedBytes;
+    private int checkCount;
+    private int idleCheckCount;
+    /** Whether the spaces that are not in {@link #warmedSpaces} are due without misses. */
+    private boolean isPreloadDue;
+
     CacheWarmer(
             EventLoop loop,
             DiskReadQueue diskReads,
             KeyValueReader disk,
             KeyLayout layout,
             VersionedStore store,
-            Budget budget) {
+            GroupCache cache,
+            WarmingBudget budget) {
+        this.loop = loop;
+        this.cache = cache;
         this.diskReads = diskReads;
         this.disk = disk;
         this.layout = layout;
         this.store = store;
         this.budget = budget;
-        this.timer = loop.scheduleRepeating(CHECK_PERIOD_NANOS, this::loadNextPage);
+        this.timer = loop.scheduleRepeating(CHECK_PERIOD_NANOS, this::checkForWork);
     }
 
     void setLeader(boolean leader) {
         if (leader != isLeader) {
             unfinishedPasses.clear();
+            isPreloadRequested = false;
+            budget.setLeader(cache, leader);
         }
         isLeader = leader;
     }
 
-    /** Warms each space once, without waiting for misses. */
+    /** Warms each space once, at once and with the priority of a leader. */
     void requestPreload() {
         isPreloadRequested = true;
+        isPreloadDue = true;
+        budget.setLeader(cache, true);
     }
 
     void stop() {
         isStopped = true;
         timer.cancel();
+        budget.setLeader(cache, false);
+    }
+
+    private void checkForWork() {
+        long appendedBytes = store.getAppendedBytes();
+        idleCheckCount = appendedBytes - checkedBytes < MAX_IDLE_BYTES ? idleCheckCount + 1 : 0;
+        checkedBytes = appendedBytes;
+        boolean hasGrown =
+                appendedBytes - warmedBytes > Math.max(MIN_GROWTH_BYTES, totalScannedCount * BYTES_PER_GROUP);
+        if (hasGrown && !isReadingPage && (!isPreloadDue || warmedSpaces.containsAll(SPACES))) {
+            warmedBytes = appendedBytes;
+            warmedSpaces.clear();
+            spacesWithoutLists.clear();
+            isPreloadDue = false;
+        }
+        // The first checks leave time for an election.
+        isPreloadDue |= ++checkCount == MIN_IDLE_CHECK_COUNT || idleCheckCount >= MIN_IDLE_CHECK_COUNT;
+        loadNextPage();
     }
 
     private void loadNextPage() {
@@ -156,27 +160,35 @@ final class CacheWarmer {
                 unfinishedPasses.computeIfAbsent(pass, _ -> new Position(layout.getFirstKey(pass.space), 0));
         long loadAddress = store.getWrittenAddress();
         isReadingPage = true;
-        budget.runningPriorities.add(pass.priority);
+        budget.beginPage(pass.priority);
         diskReads
                 .addScan(WorkClass.BACKGROUND, null, () -> readPage(pass, position.nextKey))
                 .exceptionally(failure -> new Page(List.of(), null))
-                .thenAccept(page -> {
-                    isReadingPage = false;
-                    budget.runningPriorities.remove(pass.priority);
-                    long scannedGroupCount = position.scannedGroupCount + page.groups.size();
-                    if (offerPage(pass, page, loadAddress) && page.nextKey != null) {
-                        unfinishedPasses.replace(pass, new Position(page.nextKey, scannedGroupCount));
-                    } else {
-                        endPass(pass, scannedGroupCount);
-                    }
-                    loadNextPage();
+                .thenCompose(page -> {
+                    PageOffer offer = new PageOffer(pass, page, loadAddress);
+                    // Only a leader's misses justify taking time from a busy loop.
+                    WorkClass workClass =
+                            pass.priority == Priority.LEADER_MISSES ? WorkClass.SHORT_READ : WorkClass.BACKGROUND;
+                    return loop.runInSlices(workClass, offer).thenRun(() -> endPage(pass, position, page, offer));
                 });
+    }
+
+    private void endPage(Pass pass, Position position, Page page, PageOffer offer) {
+        isReadingPage = false;
+        totalScannedCount += page.groups.size();
+        long scannedGroupCount = position.scannedGroupCount + page.groups.size();
+        if (budget.endPage(pass.priority, page.groups.size(), offer.refusedCount) && page.nextKey != null) {
+            unfinishedPasses.replace(pass, new Position(page.nextKey, scannedGroupCount));
+        } else {
+            endPass(pass, scannedGroupCount);
+        }
+        loadNextPage();
     }
 
     /** Among passes of one priority, an unfinished one comes first. */
     private @Nullable Pass choosePass() {
         return Stream.concat(unfinishedPasses.keySet().stream(), listDuePasses().stream())
-                .filter(pass -> budget.allows(pass.priority))
+                .filter(pass -> budget.allowsPage(pass.priority))
                 .min(Comparator.comparing(Pass::priority))
                 .orElse(null);
     }
@@ -191,10 +203,10 @@ final class CacheWarmer {
         for (KeySpace space : SPACES) {
             if (spacesWithoutLists.contains(space)) {
                 passes.add(new Pass(space, isLeader ? Priority.LEADER_LISTS : Priority.STANDBY_LISTS, true));
-            } else if (isPreloadRequested && !warmedSpaces.contains(space)) {
-                passes.add(new Pass(space, Priority.PRELOAD, !hasLists(space)));
-            } else if (!isLeader && budget.leaderWarmedSpaces.contains(space) && !warmedSpaces.contains(space)) {
-                passes.add(new Pass(space, Priority.STANDBY, !hasLists(space)));
+            } else if (!warmedSpaces.contains(space)
+                    && (isPreloadDue || (!isLeader && budget.leaderWarmedSpaces.contains(space)))) {
+                Priority priority = isLeader || isPreloadRequested ? Priority.PRELOAD : Priority.STANDBY;
+                passes.add(new Pass(space, priority, !hasLists(space)));
             }
         }
         return passes;
@@ -216,15 +228,6 @@ final class CacheWarmer {
         return layout.isEdgeKey(layout.getFirstKey(space));
     }
 
-    /** Returns whether the cache has room for a further page. Its buckets fill unevenly, so it refuses some groups long before that. */
-    private boolean offerPage(Pass pass, Page page, long loadAddress) {
-        long refusedCount = page.groups.stream()
-                .takeWhile(_ -> !isStopped)
-                .filter(group -> !store.offerLoadedGroup(group.kind, group.key, group.value, loadAddress))
-                .count();
-        return budget.hasRoom(pass.priority) && refusedCount <= page.groups.size() * 3L / 4;
-    }
-
     private void endPass(Pass pass, long scannedGroupCount) {
         unfinishedPasses.keySet().removeIf(other -> other.space == pass.space);
         dueMissCounts[pass.space.ordinal()] =
@@ -235,7 +238,7 @@ final class CacheWarmer {
         } else {
             spacesWithoutLists.add(pass.space);
         }
-        if (pass.priority.isLeaderPass()) {
+        if (pass.priority.isLeaderPass && scannedGroupCount >= MIN_MISS_COUNT) {
             budget.leaderWarmedSpaces.add(pass.space);
         }
     }
@@ -284,5 +287,33 @@ final class CacheWarmer {
             }
         }
         return new Page(groups, null);
+    }
+
+    /** Adds the groups of a page to the cache. */
+    private final class PageOffer implements ResumableTask {
+        /** An insertion takes about as long as this many cached reads. */
+        private static final int WORK_UNITS_PER_GROUP = 2;
+
+        private final Iterator<Group> groups;
+        private final CacheTable.Insertion insertion;
+        private final long loadAddress;
+        int refusedCount;
+
+        PageOffer(Pass pass, Page page, long loadAddress) {
+            this.groups = page.groups.iterator();
+            this.insertion = budget.getInsertion(pass.priority);
+            this.loadAddress = loadAddress;
+        }
+
+        @Override
+        public boolean runSlice(int workUnits) {
+            for (int units = 0; units < workUnits && groups.hasNext() && !isStopped; units += WORK_UNITS_PER_GROUP) {
+                Group group = groups.next();
+                if (!store.offerLoadedGroup(group.kind, group.key, group.value, loadAddress, insertion)) {
+                    refusedCount++;
+                }
+            }
+            return isStopped || !groups.hasNext();
+        }
     }
 }

@@ -32,7 +32,7 @@ public final class GraphEngine {
     /** Also read by the thread that collects metrics. */
     private final List<GraphStore> openStores = new CopyOnWriteArrayList<>();
 
-    private final CacheWarmer.Budget warmingBudget;
+    private final WarmingBudget warmingBudget;
     private int nextInstanceId;
     private long closedLookupCount;
     private long closedMissCount;
@@ -46,7 +46,7 @@ public final class GraphEngine {
                 new DiskReadQueue(loop, stateStore, runtime.getLoopRuntimes().size());
         historyBytes = Math.clamp(cacheBytes / 4, MIN_HISTORY_BYTES, MAX_HISTORY_BYTES);
         cache = new ReadCache(loop, cacheBytes - Math.min(historyBytes, cacheBytes / 4));
-        warmingBudget = new CacheWarmer.Budget(cache.getMainTable());
+        warmingBudget = new WarmingBudget(cache.getMainTable());
         registerMetrics(runtime.getMeterRegistry(), Tags.of("loop", String.valueOf(runtime.getLoopIndex())));
     }
 
@@ -112,7 +112,7 @@ public final class GraphEngine {
         return historyBytes / Math.max(1, openStores.size());
     }
 
-    CacheWarmer.Budget getWarmingBudget() {
+    WarmingBudget getWarmingBudget() {
         return warmingBudget;
     }
 

@@ -101,7 +101,7 @@ public final class GraphStore implements AutoCloseable {
         batchReader = new BatchReader(loop, store, cache, layout, names, this::compileTemplate);
         writeCosts = new WriteCosts(vertices, names);
         commitLoader = new CommitLoader(store, layout, vertices, edges, writeCosts);
-        warmer = new CacheWarmer(loop, engine.getDiskReads(), disk, layout, store, engine.getWarmingBudget());
+        warmer = new CacheWarmer(loop, engine.getDiskReads(), disk, layout, store, cache, engine.getWarmingBudget());
         migration = new EdgeOrderMigration(loop, store, layout, edgeLayouts, edges);
         claimSweep = new DroppedClaimSweep(
                 loop,

@@ -43,15 +43,10 @@ final class GroupCache {
         mainTable.probe(hashes, count);
     }
 
-    /** Returns whether {@link #useValueAt} may take the place of {@link #getAndRecordUse}. {@code address} is from a probe. */
-    boolean isEntryAt(long address, long header, byte[] owner, int ownerOffset, int ownerLength) {
-        return mainTable.isKeyAt(address, getNamespace(header), owner, ownerOffset, ownerLength)
-                && !mainTable.isMarked(address);
-    }
-
-    Slice useValueAt(long address) {
-        mainTable.recordUse(address);
-        return mainTable.getValue(address);
+    /** Like {@link #getAndRecordUse} with the {@code address} from a probe, but may also return null for a cached key. */
+    @Nullable
+    Slice useValueAt(long address, long header, byte[] owner, int ownerOffset, int ownerLength) {
+        return mainTable.useValueAt(address, getNamespace(header), owner, ownerOffset, ownerLength);
     }
 
     /** Adds a group that was read from the state store, unless it is cached. */
@@ -61,9 +56,13 @@ final class GroupCache {
     }
 
     /** See {@link ReadCache#offerIfFree}. */
-    boolean offerIfFree(GroupKind kind, Slice key, Slice value) {
+    boolean offerIfFree(GroupKind kind, Slice key, Slice value, CacheTable.Insertion insertion) {
         mayHaveLists |= kind.hasLists();
-        return cache.offerIfFree(getNamespace(key), getOwner(key), value);
+        return cache.offerIfFree(getNamespace(key), getOwner(key), value, insertion);
+    }
+
+    boolean ownsNamespace(int namespace) {
+        return namespace >= firstNamespace && namespace < firstNamespace + KeySpace.COUNT;
     }
 
     /** Keeps a row or claim current if it is cached. Writes never add a group, so a bulk load evicts nothing. */

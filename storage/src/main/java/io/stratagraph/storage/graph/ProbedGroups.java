@@ -109,9 +109,10 @@ final class ProbedGroups {
     /** Like {@link VersionedStore#findGroup}, and adds a missing group to {@code progress}. */
     @Nullable
     Slice findGroup(GroupKind kind, int key, ReadProgress progress) {
-        if (cache.isEntryAt(addresses[key], headers[key], bytes, keyOffsets[key], keyLengths[key])) {
+        Slice cached = cache.useValueAt(addresses[key], headers[key], bytes, keyOffsets[key], keyLengths[key]);
+        if (cached != null) {
             store.countLookup();
-            return cache.useValueAt(addresses[key]);
+            return cached;
         }
         return progress.findGroup(store, kind, createGroupKey(key));
     }

@@ -60,14 +60,14 @@ final class ReadCache {
 
     /** Adds a key that has missed, unless it is cached. */
     void offer(int namespace, Slice key, Slice value) {
-        if (!offerIfFree(namespace, key, value)) {
+        if (!offerIfFree(namespace, key, value, Insertion.IF_FREE)) {
             (recordMiss(namespace, key, value) ? main : probation).put(namespace, key, value, Insertion.EVICTING);
         }
     }
 
-    /** Adds a key unless it is cached. Returns false instead if that would evict another. */
-    boolean offerIfFree(int namespace, Slice key, Slice value) {
-        return findPart(namespace, key) != null || main.put(namespace, key, value, Insertion.IF_FREE);
+    /** Adds a key unless it is cached. Returns false instead if {@code insertion} refuses it. */
+    boolean offerIfFree(int namespace, Slice key, Slice value, Insertion insertion) {
+        return findPart(namespace, key) != null || main.put(namespace, key, value, insertion);
     }
 
     /** Changes the value of {@code key} if it is cached. A null {@code value} removes it. */

@@ -224,16 +224,17 @@ final class VersionedStore {
 
     /**
      * Caches {@code value}, which was read when {@link #getWrittenAddress} was {@code loadAddress} or higher, if it is current.
-     * Returns false instead if that would evict another group.
+     * Returns false instead if {@code insertion} refuses it.
      */
-    boolean offerLoadedGroup(GroupKind kind, byte[] key, byte[] value, long loadAddress) {
+    boolean offerLoadedGroup(
+            GroupKind kind, byte[] key, byte[] value, long loadAddress, CacheTable.Insertion insertion) {
         if (!log.isRetained(loadAddress) || hasChangeFrom(loadAddress, KeyRange.ofPrefix(key))) {
             return true;
         }
         if (kind == GroupKind.HEAD) {
             historyFilter.recordHeadLoad(layout.getHeader(key), Slice.of(value));
         }
-        return cache.offerIfFree(kind, Slice.of(key), Slice.of(value));
+        return cache.offerIfFree(kind, Slice.of(key), Slice.of(value), insertion);
     }
 
     /** Returns whether a key of {@code range}, which is within one group, changed at or after the retained {@code address}. */
@@ -435,6 +436,10 @@ final class VersionedStore {
 
     long getWrittenAddress() {
         return writtenAddress;
+    }
+
+    long getAppendedBytes() {
+        return log.getAppendedBytes();
     }
 
     long getDirtyBytes() {

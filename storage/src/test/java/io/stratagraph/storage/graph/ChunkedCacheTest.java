@@ -59,6 +59,32 @@ class ChunkedCacheTest {
         assertThat(cache.getTable().getUsedBytes()).isLessThanOrEqualTo(capacityBytes);
     }
 
+    @Example
+    void probeFindsNearlyAllKeysOfFullBucketsWithTinyEntries() {
+        ChunkedCache cache = new ChunkedCache(loop, 1 << 17);
+        int[] storedNumbers = IntStream.range(0, 30_000)
+                .filter(number -> cache.put(200, createKey(number, 4), Slice.EMPTY, Insertion.IF_FREE))
+                .toArray();
+        long[] addresses = IntStream.of(storedNumbers)
+                .mapToLong(number ->
+                        CacheTable.computeHash(200, createKey(number, 4).array(), 0, 4))
+                .toArray();
+
+        cache.getTable().probe(addresses, addresses.length);
+
+        assertThat(IntStream.range(0, addresses.length)
+                        .filter(index -> cache.getTable()
+                                        .useValueAt(
+                                                addresses[index],
+                                                200,
+                                                createKey(storedNumbers[index], 4)
+                                                        .array(),
+                                                0,
+                                                4)
+                                == null))
+                .hasSizeLessThan(addresses.length / 10);
+    }
+
     /** Compares random operations with a map, and returns how many look-ups found nothing where the map has a value. */
     private int countLostValues(long seed, int capacityBytes) {
         Random random = new Random(seed);
@@ -78,14 +104,18 @@ class ChunkedCacheTest {
                 case 1, 2, 3 -> {
                     byte[] value = new byte[random.nextInt(random.nextInt(20) == 0 ? 6000 : 30)];
                     random.nextBytes(value);
-                    cache.put(namespace, key, Slice.of(value), Insertion.values()[random.nextInt(2)]);
+                    cache.put(
+                            namespace,
+                            key,
+                            Slice.of(value),
+                            random.nextBoolean() ? Insertion.EVICTING : new Insertion(false, other -> other == 1));
                     expected.put(number, value);
                 }
                 default -> {
                     Slice value = cache.get(namespace, key, random.nextBoolean());
                     if (value != null) {
                         assertThat(value.toByteArray()).isEqualTo(expected.get(number));
-                        checkProbe(cache.getTable(), namespace, key);
+                        checkProbe(cache.getTable(), namespace, key, expected.get(number));
                     } else if (expected.containsKey(number)) {
                         lostCount++;
                     }
@@ -95,13 +125,16 @@ class ChunkedCacheTest {
         return lostCount;
     }
 
-    private static void checkProbe(CacheTable table, int namespace, Slice key) {
+    /** A probe may fail to find a key, but never finds another's value. */
+    private static void checkProbe(CacheTable table, int namespace, Slice key, byte[] expected) {
         long[] addresses = {CacheTable.computeHash(namespace, key.array(), 0, key.length())};
         table.probe(addresses, 1);
-        assertThat(table.isKeyAt(addresses[0], namespace, key.array(), 0, key.length()))
-                .isEqualTo(addresses[0] != CacheTable.ABSENT
-                        && key.length() <= CacheTable.MAX_KEY_BYTES
-                        && addresses[0] == table.find(namespace, key));
+        Slice value = table.useValueAt(addresses[0], namespace, key.array(), 0, key.length());
+        if (value != null) {
+            assertThat(value.toByteArray()).isEqualTo(expected);
+        }
+        assertThat(table.useValueAt(addresses[0], namespace ^ 2, key.array(), 0, key.length()))
+                .isNull();
     }
 
     private static Slice createKey(int number, int length) {

@@ -210,13 +210,13 @@ class GraphStoreTest {
         store.write(key, 2, staleRow, null, null);
         fixture.writeBack();
 
-        store.offerLoadedGroup(GroupKind.VALUE, key, staleRow, loadAddress);
+        store.offerLoadedGroup(GroupKind.VALUE, key, staleRow, loadAddress, CacheTable.Insertion.IF_FREE);
 
         assertThat(fixture.graph.containsVertex(CARD)).isFalse();
     }
 
     @Test
-    void leaderWarmsOnlyKeySpacesThatKeepMissing() {
+    void leaderWarmsKeySpacesThatKeepMissingBeforeOthers() {
         List<ElementId> ids = LongStream.range(0, 5000).mapToObj(ElementId::of).toList();
         for (ElementId id : ids) {
             EdgeRecord edge = new EdgeRecord(new EdgeKey(id, "uses", id, id, false), Map.of());
@@ -230,7 +230,7 @@ class GraphStoreTest {
         fixture.reopen();
         fixture.graph.setLeader(true);
         countReadAccesses(Direction.OUT, ids.subList(2, 1002));
-        fixture.simulation.runFor(Duration.ofSeconds(4));
+        fixture.simulation.runFor(Duration.ofSeconds(2));
 
         assertThat(countReadAccesses(Direction.OUT, ids)).isZero();
         assertThat(countReadAccesses(Direction.IN, ids)).isGreaterThan(ids.size());

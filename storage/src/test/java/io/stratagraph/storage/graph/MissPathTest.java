@@ -186,6 +186,45 @@ class MissPathTest {
                 .isZero();
     }
 
+    @ParameterizedTest
+    @CsvSource({"true", "false"})
+    void warmsWithoutMissesOnceBulkLoadHasEnded(boolean isLeader) {
+        StoreFixture fixture = createColdStore(64 << 20, 0);
+        fixture.graph.setLeader(isLeader);
+        fixture.simulation.runFor(Duration.ofSeconds(5));
+        Gauge cacheBytes = fixture.runtime
+                .getMeterRegistry()
+                .get("stratagraph.graph.cache.bytes")
+                .gauge();
+        for (int index = 0; index < IDS.size(); index++) {
+            ElementId id = IDS.get(index);
+            EdgeRecord edge = new EdgeRecord(new EdgeKey(id, "uses", id, id, false), Map.of("note", "x".repeat(100)));
+            fixture.commit(1, new Mutation.AddEdge(Direction.OUT, edge));
+            if (index % 2000 == 1999) {
+                fixture.writeBack();
+                fixture.simulation.runFor(Duration.ofSeconds(1));
+            }
+        }
+        assertThat(cacheBytes.value()).isZero();
+
+        fixture.simulation.runFor(Duration.ofSeconds(10));
+
+        assertThat(fixture.disk.countAccesses(() -> fixture.read(new ReadOperation.Adjacency(NEIGHBORS, IDS, null), 1)))
+                .isZero();
+    }
+
+    @Test
+    void leaderReplacesUnreadEntriesOfClosedFollower() {
+        StoreFixture fixture = createColdStore(1 << 20, IDS.size());
+        fixture.simulation.runFor(Duration.ofSeconds(10));
+        fixture.reopen();
+        fixture.graph.setLeader(true);
+        fixture.simulation.runFor(Duration.ofSeconds(10));
+
+        assertThat(fixture.disk.countAccesses(() -> fixture.simulation.await(startRead(fixture, IDS))))
+                .isLessThan(IDS.size() / 100);
+    }
+
     /** Claims are added and replaced while their expiry keys are being loaded. */
     @Test
     void expiresClaimsInOrderWithoutBlocking() {
