@@ -1,5 +1,6 @@
 package io.stratagraph.front.read;
 
+import io.stratagraph.protocol.cluster.PartitionRouter;
 import io.stratagraph.model.StratagraphException;
 import io.stratagraph.protocol.cluster.PartitionRoute;
 import io.stratagraph.protocol.cluster.ReplicaMonitor;
@@ -21,7 +22,7 @@ import org.jspecify.annotations.Nullable;
  * ReadCall}, and calls are sent in order while the window has room.
  *
  * <p>A part is sent again only if its replica redirected it or became unreachable, never because it is slow. During a {@link
- * ReadOutage}, one call at a time is sent.
+ * ReadOutage}, one call at a time is sent, and another when that is overdue, since a replica that restarts loses its calls.
  */
 final class ReadQueue {
     /** How long a short read may wait for room in the window of an overloaded replica. */
@@ -53,6 +54,7 @@ final class ReadQueue {
     /** The cost of the sent calls that count toward the window; at least 0. */
     private int windowUsage;
 
+    private long lastSendNanos;
     private boolean isSendScheduled;
 
     ReadQueue(ReadBatcher batcher, NodeRuntime runtime, int partition, PartitionRoute route, boolean isBackground) {
@@ -145,6 +147,9 @@ final class ReadQueue {
             actions.add(call::cancelIfObsolete);
         }
         actions.forEach(Runnable::run);
+        if (outage.isActive()) {
+            scheduleSend();
+        }
         return true;
     }
 
@@ -210,8 +215,12 @@ final class ReadQueue {
     }
 
     private boolean canSend() {
-        int limit = isBackground ? BACKGROUND_WINDOW_LIMIT : window.getLimit();
-        return !unsentCalls.isEmpty() && windowUsage < (outage.isActive() ? 1 : limit);
+        if (unsentCalls.isEmpty()) {
+            return false;
+        }
+        return outage.isActive()
+                ? windowUsage == 0 || getNanos() - lastSendNanos > PartitionRouter.FIRST_ATTEMPT_TIMEOUT_NANOS
+                : windowUsage < (isBackground ? BACKGROUND_WINDOW_LIMIT : window.getLimit());
     }
 
     private void scheduleSend() {
@@ -241,6 +250,7 @@ final class ReadQueue {
             } else if (replica == null) {
                 outage.recordFailure(outage.getAttemptNumber(), nowNanos);
             } else {
+                lastSendNanos = nowNanos;
                 sentCalls.addLast(unsentCalls.removeFirst());
                 sentCalls.getLast().send(rpc, replica, nowNanos);
             }

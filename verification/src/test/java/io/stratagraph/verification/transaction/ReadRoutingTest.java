@@ -3,6 +3,7 @@ package io.stratagraph.verification.transaction;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.stratagraph.protocol.expiry.ExpiryMethods;
 import io.stratagraph.front.read.Page;
 import io.stratagraph.front.transaction.GraphTransaction;
 import io.stratagraph.model.ElementId;
@@ -92,6 +93,20 @@ class ReadRoutingTest {
             }
             simulation.runFor(Duration.ofMillis(300));
         }
+    }
+
+    @Test
+    void endsAnOutageAlthoughItsOnlyCallIsLost() {
+        Cancellable outage = simulation
+                .getNetwork()
+                .addInterceptor(message -> message.getSource().equals(frontNode) && getPartition(message) == 1);
+        CompletableFuture<?> lostRead = startRead(createContext(TIMEOUT), ids);
+        simulation.runFor(Duration.ofMillis(500));
+        outage.cancel();
+        simulation.runFor(Duration.ofSeconds(1));
+
+        assertThat(lostRead).isNotDone();
+        assertThat(readValues(ids)).containsExactly(0L, 0L);
     }
 
     @Test
@@ -355,6 +370,7 @@ class ReadRoutingTest {
             case ReadBatch batch -> batch.partition();
             case TransactionMethods.PrepareRequest prepare -> prepare.partition();
             case RoutingMethods.ForwardRequest forwarded -> forwarded.partition();
+            case ExpiryMethods.LeaseRequest lease -> lease.partition();
             case Integer probedPartition -> probedPartition;
             case null, default -> RpcMethod.NO_PARTITION;
         };
