@@ -20,6 +20,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class PartitionRouter {
     public static final long FIRST_ATTEMPT_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(400);
+    private static final long MAX_LINK_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(750);
     private static final long MIN_RETRY_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(5);
     private static final long MAX_RETRY_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(80);
 
@@ -84,6 +85,11 @@ public final class PartitionRouter {
                 .filter(partition -> routes.get(partition).isUnavailable())
                 .boxed()
                 .toList();
+    }
+
+    /** Returns what a timeout must allow for the link to the replica: the round trip of its last probe, or 0 without one. */
+    public long getLinkDelayNanos(int partition, String nodeName) {
+        return Math.min(routes.get(partition).getMonitor(nodeName).getProbeRoundTripNanos(), MAX_LINK_DELAY_NANOS);
     }
 
     /** Like {@link Rpc#call} to the replica of {@code partition} on {@code nodeName}, through a relay if it is unreachable. */
@@ -210,7 +216,8 @@ public final class PartitionRouter {
                                         routes.get(partition).listUnreachableNodes())));
                 return;
             }
-            callReplica(partition, nodeName, method, request, Math.min(attemptTimeoutNanos, remainingNanos))
+            long timeoutNanos = attemptTimeoutNanos + getLinkDelayNanos(partition, nodeName);
+            callReplica(partition, nodeName, method, request, Math.min(timeoutNanos, remainingNanos))
                     .whenComplete((response, error) -> {
                         if (error == null) {
                             onResponse(nodeName, response);

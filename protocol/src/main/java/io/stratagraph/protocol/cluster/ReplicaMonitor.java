@@ -65,6 +65,10 @@ public final class ReplicaMonitor {
         return isUnreachable;
     }
 
+    long getProbeRoundTripNanos() {
+        return probeRoundTripNanos;
+    }
+
     /** Records a call to the replica. {@link #endCall} must follow. */
     public void beginCall() {
         openCallCount++;
