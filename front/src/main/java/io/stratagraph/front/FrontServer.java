@@ -1,5 +1,7 @@
 package io.stratagraph.front;
 
+import io.stratagraph.protocol.cluster.PeerMonitor;
+import io.stratagraph.protocol.cluster.MetadataProtocol;
 import io.micrometer.core.instrument.Gauge;
 import io.stratagraph.front.admin.schema.IndexUpgrader;
 import io.stratagraph.front.expiry.ExpiryOptions;
@@ -40,6 +42,7 @@ public final class FrontServer implements AutoCloseable {
     /** The port stays closed during the warm-up, unless the cluster is not found in this time: operator commands need it then. */
     private static final long JOIN_TIMEOUT_SECONDS = 2;
 
+    private static final long PEER_POLL_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
     private static final long DRAIN_SECONDS = 5;
 
     /** Lets commits end, and the errors of cancelled requests reach their clients. */
@@ -55,8 +58,11 @@ public final class FrontServer implements AutoCloseable {
     private final List<Lane> lanes;
     private final GremlinServer server;
     private final StorageMonitor storageMonitor;
+    private final PeerMonitor peerMonitor;
     private volatile boolean listening;
     private volatile boolean isWarm;
+    /** Whether the server takes clients before it is warm, because no other one is ready. */
+    private volatile boolean isNeeded;
     private volatile boolean isStopping;
 
     /** Confined to the first lane's loop. */
@@ -70,6 +76,8 @@ public final class FrontServer implements AutoCloseable {
         this.storageMonitor = runtimes.getFirst()
                 .callAndWait(() -> new StorageMonitor(
                         runtimes.getFirst().getLoop(), lanes.getFirst().view()));
+        this.peerMonitor = runtimes.getFirst()
+                .callAndWait(() -> new PeerMonitor(runtimes.getFirst(), lanes.getFirst().view()));
         this.server =
                 new GremlinServer(options, lanes.stream().map(Lane::serverLane).toList());
         // This reads a counter of each lane without synchronization, so it may lag.
@@ -111,31 +119,52 @@ public final class FrontServer implements AutoCloseable {
                 new ExpirySweeper(runtime, view, transactions, ExpiryOptions.DEFAULT));
     }
 
-    /** Joins the cluster, waits for {@code warmUp} and opens the Gremlin port. */
+    /** Joins the cluster, waits for {@code warmUp} while another front server is ready, and opens the Gremlin port. */
     public void start(CompletableFuture<?> warmUp) throws IOException {
         Lane reportingLane = lanes.getFirst();
         CompletableFuture<Boolean> joined = new CompletableFuture<>();
         reportingLane.runtime().getLoop().execute(() -> reportingLane.view().addListener(_ -> joined.complete(true)));
-        reportingLane.runtime().getLoop().execute(() -> reportingLane.view().start(() -> NodeStatus.of(isReady())));
+        reportingLane.runtime().getLoop().execute(() -> reportingLane.view().start(() -> new NodeStatus(
+                isReady() && isWarm, List.of(), 0, List.of(), 0, peerMonitor.getFailingLinks())));
         reportingLane.runtime().getLoop().execute(reportingLane.upgrader()::start);
         reportingLane.runtime().getLoop().execute(reportingLane.sweeper()::start);
         NettyLoop loop = reportingLane.runtime().getLoop();
         loop.execute(() -> loop.scheduleRepeating(StorageMonitor.CHECK_INTERVAL_NANOS, this::checkHealth));
         lanes.stream().skip(1).forEach(lane -> lane.runtime().getLoop().execute(lane.view()::start));
         CompletableFuture<Void> warmedUp = warmUp.thenRun(() -> isWarm = true);
+        CompletableFuture<Void> needed = new CompletableFuture<>();
+        joined.thenRunAsync(() -> pollOtherFronts(needed), loop);
         if (joined.copy()
                 .completeOnTimeout(false, JOIN_TIMEOUT_SECONDS, TimeUnit.SECONDS)
                 .join()) {
-            warmedUp.join();
+            CompletableFuture.anyOf(warmedUp, needed).join();
         }
         server.start();
         listening = true;
     }
 
-    /** Returns whether the port is open, the server is warm and every lane knows the partitions. Thread-safe. */
+    /** Completes {@code needed} if no other front server is ready, since slow responses are then better than none. */
+    @SuppressWarnings("NullAway") // null is the only value of Void.
+    private void pollOtherFronts(CompletableFuture<Void> needed) {
+        if (isWarm || isStopping) {
+            return;
+        }
+        Lane lane = lanes.getFirst();
+        lane.view().callMetadataLeader(MetadataProtocol.GET_STATUS, null).whenComplete((status, error) -> {
+            if (error == null && !status.mayHaveOtherReadyFront(lane.view().getConfig().name())) {
+                LOG.info("Taking clients during the warm-up, because no other front server is ready");
+                isNeeded = true;
+                needed.complete(null);
+            } else {
+                lane.runtime().getLoop().schedule(PEER_POLL_NANOS, () -> pollOtherFronts(needed));
+            }
+        });
+    }
+
+    /** Returns whether the port is open, the server is warm or needed, and every lane knows the partitions. Thread-safe. */
     public boolean isReady() {
         return listening
-                && isWarm
+                && (isWarm || isNeeded)
                 && lanes.stream().allMatch(lane -> lane.view().isReady());
     }
 
@@ -191,6 +220,7 @@ public final class FrontServer implements AutoCloseable {
         listening = false;
         lanes.getFirst().runtime().getLoop().execute(lanes.getFirst().upgrader()::close);
         lanes.getFirst().runtime().getLoop().execute(lanes.getFirst().sweeper()::close);
+        lanes.getFirst().runtime().getLoop().execute(peerMonitor::close);
         CompletableFuture<Void> drained = server.drainConnections();
         drained.copy().completeOnTimeout(null, DRAIN_SECONDS, TimeUnit.SECONDS).join();
         lanes.forEach(lane -> lane.runtime().getLoop().execute(lane.serverLane().dispatcher()::cancelRequests));

@@ -97,6 +97,9 @@ public interface RaftGroup {
     /** Makes this replica start no further election, not even for a transfer, because its node is about to stop. */
     void stopCampaigning();
 
+    /** While {@code isDelayed}, this replica campaigns to replace a silent leader only after the other voters. */
+    void setCampaignDelayed(boolean isDelayed);
+
     /**
      * Declares a voter lost for good, so that no unanimous election waits for it while it is silent. Call it on every
      * surviving replica, and again after a restart. The configuration stays, and the group elects no leader if the lost

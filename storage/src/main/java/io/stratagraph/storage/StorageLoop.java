@@ -29,7 +29,7 @@ final class StorageLoop implements AutoCloseable {
     final PartitionHost partitions;
     final PlacementAgent placement;
     final WaiverService waivers;
-    private final EventLoop loop;
+    final EventLoop loop;
 
     /** The version of the first loop's map, which this loop's view must reach. */
     private long requiredMapVersion;
@@ -63,6 +63,10 @@ final class StorageLoop implements AutoCloseable {
                     .toList());
             fetchMap();
         }
+    }
+
+    void setWarm(boolean isWarm) {
+        placement.setWarm(isWarm);
     }
 
     /** Returns this loop's part of the node's heartbeat. */

@@ -1,5 +1,6 @@
 package io.stratagraph.storage;
 
+import io.stratagraph.protocol.cluster.PeerMonitor;
 import io.stratagraph.model.StratagraphException;
 import io.stratagraph.protocol.backup.BackupMethods;
 import io.stratagraph.protocol.cluster.ClusterMap;
@@ -25,7 +26,6 @@ import io.stratagraph.storage.metadata.MetadataService;
 import io.stratagraph.storage.partition.PartitionHost;
 import io.stratagraph.storage.partition.state.PartitionKeys;
 import io.stratagraph.storage.partition.state.PartitionOptions;
-import io.stratagraph.storage.placement.PeerMonitor;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
@@ -129,9 +129,10 @@ public final class StorageNode implements AutoCloseable {
         firstLoop.view.startHeartbeats(this::collectHeartbeat);
     }
 
-    /** A node that is not warm replicates and votes, but is not ready, so the placement gives it no leaders. Thread-safe. */
+    /** A node that is not warm replicates, votes and fills its cache. It is not ready, and leads only if no other can. Thread-safe. */
     public void setWarm(boolean isWarm) {
         this.isWarm = isWarm;
+        firstLoop.loop.execute(() -> loops.forEach(handle -> handle.execute(loop -> loop.setWarm(isWarm))));
     }
 
     /** Gives this node's leaderships to other replicas, so that a {@link #close} that follows interrupts nothing. */

@@ -21,6 +21,15 @@ public record ClusterStatus(ClusterMap map, String metadataLeader, List<NodeRepo
         return links;
     }
 
+    /** Returns false if every front server other than {@code frontName} is known to be down or not ready. */
+    public boolean mayHaveOtherReadyFront(String frontName) {
+        return reports.stream()
+                .filter(report -> report.node().role() == NodeRole.FRONT && !report.node().name().equals(frontName))
+                .filter(report -> !report.isDown())
+                .map(NodeReport::findStatus)
+                .anyMatch(status -> status == null || status.ready());
+    }
+
     /**
      * What the leader knows about a node.
      *

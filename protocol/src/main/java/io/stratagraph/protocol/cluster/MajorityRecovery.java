@@ -22,11 +22,15 @@ import java.util.stream.Stream;
 
 /**
  * Finds the partitions that do not serve, and resumes them as far as the operator allows. It asks the storage nodes
- * directly, so it also works while the metadata partition has no leader. It keeps no state: a command polls until no
+ * directly or through one another, so it also works while the metadata partition has no leader. It keeps no state: a command polls until no
  * outage is left, and nothing that it has allowed outlasts its last poll by more than a few seconds.
  */
 public final class MajorityRecovery {
     private static final long CALL_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(1);
+    /** Keeps a poll shorter than the life of a waiver. */
+    private static final long RELAY_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
+
+    private static final int RELAYS_PER_ZONE = 2;
 
     /**
      * What the operator allows.
@@ -73,6 +77,9 @@ public final class MajorityRecovery {
         private final Request request;
         private final Map<String, NodeAddress> askedNodes = new HashMap<>();
         private final Map<String, Inventory> inventories = new TreeMap<>();
+        /** The relay of each node that responds only through one. */
+        private final Map<String, NodeAddress> relays = new HashMap<>();
+
         private ClusterMap map = view.getMap();
 
         /** Whether {@code map} is that of a serving metadata leader. Until then, data partitions are only reported. */
@@ -170,7 +177,14 @@ public final class MajorityRecovery {
                             : Map.of();
                 case MAP_MISSING, MAJORITY_UNREACHABLE, LAST_REPLICA_UNREACHABLE, UNRECOVERABLE -> Map.of();
             };
-            waivers.forEach((name, waiver) -> rpc.send(getAddress(name), WaiverProtocol.WAIVE_VOTERS, waiver));
+            waivers.forEach((name, waiver) -> {
+                NodeAddress relay = relays.get(name);
+                if (relay == null) {
+                    rpc.send(getAddress(name), WaiverProtocol.WAIVE_VOTERS, waiver);
+                } else {
+                    Forwarding.send(rpc, relay, name, WaiverProtocol.WAIVE_VOTERS, waiver);
+                }
+            });
         }
 
         private long chooseEpoch() {
@@ -188,9 +202,11 @@ public final class MajorityRecovery {
                     addresses.put(name, address);
                 }
             }
+            List<String> names = new ArrayList<>();
             List<CompletableFuture<Void>> calls = new ArrayList<>();
             addresses.forEach((name, address) -> {
                 if (!inventories.containsKey(name) && !address.equals(askedNodes.put(name, address))) {
+                    names.add(name);
                     calls.add(callNode(name, WaiverProtocol.GET_INVENTORY, inventory -> {
                         if (inventory.nodeName().equals(name)) {
                             inventories.put(name, inventory);
@@ -198,7 +214,39 @@ public final class MajorityRecovery {
                     }));
                 }
             });
+            return Futures.collectAll(calls).thenCompose(_ -> askThroughRelays(names));
+        }
+
+        /** A broken link of this node must not make a working node count as unreachable. */
+        @SuppressWarnings("NullAway") // null is the only value of Void.
+        private CompletableFuture<List<Void>> askThroughRelays(List<String> names) {
+            List<NodeAddress> relayAddresses = chooseRelays();
+            List<CompletableFuture<Void>> calls = new ArrayList<>();
+            for (String name : names) {
+                for (NodeAddress relay : inventories.containsKey(name) ? List.<NodeAddress>of() : relayAddresses) {
+                    calls.add(Forwarding.call(rpc, relay, name, WaiverProtocol.GET_INVENTORY, null, RELAY_TIMEOUT_NANOS)
+                            .thenAccept(inventory -> {
+                                if (inventory.nodeName().equals(name) && inventories.putIfAbsent(name, inventory) == null) {
+                                    relays.put(name, relay);
+                                }
+                            })
+                            .exceptionally(_ -> null));
+                }
+            }
             return Futures.collectAll(calls);
+        }
+
+        private List<NodeAddress> chooseRelays() {
+            Map<String, Integer> zoneCounts = new HashMap<>();
+            List<NodeAddress> addresses = new ArrayList<>();
+            for (String name : inventories.keySet()) {
+                NodeInfo node = map.findNode(name);
+                if (!relays.containsKey(name)
+                        && zoneCounts.merge(node == null ? "" : node.zone(), 1, Integer::sum) <= RELAYS_PER_ZONE) {
+                    addresses.add(getAddress(name));
+                }
+            }
+            return addresses;
         }
 
         private CompletableFuture<Void> fetchMap() {
@@ -228,9 +276,11 @@ public final class MajorityRecovery {
         /** A node that fails to respond is unreachable, which is a finding and no error. */
         @SuppressWarnings("NullAway") // null is the only value of Void.
         private <R> CompletableFuture<Void> callNode(String name, RpcMethod<Void, R> method, Consumer<R> handler) {
-            return rpc.call(getAddress(name), method, null, CALL_TIMEOUT_NANOS)
-                    .thenAccept(handler)
-                    .exceptionally(_ -> null);
+            NodeAddress relay = relays.get(name);
+            CompletableFuture<R> call = relay == null
+                    ? rpc.call(getAddress(name), method, null, CALL_TIMEOUT_NANOS)
+                    : Forwarding.call(rpc, relay, name, method, null, CALL_TIMEOUT_NANOS);
+            return call.thenAccept(handler).exceptionally(_ -> null);
         }
 
         private NodeAddress getAddress(String name) {

@@ -9,7 +9,7 @@ import java.util.List;
  * @param indexLag the intent records that an index node knows to be unapplied
  * @param problems sentences for the operator, each saying what is wrong and what to do
  * @param syncMillis how long the log sync in progress has typically been running, on the slowest loop of a storage node
- * @param links the nodes that a storage node probes
+ * @param links the nodes that a storage node probes, or those that a front server does not reach
  */
 public record NodeStatus(
         boolean ready,

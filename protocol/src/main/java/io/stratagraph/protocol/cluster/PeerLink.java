@@ -1,10 +1,10 @@
 package io.stratagraph.protocol.cluster;
 
 /**
- * What a storage node's probes say about another node.
+ * What one node's probes say about another node.
  *
- * @param roundTripMillis of the last probe that succeeded
- * @param failureCount the probes that have failed since then, at about one per second
+ * @param roundTripMillis the second longest of the last eight probes that succeeded
+ * @param failureCount for about how many seconds the probes have failed since the last of them
  */
 public record PeerLink(String peerName, long roundTripMillis, int failureCount) {
     public boolean isWorking() {

@@ -41,6 +41,7 @@ final class Elector {
     private long campaignTick;
     private boolean hasLeaderContact;
     private boolean mayCampaign = true;
+    private boolean isCampaignDelayed;
     private int preVoteAttemptCount;
     private int voteAttemptCount;
     private int priorityDenialCount;
@@ -120,6 +121,10 @@ final class Elector {
 
     void stopCampaigning() {
         mayCampaign = false;
+    }
+
+    void setCampaignDelayed(boolean isDelayed) {
+        isCampaignDelayed = isDelayed;
     }
 
     /** Starts one election that makes {@code survivors} the voters of {@code epoch}. It is not repeated if it fails. */
@@ -345,6 +350,8 @@ final class Elector {
             return Timing.NON_VOTER_DELAY_TICKS;
         }
         int previousIndex = lastContact == null ? -1 : voters.indexOf(lastContact);
-        return Math.floorMod(ownIndex - previousIndex - 1, voters.size()) * Timing.SUCCESSOR_DELAY_TICKS;
+        int rank = Math.floorMod(ownIndex - previousIndex - 1, voters.size());
+        int skippedRankCount = isCampaignDelayed && lastContact != null ? voters.size() - 1 : 0;
+        return (rank + skippedRankCount) * Timing.SUCCESSOR_DELAY_TICKS;
     }
 }

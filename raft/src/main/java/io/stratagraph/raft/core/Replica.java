@@ -194,6 +194,10 @@ public final class Replica {
         elector.stopCampaigning();
     }
 
+    public void setCampaignDelayed(boolean isDelayed) {
+        elector.setCampaignDelayed(isDelayed);
+    }
+
     public void declareVoterLost(String nodeName) {
         waivers.declareLost(nodeName);
     }

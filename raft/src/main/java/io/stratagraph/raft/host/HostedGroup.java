@@ -196,6 +196,11 @@ final class HostedGroup implements RaftGroup, ReplicaEffects {
     }
 
     @Override
+    public void setCampaignDelayed(boolean isDelayed) {
+        replica.setCampaignDelayed(isDelayed);
+    }
+
+    @Override
     public void declareVoterLost(String nodeName) {
         replica.declareVoterLost(nodeName);
     }

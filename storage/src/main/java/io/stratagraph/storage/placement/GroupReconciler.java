@@ -97,7 +97,7 @@ final class GroupReconciler {
                 : Optional.of(createRemoval(leaving.getFirst().nodeName()));
     }
 
-    private boolean canTakeOver(String nodeName) {
+    boolean canTakeOver(String nodeName) {
         return !nodeName.equals(status.leaderName()) && configuration.isVoter(nodeName) && isCaughtUp(nodeName);
     }
 

@@ -1,5 +1,10 @@
 package io.stratagraph.storage.placement;
 
+import io.stratagraph.model.StratagraphException;
+import io.stratagraph.runtime.NodeAddress;
+import org.jspecify.annotations.Nullable;
+import io.stratagraph.runtime.Futures;
+import java.util.ArrayList;
 import io.stratagraph.protocol.cluster.ClusterMap;
 import io.stratagraph.protocol.cluster.ClusterView;
 import io.stratagraph.protocol.cluster.Decommission;
@@ -38,11 +43,14 @@ public final class PlacementAgent implements AutoCloseable {
     /** A preferred leader must be caught up for this long, so that one that is stopping or flapping gets nothing. */
     private static final int STABLE_LEADER_TICKS = 3 * TICKS_PER_SECOND;
 
-    /** A restarted node has cold code and caches, so its second leadership comes this much later, and the rest twice. */
+    /** A node that skips the warm-up has cold code and caches, so its second leadership comes this much later, and the rest twice. */
     private static final int WARM_UP_TICKS = 5 * TICKS_PER_SECOND;
 
     /** A slower node cannot finish its election in time, so a transfer to it would only interrupt the partition. */
     private static final long MAX_TRANSFER_ROUND_TRIP_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
+
+    /** A slow leader's own link is part of the round trip. */
+    private static final long MAX_SLOW_LEADER_ROUND_TRIP_NANOS = TimeUnit.SECONDS.toNanos(2);
 
     private static final long HAND_OFF_POLL_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
     private static final long HAND_OFF_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(2);
@@ -69,6 +77,7 @@ public final class PlacementAgent implements AutoCloseable {
     private final long[] syncAgesNanos = new long[5 * TICKS_PER_SECOND];
 
     private int nextSyncAgeIndex;
+    private boolean isWarm = true;
 
     /** {@code requestCounts} returns how many requests this node has received for a partition so far. */
     public PlacementAgent(NodeRuntime runtime, ClusterView view, RaftHost host, IntToLongFunction requestCounts) {
@@ -88,11 +97,21 @@ public final class PlacementAgent implements AutoCloseable {
         return TimeUnit.NANOSECONDS.toMillis(Medians.computeMedian(Arrays.stream(syncAgesNanos)));
     }
 
-    /** Transfers every leadership that another voter can take. Completes within about two seconds, and never fails. */
+    /** The replicas of a node that is not warm campaign last. */
+    public void setWarm(boolean isWarm) {
+        this.isWarm = isWarm;
+    }
+
+    /**
+     * Transfers every leadership that another voter can take, to a warm node if there is one. Completes within about two
+     * seconds, and never fails.
+     */
     public CompletableFuture<Void> handOffLeadership() {
         close();
         host.getGroups().forEach(RaftGroup::stopCampaigning);
-        return transferAll(loop.getNanos() + HAND_OFF_TIMEOUT_NANOS)
+        long deadlineNanos = loop.getNanos() + HAND_OFF_TIMEOUT_NANOS;
+        return listWarmFollowers()
+                .thenCompose(warmNames -> transferAll(warmNames, deadlineNanos))
                 .thenCompose(ignored -> loop.delay(HAND_OFF_GRACE_NANOS));
     }
 
@@ -101,15 +120,40 @@ public final class PlacementAgent implements AutoCloseable {
         timer.cancel();
     }
 
-    private CompletableFuture<Void> transferAll(long deadlineNanos) {
+    private CompletableFuture<List<String>> listWarmFollowers() {
+        List<String> warmNames = new ArrayList<>();
+        return Futures.collectAll(host.getGroups().stream()
+                        .flatMap(group -> group.getStatus().followers().stream())
+                        .filter(GroupStatus.Follower::isCaughtUp)
+                        .map(GroupStatus.Follower::nodeName)
+                        .distinct()
+                        .map(name -> probeNextLeader(name).handle((_, error) -> error == null && warmNames.add(name)))
+                        .toList())
+                .thenApply(_ -> warmNames);
+    }
+
+    private CompletableFuture<Void> transferAll(List<String> warmNames, long deadlineNanos) {
         List<RaftGroup> led = host.getGroups().stream()
                 .filter(group -> group.getStatus().followers().stream().anyMatch(GroupStatus.Follower::isResponsive))
                 .toList();
         if (led.isEmpty() || loop.getNanos() - deadlineNanos > 0) {
             return CompletableFuture.completedFuture(null);
         }
-        led.forEach(group -> group.transferLeadership(null));
-        return loop.delay(HAND_OFF_POLL_NANOS).thenCompose(ignored -> transferAll(deadlineNanos));
+        led.forEach(group -> group.transferLeadership(findSuccessor(group, warmNames)));
+        return loop.delay(HAND_OFF_POLL_NANOS).thenCompose(ignored -> transferAll(warmNames, deadlineNanos));
+    }
+
+    /** Returns null if no warm node can take over, which leaves the choice to Raft. */
+    private @Nullable String findSuccessor(RaftGroup group, List<String> warmNames) {
+        if (!view.isReady()) {
+            return null;
+        }
+        return new SuccessorPlanner(view.getMap(), view.getConfig().name())
+                .rankSuccessors(group.getGroupId()).stream()
+                        .filter(warmNames::contains)
+                        .filter(createReconciler(group)::canTakeOver)
+                        .findFirst()
+                        .orElse(null);
     }
 
     private NodeStatus.Replica describeReplica(RaftGroup group) {
@@ -136,6 +180,8 @@ public final class PlacementAgent implements AutoCloseable {
                     group.declareVoterLost(decommission.nodeName());
                 }
             }
+            group.setCampaignDelayed(
+                    !isWarm || isSlow());
             GroupState state = getState(group);
             long requestCount = requestCounts.applyAsLong(group.getGroupId());
             long currentRate = Math.max(0, requestCount - state.requestCount) * TICKS_PER_SECOND;
@@ -157,27 +203,31 @@ public final class PlacementAgent implements AutoCloseable {
         view.getTimestamp()
                 .thenCompose(ignored -> findStep(group)
                         .filter(step -> group.getTerm() == term)
-                        .map(step -> {
-                            state.stableLeaderTicks = 0;
-                            return probeNextLeader(step).thenCompose(_ -> {
-                                LOG.info("Partition {}: {}", group.getGroupId(), step.description());
-                                return step.action().apply(group);
-                            });
-                        })
+                        .map(step -> probeNextLeader(step.nextLeader())
+                                .whenComplete((_, error) -> {
+                                    // The warm-up counts as stable time, so the transfer follows as soon as it ends.
+                                    if (error == null || !(Futures.unwrap(error) instanceof StratagraphException)) {
+                                        state.stableLeaderTicks = 0;
+                                    }
+                                })
+                                .thenCompose(_ -> {
+                                    LOG.info("Partition {}: {}", group.getGroupId(), step.description());
+                                    return step.action().apply(group);
+                                }))
                         .orElse(CompletableFuture.completedFuture(null)))
                 .whenComplete((ignored, error) -> state.isStepRunning = false);
     }
 
-    /** Fails if {@code step} is a transfer to a node that is warming up or does not respond within {@link #MAX_TRANSFER_ROUND_TRIP_NANOS}. */
+    /** Fails if {@code nodeName} is not null, and is warming up or does not respond in time. */
     @SuppressWarnings("NullAway") // null is the only value of Void.
-    private CompletableFuture<?> probeNextLeader(Step step) {
-        return step.nextLeader() == null
+    private CompletableFuture<?> probeNextLeader(@Nullable String nodeName) {
+        NodeAddress address = nodeName == null ? null : view.findAddress(nodeName);
+        return address == null
                 ? CompletableFuture.completedFuture(null)
                 : rpc.call(
-                        view.getRouter().getAddress(step.nextLeader()),
+                        address,
                         MetadataProtocol.PROBE_NEXT_LEADER,
-                        null,
-                        MAX_TRANSFER_ROUND_TRIP_NANOS);
+                        null, isSlow() ? MAX_SLOW_LEADER_ROUND_TRIP_NANOS : MAX_TRANSFER_ROUND_TRIP_NANOS);
     }
 
     private Optional<Step> findStep(RaftGroup group) {
@@ -208,6 +258,10 @@ public final class PlacementAgent implements AutoCloseable {
                 group.getStatus(),
                 view.getMap().getPlacement(group.getGroupId()),
                 view.getMap().slowNodes());
+    }
+
+    private boolean isSlow() {
+        return view.getMap().slowNodes().contains(view.getConfig().name());
     }
 
     private GroupState getState(RaftGroup group) {

@@ -97,7 +97,9 @@ public final class PlacementController {
         }
         trackPlacements(map);
         List<NodeReport> reports = map.nodes().stream().map(this::createReport).toList();
-        Map<String, Map<String, PeerLink>> links = ClusterStatus.groupLinksByPeer(reports);
+        Map<String, Map<String, PeerLink>> links = ClusterStatus.groupLinksByPeer(reports.stream()
+                .filter(report -> report.node().role() == NodeRole.STORAGE)
+                .toList());
         links.forEach((name, observed) -> recordReachability(name, observed.values()));
         List<String> slowNodes = slowNodeDetector.updateSlowNodes(map, computeLatencies(reports, links));
         if (!slowNodes.equals(map.slowNodes())) {

@@ -3,6 +3,7 @@ package io.stratagraph.storage.placement;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import org.junit.jupiter.params.provider.CsvSource;
 import io.stratagraph.protocol.cluster.ClusterMap;
 import io.stratagraph.protocol.cluster.Decommission;
 import io.stratagraph.protocol.cluster.NodeInfo;
@@ -81,6 +82,45 @@ class PlacementSimulationTest {
         cluster.waitUntilSettled();
         assertThat(cluster.getMap()).isEqualTo(map);
         assertThat(cluster.takeLongestCommitGap()).isLessThan(Duration.ofMillis(200));
+    }
+
+    @Test
+    void spreadsLeadershipsOfStoppingNode() {
+        cluster = new ElasticCluster(11, 3, 3);
+
+        cluster.simulation.await(cluster.storageNodes.get("storage1").handOffLeadership());
+
+        assertThat(countLedPartitions("storage2")).isEqualTo(3);
+        assertThat(countLedPartitions("storage3")).isEqualTo(3);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"storage2, true", "storage3, true", "storage2, false", "storage3, false"})
+    void givesNoLeadershipToNodeThatWarmsUp(String coldName, boolean isGraceful) {
+        cluster = new ElasticCluster(12, 3, 3);
+        cluster.simulation.await(cluster.storageNodes.get(coldName).handOffLeadership());
+        cluster.machines.get(coldName).kill();
+        cluster.startNode(coldName);
+        cluster.storageNodes.get(coldName).setWarm(false);
+        cluster.simulation.runFor(Duration.ofSeconds(20));
+
+        if (isGraceful) {
+            cluster.simulation.await(cluster.storageNodes.get("storage1").handOffLeadership());
+        }
+        cluster.machines.get("storage1").kill();
+        cluster.simulation.runFor(Duration.ofSeconds(20));
+        assertThat(countLedPartitions(coldName)).isZero();
+        assertThat(cluster.takeLongestCommitGap()).isLessThan(Duration.ofSeconds(1));
+
+        cluster.storageNodes.get(coldName).setWarm(true);
+        cluster.simulation.runFor(Duration.ofSeconds(1));
+        assertThat(countLedPartitions(coldName)).isGreaterThanOrEqualTo(2);
+    }
+
+    private long countLedPartitions(String name) {
+        return cluster.storageNodes.get(name).getRaftHost().getGroups().stream()
+                .filter(group -> group.getGroupId() != ClusterMap.METADATA_PARTITION && group.isLeader())
+                .count();
     }
 
     @Test

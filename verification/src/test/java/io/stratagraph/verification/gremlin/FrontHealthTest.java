@@ -2,6 +2,7 @@ package io.stratagraph.verification.gremlin;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.stratagraph.protocol.cluster.NodeRole;
 import io.stratagraph.cli.cluster.ClusterLayout;
 import io.stratagraph.verification.cluster.TestCluster;
 import java.net.ConnectException;
@@ -91,13 +92,23 @@ class FrontHealthTest {
     }
 
     @Test
-    void warmsUpBeforeItIsReadyAndStoresNothing() throws Exception {
+    void warmsUpWithoutStoringAndServesColdOnlyIfNoOtherFrontIsReady() throws Exception {
         Path directory = cluster.getCluster().getDirectory();
         cluster.close();
 
         cluster = TestCluster.restartWithOption(directory, "--warm-up=6");
 
-        for (String name : List.of("front1", "storage1", "index1")) {
+        while (!Files.readString(directory.resolve("logs/front1.log")).contains("Warmed up with")) {
+            Thread.sleep(50);
+        }
+        while (!cluster.runSuccessfully("cluster", "status").matches("(?s).*front1 +front +\\S+ +ready.*")) {
+            Thread.sleep(50);
+        }
+        cluster.getCluster().addNode(NodeRole.FRONT);
+
+        assertThat(directory.resolve("logs/front1.log")).content().contains("Taking clients during the warm-up");
+        assertThat(directory.resolve("logs/front2.log")).content().doesNotContain("Taking clients");
+        for (String name : List.of("front1", "front2", "storage1", "index1")) {
             assertThat(Files.readString(directory.resolve("logs/" + name + ".log")))
                     .contains("Warmed up with")
                     .doesNotContain("warm-up-storage");

@@ -2,6 +2,7 @@ package io.stratagraph.verification.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.stratagraph.raft.RaftGroup;
 import io.stratagraph.front.admin.ClusterOperations;
 import io.stratagraph.model.ElementId;
 import io.stratagraph.model.FeatureVersion;
@@ -84,6 +85,51 @@ class PartialFailureTest {
         assertLeadsNothingUntilRepair(victim.getName(), delay::cancel);
     }
 
+    /** The delay grows without a gap that would start an election, so the node must transfer its leaderships itself. */
+    @ParameterizedTest
+    @ValueSource(ints = {60, 420, 700})
+    void movesLeadershipWithinTenSecondsOfGrowingDelay(int delayMillis) {
+        SimulatedNode victim = getMachine("storage5");
+        long startNanos = simulation.getNanos();
+        simulation.getNetwork().addInterceptor(message -> {
+            boolean isDelayed = message.getSource().equals(victim) && !message.getTarget().equals(victim);
+            if (isDelayed) {
+                simulation.schedule(Math.min(simulation.getNanos() - startNanos, TimeUnit.MILLISECONDS.toNanos(delayMillis)), message::deliver);
+            }
+            return isDelayed;
+        });
+
+        runForSeconds(10);
+
+        assertThat(cluster.getNode("storage5").findStorage().getRaftHost().getGroups()).noneMatch(RaftGroup::isLeader);
+        runForSeconds(2);
+        assertProgress();
+    }
+
+    @Test
+    void movesLeadershipOffNodeThatIsPausedMostOfTheTime() {
+        SimulatedNode victim = getMachine("storage5");
+        for (int period = 0; period < 100; period++) {
+            victim.pause();
+            simulation.runFor(Duration.ofMillis(80));
+            victim.resume();
+            simulation.runFor(Duration.ofMillis(23));
+        }
+
+        assertThat(getLeaderCount("storage5")).isZero();
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {300, 1500, 2800})
+    void doesNotTakeOnePauseForSlowness(int pauseMillis) {
+        getMachine("storage5").pause();
+        simulation.runFor(Duration.ofMillis(pauseMillis));
+        getMachine("storage5").resume();
+        runForSeconds(10);
+
+        assertThat(front.view().getMap().slowNodes()).isEmpty();
+    }
+
     @ParameterizedTest
     @CsvSource({"storage4, 100, 300", "storage1, 100, 300", "storage1, 800, 1000"})
     void movesLeadershipOffNodeWithSlowDisk(String name, long minMillis, long maxMillis) {
@@ -148,6 +194,18 @@ class PartialFailureTest {
         assertThat(front.view().getMap().findPlacements(name)).isEqualTo(placements);
         assertThat(getStatus().attention())
                 .anyMatch(notice -> notice.startsWith("%s runs, but [%s] cannot reach it".formatted(name, leader)));
+        assertProgress();
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"storage1", "storage5"})
+    void namesBrokenLinkOfFrontServerAndReportsNoOutage(String name) {
+        simulation.getNetwork().partition(List.of(getMachine("front1")), List.of(getMachine(name)));
+        runForSeconds(10);
+
+        StatusReport status = getStatus();
+        assertThat(status.attention()).singleElement().asString().startsWith(name + " runs, but [front1] cannot reach it");
+        assertThat(status.nodes()).allMatch(node -> node.state().equals("ready"));
         assertProgress();
     }
 

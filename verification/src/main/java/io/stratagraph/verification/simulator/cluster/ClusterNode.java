@@ -1,5 +1,7 @@
 package io.stratagraph.verification.simulator.cluster;
 
+import java.util.List;
+import io.stratagraph.protocol.cluster.PeerMonitor;
 import io.stratagraph.front.expiry.ExpiryOptions;
 import io.stratagraph.front.expiry.ExpirySweeper;
 import io.stratagraph.front.transaction.TransactionManager;
@@ -136,7 +138,8 @@ public final class ClusterNode {
         ClusterView view = new ClusterView(runtime, config);
         front = new FrontProcess(
                 runtime, view, new TransactionManager(runtime, view, layout.forwardsIntents(), layout.readPolicy()));
-        view.start(() -> NodeStatus.of(view.isReady()));
+        PeerMonitor peerMonitor = new PeerMonitor(runtime, view);
+        view.start(() -> new NodeStatus(view.isReady(), List.of(), 0, List.of(), 0, peerMonitor.getFailingLinks()));
         new ExpirySweeper(
                         runtime,
                         view,
