@@ -1,5 +1,7 @@
 package io.stratagraph.server;
 
+import io.micrometer.core.instrument.Timer;
+import io.micrometer.core.instrument.MeterRegistry;
 import io.stratagraph.front.FrontServer;
 import io.stratagraph.front.server.ServerOptions;
 import io.stratagraph.index.IndexNode;
@@ -99,9 +101,15 @@ final class NodeProcess {
     }
 
     private CompletableFuture<Void> startWarmUp(@Nullable Path dataDirectory) {
-        CompletableFuture<Void> completion = warmUp.start(dataDirectory);
+        CompletableFuture<Void> completion = warmUp.start(dataDirectory, this::countClientRequests);
         Runtime.getRuntime().addShutdownHook(new Thread(warmUp::cancel));
         return completion;
+    }
+
+    private long countClientRequests() {
+        MeterRegistry registry = process.getMeterRegistry();
+        return registry.find("stratagraph.front.requests").timers().stream().mapToLong(Timer::count).sum()
+                + registry.find("stratagraph.storage.reads").counters().stream().mapToLong(counter -> (long) counter.count()).sum();
     }
 
     private void listen(NettyRuntime runtime, Runnable start) {

@@ -1,14 +1,14 @@
 package io.stratagraph.server.warmup;
 
+import org.apache.commons.io.file.PathUtils;
+import java.util.function.LongSupplier;
 import io.stratagraph.protocol.cluster.NodeRole;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.Comparator;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -21,6 +21,9 @@ public final class WarmUp {
     private static final Logger LOG = LoggerFactory.getLogger(WarmUp.class);
     private static final String DIRECTORY_NAME = "warm-up";
     private static final Duration DEFAULT_MAX_DURATION = Duration.ofSeconds(40);
+    /** A private cluster that does not close must not keep the node out of service. */
+    private static final Duration CLOSE_TIMEOUT = Duration.ofSeconds(10);
+
     private static final Duration POLL_INTERVAL = Duration.ofMillis(100);
     private static final long MIN_HEAP_BYTES = 512L << 20;
 
@@ -36,10 +39,14 @@ public final class WarmUp {
     /** The warm-up ends once the compilers were idle in this many samples after {@link #MIN_REQUEST_COUNT}. */
     private static final int IDLE_SAMPLE_COUNT = 5;
 
+    /** Clients that have sent this many requests need the processors, and their requests warm the same code. */
+    private static final int MAX_CLIENT_REQUEST_COUNT = 5_000;
+
     private final NodeRole role;
     private final Duration maxDuration;
     private final CompletableFuture<Void> completion = new CompletableFuture<>();
     private volatile boolean isCancelled;
+    private LongSupplier clientRequestCounter = () -> 0;
 
     public WarmUp(NodeRole role, Duration maxDuration) {
         this.role = role;
@@ -58,12 +65,15 @@ public final class WarmUp {
      * Returns a future that succeeds when the warm-up has ended, whether or not its requests did.
      *
      * @param dataDirectory holds the temporary files, and must be locked by this process; null selects the system's directory
+     * @param newClientRequestCounter returns how many requests the real node has served, on any thread
      */
-    public CompletableFuture<Void> start(@Nullable Path dataDirectory) {
+    public CompletableFuture<Void> start(@Nullable Path dataDirectory, LongSupplier newClientRequestCounter) {
+        clientRequestCounter = newClientRequestCounter;
         if (maxDuration.isZero()) {
             completion.complete(null);
         } else {
             Thread.ofPlatform().name("warm-up").daemon().start(() -> runAndReport(dataDirectory));
+            completion.completeOnTimeout(null, maxDuration.plus(CLOSE_TIMEOUT).toNanos(), TimeUnit.NANOSECONDS);
         }
         return completion.copy();
     }
@@ -80,8 +90,9 @@ public final class WarmUp {
         try {
             long requestCount = runInDirectory(dataDirectory, startNanos + maxDuration.toNanos());
             LOG.info(
-                    "Warmed up with requestCount={} in durationMillis={}",
+                    "Warmed up with requestCount={} and clientRequestCount={} in durationMillis={}",
                     requestCount,
+                    clientRequestCounter.getAsLong(),
                     TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNanos));
         } catch (Exception e) {
             LOG.warn("The warm-up failed, so the first requests will be slow", e);
@@ -113,25 +124,17 @@ public final class WarmUp {
             }
             return client.getSuccessCount();
         } finally {
-            deleteDirectory(directory);
+            PathUtils.deleteDirectory(directory);
         }
     }
 
     private boolean isActive(long deadlineNanos) {
-        return !isCancelled && System.nanoTime() - deadlineNanos < 0;
+        return !isCancelled && System.nanoTime() - deadlineNanos < 0 && clientRequestCounter.getAsLong() < MAX_CLIENT_REQUEST_COUNT;
     }
 
     /** A process that was killed during its warm-up has left files. */
     private static Path createEmptyDirectory(Path directory) throws IOException {
-        deleteDirectory(Files.createDirectories(directory));
+        PathUtils.deleteDirectory(Files.createDirectories(directory));
         return Files.createDirectory(directory);
-    }
-
-    private static void deleteDirectory(Path directory) throws IOException {
-        try (Stream<Path> paths = Files.walk(directory)) {
-            for (Path path : paths.sorted(Comparator.reverseOrder()).toList()) {
-                Files.delete(path);
-            }
-        }
     }
 }

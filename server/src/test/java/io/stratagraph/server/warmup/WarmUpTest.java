@@ -30,12 +30,21 @@ class WarmUpTest {
     }
 
     @Test
+    void endsOnceClientsLoadTheNode() {
+        CompletableFuture<Void> completion =
+                new WarmUp(NodeRole.STORAGE, Duration.ofMinutes(5)).start(directory, () -> 5_000);
+
+        assertThat(completion).succeedsWithin(Duration.ofSeconds(15));
+        assertThat(directory).isEmptyDirectory();
+    }
+
+    @Test
     void cancellationDeletesItsFilesAndThoseOfAKilledProcess() throws Exception {
         Path storeFile = Files.writeString(directory.resolve("store"), "data");
         Files.writeString(Files.createDirectory(directory.resolve("warm-up")).resolve("warm-up-storage0"), "torn");
         PrintStream log = System.err;
         WarmUp warmUp = new WarmUp(NodeRole.INDEX, Duration.ofMinutes(5));
-        CompletableFuture<Void> completion = warmUp.start(directory);
+        CompletableFuture<Void> completion = warmUp.start(directory, () -> 0);
         while (!Files.exists(directory.resolve("warm-up/users"))) {
             assertThat(completion).isNotDone();
             Thread.sleep(50);
