@@ -1,7 +1,5 @@
 package io.stratagraph.front;
 
-import io.stratagraph.protocol.cluster.PeerMonitor;
-import io.stratagraph.protocol.cluster.MetadataProtocol;
 import io.micrometer.core.instrument.Gauge;
 import io.stratagraph.front.admin.schema.IndexUpgrader;
 import io.stratagraph.front.expiry.ExpiryOptions;
@@ -15,8 +13,10 @@ import io.stratagraph.front.transaction.TransactionManager;
 import io.stratagraph.protocol.admin.AdminMethod;
 import io.stratagraph.protocol.admin.Json;
 import io.stratagraph.protocol.cluster.ClusterView;
+import io.stratagraph.protocol.cluster.MetadataProtocol;
 import io.stratagraph.protocol.cluster.NodeConfig;
 import io.stratagraph.protocol.cluster.NodeStatus;
+import io.stratagraph.protocol.cluster.PeerMonitor;
 import io.stratagraph.protocol.storage.LabelCounts;
 import io.stratagraph.runtime.Futures;
 import io.stratagraph.runtime.net.NettyLoop;
@@ -63,6 +63,7 @@ public final class FrontServer implements AutoCloseable {
     private volatile boolean isWarm;
     /** Whether the server takes clients before it is warm, because no other one is ready. */
     private volatile boolean isNeeded;
+
     private volatile boolean isStopping;
 
     /** Confined to the first lane's loop. */
@@ -77,7 +78,8 @@ public final class FrontServer implements AutoCloseable {
                 .callAndWait(() -> new StorageMonitor(
                         runtimes.getFirst().getLoop(), lanes.getFirst().view()));
         this.peerMonitor = runtimes.getFirst()
-                .callAndWait(() -> new PeerMonitor(runtimes.getFirst(), lanes.getFirst().view()));
+                .callAndWait(() ->
+                        new PeerMonitor(runtimes.getFirst(), lanes.getFirst().view()));
         this.server =
                 new GremlinServer(options, lanes.stream().map(Lane::serverLane).toList());
         // This reads a counter of each lane without synchronization, so it may lag.
@@ -124,8 +126,13 @@ public final class FrontServer implements AutoCloseable {
         Lane reportingLane = lanes.getFirst();
         CompletableFuture<Boolean> joined = new CompletableFuture<>();
         reportingLane.runtime().getLoop().execute(() -> reportingLane.view().addListener(_ -> joined.complete(true)));
-        reportingLane.runtime().getLoop().execute(() -> reportingLane.view().start(() -> new NodeStatus(
-                isReady() && isWarm, List.of(), 0, List.of(), 0, peerMonitor.getFailingLinks())));
+        reportingLane
+                .runtime()
+                .getLoop()
+                .execute(() -> reportingLane
+                        .view()
+                        .start(() -> new NodeStatus(
+                                isReady() && isWarm, List.of(), 0, List.of(), 0, peerMonitor.getFailingLinks())));
         reportingLane.runtime().getLoop().execute(reportingLane.upgrader()::start);
         reportingLane.runtime().getLoop().execute(reportingLane.sweeper()::start);
         NettyLoop loop = reportingLane.runtime().getLoop();
@@ -151,7 +158,8 @@ public final class FrontServer implements AutoCloseable {
         }
         Lane lane = lanes.getFirst();
         lane.view().callMetadataLeader(MetadataProtocol.GET_STATUS, null).whenComplete((status, error) -> {
-            if (error == null && !status.mayHaveOtherReadyFront(lane.view().getConfig().name())) {
+            if (error == null
+                    && !status.mayHaveOtherReadyFront(lane.view().getConfig().name())) {
                 LOG.info("Taking clients during the warm-up, because no other front server is ready");
                 isNeeded = true;
                 needed.complete(null);

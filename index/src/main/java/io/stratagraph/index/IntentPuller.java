@@ -222,7 +222,9 @@ final class IntentPuller {
     private void pull(String nodeName, Source source) {
         PullRequest request = createRequest(source);
         boolean isBacklog = source.follower.getLag() > 0 && !listener.hasWaitingSearches();
-        long timeoutNanos = FIRST_TIMEOUT_NANOS + source.timeoutCount * TIMEOUT_INCREMENT_NANOS + view.getRouter().getLinkDelayNanos(source.follower.getPartitionId(), nodeName);
+        long timeoutNanos = FIRST_TIMEOUT_NANOS
+                + source.timeoutCount * TIMEOUT_INCREMENT_NANOS
+                + view.getRouter().getLinkDelayNanos(source.follower.getPartitionId(), nodeName);
         source.inFlight = true;
         source.pollDue = false;
         metrics.pulls().increment();

@@ -1,7 +1,7 @@
 package io.stratagraph.server;
 
-import io.micrometer.core.instrument.Timer;
 import io.micrometer.core.instrument.MeterRegistry;
+import io.micrometer.core.instrument.Timer;
 import io.stratagraph.front.FrontServer;
 import io.stratagraph.front.server.ServerOptions;
 import io.stratagraph.index.IndexNode;
@@ -108,8 +108,12 @@ final class NodeProcess {
 
     private long countClientRequests() {
         MeterRegistry registry = process.getMeterRegistry();
-        return registry.find("stratagraph.front.requests").timers().stream().mapToLong(Timer::count).sum()
-                + registry.find("stratagraph.storage.reads").counters().stream().mapToLong(counter -> (long) counter.count()).sum();
+        return registry.find("stratagraph.front.requests").timers().stream()
+                        .mapToLong(Timer::count)
+                        .sum()
+                + registry.find("stratagraph.storage.reads").counters().stream()
+                        .mapToLong(counter -> (long) counter.count())
+                        .sum();
     }
 
     private void listen(NettyRuntime runtime, Runnable start) {

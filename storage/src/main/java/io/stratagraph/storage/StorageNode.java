@@ -1,6 +1,5 @@
 package io.stratagraph.storage;
 
-import io.stratagraph.protocol.cluster.PeerMonitor;
 import io.stratagraph.model.StratagraphException;
 import io.stratagraph.protocol.backup.BackupMethods;
 import io.stratagraph.protocol.cluster.ClusterMap;
@@ -10,6 +9,7 @@ import io.stratagraph.protocol.cluster.MetadataProtocol.Heartbeat;
 import io.stratagraph.protocol.cluster.NodeConfig;
 import io.stratagraph.protocol.cluster.NodeStatus;
 import io.stratagraph.protocol.cluster.PartitionPlacement;
+import io.stratagraph.protocol.cluster.PeerMonitor;
 import io.stratagraph.protocol.cluster.WaiverProtocol;
 import io.stratagraph.protocol.cluster.WaiverProtocol.Inventory;
 import io.stratagraph.protocol.index.IndexMethods;

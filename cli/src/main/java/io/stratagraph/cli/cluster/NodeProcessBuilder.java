@@ -24,6 +24,7 @@ import org.rocksdb.util.Environment;
 final class NodeProcessBuilder {
     static final String SECRET_FILE = "secret";
 
+    private static final String ZONE_OPTION = "--zone=";
     private static final String NATIVE_DIRECTORY = "native";
     private static final String JAVA_OPTIONS_VARIABLE = "STRATAGRAPH_NODE_JAVA_OPTIONS";
 
@@ -149,7 +150,7 @@ final class NodeProcessBuilder {
                 "--partitions=" + shape.partitionCount(),
                 "--replicas=" + shape.replicaCount(),
                 "--index-replicas=" + shape.indexReplicaCount()));
-        arguments.addAll(cluster.nodeArguments());
+        cluster.nodeArguments().forEach(argument -> arguments.add(selectZone(argument, node)));
         if (arguments.stream().noneMatch(argument -> argument.startsWith("--lanes"))) {
             arguments.add("--lanes=" + computeLaneCount());
         }
@@ -161,6 +162,16 @@ final class NodeProcessBuilder {
             arguments.add("--storage-loops=" + Math.min(loopCount, Math.ceilDiv(shape.partitionCount(), storageCount)));
         }
         return arguments;
+    }
+
+    /** Assigns the zones of {@code --zone=A,B,C} to the nodes of a role in turn, and returns any other argument unchanged. */
+    private static String selectZone(String argument, LocalNode node) {
+        if (!argument.startsWith(ZONE_OPTION)) {
+            return argument;
+        }
+        String[] zones = argument.substring(ZONE_OPTION.length()).split(",", -1);
+        int number = Integer.parseInt(node.name().substring(node.role().length()));
+        return ZONE_OPTION + zones[(number - 1) % zones.length];
     }
 
     /**

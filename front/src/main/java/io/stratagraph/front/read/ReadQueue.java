@@ -1,8 +1,8 @@
 package io.stratagraph.front.read;
 
-import io.stratagraph.protocol.cluster.PartitionRouter;
 import io.stratagraph.model.StratagraphException;
 import io.stratagraph.protocol.cluster.PartitionRoute;
+import io.stratagraph.protocol.cluster.PartitionRouter;
 import io.stratagraph.protocol.cluster.ReplicaMonitor;
 import io.stratagraph.protocol.storage.ReadBatchEncoder;
 import io.stratagraph.runtime.EventLoop;

@@ -24,7 +24,8 @@ public record ClusterStatus(ClusterMap map, String metadataLeader, List<NodeRepo
     /** Returns false if every front server other than {@code frontName} is known to be down or not ready. */
     public boolean mayHaveOtherReadyFront(String frontName) {
         return reports.stream()
-                .filter(report -> report.node().role() == NodeRole.FRONT && !report.node().name().equals(frontName))
+                .filter(report -> report.node().role() == NodeRole.FRONT
+                        && !report.node().name().equals(frontName))
                 .filter(report -> !report.isDown())
                 .map(NodeReport::findStatus)
                 .anyMatch(status -> status == null || status.ready());

@@ -226,7 +226,8 @@ public final class MajorityRecovery {
                 for (NodeAddress relay : inventories.containsKey(name) ? List.<NodeAddress>of() : relayAddresses) {
                     calls.add(Forwarding.call(rpc, relay, name, WaiverProtocol.GET_INVENTORY, null, RELAY_TIMEOUT_NANOS)
                             .thenAccept(inventory -> {
-                                if (inventory.nodeName().equals(name) && inventories.putIfAbsent(name, inventory) == null) {
+                                if (inventory.nodeName().equals(name)
+                                        && inventories.putIfAbsent(name, inventory) == null) {
                                     relays.put(name, relay);
                                 }
                             })

@@ -1,9 +1,9 @@
 package io.stratagraph.protocol.cluster;
 
-import java.util.Arrays;
-import io.stratagraph.runtime.work.WorkClass;
 import io.stratagraph.runtime.Cancellable;
 import io.stratagraph.runtime.NodeRuntime;
+import io.stratagraph.runtime.work.WorkClass;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -43,11 +43,14 @@ public final class PeerMonitor implements AutoCloseable {
     public PeerMonitor(NodeRuntime runtime, ClusterView view) {
         this.runtime = runtime;
         this.view = view;
-        this.timer = runtime.getLoop().scheduleRepeating(TimeUnit.SECONDS.toNanos(1) / TICKS_PER_SECOND, this::probePeers);
+        this.timer =
+                runtime.getLoop().scheduleRepeating(TimeUnit.SECONDS.toNanos(1) / TICKS_PER_SECOND, this::probePeers);
     }
 
     public List<PeerLink> getLinks() {
-        return links.entrySet().stream().map(entry -> entry.getValue().describe(entry.getKey())).toList();
+        return links.entrySet().stream()
+                .map(entry -> entry.getValue().describe(entry.getKey()))
+                .toList();
     }
 
     public List<PeerLink> getFailingLinks() {
@@ -94,7 +97,8 @@ public final class PeerMonitor implements AutoCloseable {
                 .whenComplete((respondingName, _) -> {
                     Link link = links.computeIfAbsent(peer.name(), _ -> new Link());
                     if (peer.name().equals(respondingName)) {
-                        link.roundTripsMillis[link.nextSampleIndex] = TimeUnit.NANOSECONDS.toMillis(runtime.getLoop().getNanos() - startNanos);
+                        link.roundTripsMillis[link.nextSampleIndex] =
+                                TimeUnit.NANOSECONDS.toMillis(runtime.getLoop().getNanos() - startNanos);
                         link.nextSampleIndex = (link.nextSampleIndex + 1) % SAMPLE_COUNT;
                         link.failedTickCount = 0;
                     } else {

@@ -1,7 +1,5 @@
 package io.stratagraph.server.warmup;
 
-import org.apache.commons.io.file.PathUtils;
-import java.util.function.LongSupplier;
 import io.stratagraph.protocol.cluster.NodeRole;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -9,6 +7,8 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.LongSupplier;
+import org.apache.commons.io.file.PathUtils;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -129,7 +129,9 @@ public final class WarmUp {
     }
 
     private boolean isActive(long deadlineNanos) {
-        return !isCancelled && System.nanoTime() - deadlineNanos < 0 && clientRequestCounter.getAsLong() < MAX_CLIENT_REQUEST_COUNT;
+        return !isCancelled
+                && System.nanoTime() - deadlineNanos < 0
+                && clientRequestCounter.getAsLong() < MAX_CLIENT_REQUEST_COUNT;
     }
 
     /** A process that was killed during its warm-up has left files. */

@@ -1,10 +1,6 @@
 package io.stratagraph.storage.placement;
 
 import io.stratagraph.model.StratagraphException;
-import io.stratagraph.runtime.NodeAddress;
-import org.jspecify.annotations.Nullable;
-import io.stratagraph.runtime.Futures;
-import java.util.ArrayList;
 import io.stratagraph.protocol.cluster.ClusterMap;
 import io.stratagraph.protocol.cluster.ClusterView;
 import io.stratagraph.protocol.cluster.Decommission;
@@ -15,9 +11,12 @@ import io.stratagraph.raft.RaftGroup;
 import io.stratagraph.raft.RaftHost;
 import io.stratagraph.runtime.Cancellable;
 import io.stratagraph.runtime.EventLoop;
+import io.stratagraph.runtime.Futures;
+import io.stratagraph.runtime.NodeAddress;
 import io.stratagraph.runtime.NodeRuntime;
 import io.stratagraph.runtime.Rpc;
 import io.stratagraph.storage.placement.GroupReconciler.Step;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
@@ -26,6 +25,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.IntToLongFunction;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -180,8 +180,7 @@ public final class PlacementAgent implements AutoCloseable {
                     group.declareVoterLost(decommission.nodeName());
                 }
             }
-            group.setCampaignDelayed(
-                    !isWarm || isSlow());
+            group.setCampaignDelayed(!isWarm || isSlow());
             GroupState state = getState(group);
             long requestCount = requestCounts.applyAsLong(group.getGroupId());
             long currentRate = Math.max(0, requestCount - state.requestCount) * TICKS_PER_SECOND;
@@ -227,7 +226,8 @@ public final class PlacementAgent implements AutoCloseable {
                 : rpc.call(
                         address,
                         MetadataProtocol.PROBE_NEXT_LEADER,
-                        null, isSlow() ? MAX_SLOW_LEADER_ROUND_TRIP_NANOS : MAX_TRANSFER_ROUND_TRIP_NANOS);
+                        null,
+                        isSlow() ? MAX_SLOW_LEADER_ROUND_TRIP_NANOS : MAX_TRANSFER_ROUND_TRIP_NANOS);
     }
 
     private Optional<Step> findStep(RaftGroup group) {

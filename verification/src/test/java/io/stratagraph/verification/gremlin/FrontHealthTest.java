@@ -2,8 +2,8 @@ package io.stratagraph.verification.gremlin;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.stratagraph.protocol.cluster.NodeRole;
 import io.stratagraph.cli.cluster.ClusterLayout;
+import io.stratagraph.protocol.cluster.NodeRole;
 import io.stratagraph.verification.cluster.TestCluster;
 import java.net.ConnectException;
 import java.net.http.HttpResponse;

@@ -2,7 +2,6 @@ package io.stratagraph.verification.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.stratagraph.raft.RaftGroup;
 import io.stratagraph.front.admin.ClusterOperations;
 import io.stratagraph.model.ElementId;
 import io.stratagraph.model.FeatureVersion;
@@ -14,6 +13,7 @@ import io.stratagraph.protocol.cluster.MetadataProtocol;
 import io.stratagraph.protocol.cluster.NodeRole;
 import io.stratagraph.protocol.cluster.Placement;
 import io.stratagraph.protocol.cluster.ReadPolicy;
+import io.stratagraph.raft.RaftGroup;
 import io.stratagraph.raft.RaftOptions;
 import io.stratagraph.runtime.Cancellable;
 import io.stratagraph.simulation.LoopConditions;
@@ -92,16 +92,20 @@ class PartialFailureTest {
         SimulatedNode victim = getMachine("storage5");
         long startNanos = simulation.getNanos();
         simulation.getNetwork().addInterceptor(message -> {
-            boolean isDelayed = message.getSource().equals(victim) && !message.getTarget().equals(victim);
+            boolean isDelayed =
+                    message.getSource().equals(victim) && !message.getTarget().equals(victim);
             if (isDelayed) {
-                simulation.schedule(Math.min(simulation.getNanos() - startNanos, TimeUnit.MILLISECONDS.toNanos(delayMillis)), message::deliver);
+                simulation.schedule(
+                        Math.min(simulation.getNanos() - startNanos, TimeUnit.MILLISECONDS.toNanos(delayMillis)),
+                        message::deliver);
             }
             return isDelayed;
         });
 
         runForSeconds(10);
 
-        assertThat(cluster.getNode("storage5").findStorage().getRaftHost().getGroups()).noneMatch(RaftGroup::isLeader);
+        assertThat(cluster.getNode("storage5").findStorage().getRaftHost().getGroups())
+                .noneMatch(RaftGroup::isLeader);
         runForSeconds(2);
         assertProgress();
     }
@@ -204,7 +208,10 @@ class PartialFailureTest {
         runForSeconds(10);
 
         StatusReport status = getStatus();
-        assertThat(status.attention()).singleElement().asString().startsWith(name + " runs, but [front1] cannot reach it");
+        assertThat(status.attention())
+                .singleElement()
+                .asString()
+                .startsWith(name + " runs, but [front1] cannot reach it");
         assertThat(status.nodes()).allMatch(node -> node.state().equals("ready"));
         assertProgress();
     }

@@ -3,7 +3,6 @@ package io.stratagraph.verification.transaction;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.stratagraph.protocol.expiry.ExpiryMethods;
 import io.stratagraph.front.read.Page;
 import io.stratagraph.front.transaction.GraphTransaction;
 import io.stratagraph.model.ElementId;
@@ -17,6 +16,7 @@ import io.stratagraph.model.query.AdjacencyQuery;
 import io.stratagraph.model.query.VertexQuery;
 import io.stratagraph.protocol.cluster.NodeRole;
 import io.stratagraph.protocol.cluster.RoutingMethods;
+import io.stratagraph.protocol.expiry.ExpiryMethods;
 import io.stratagraph.protocol.storage.ReadBatch;
 import io.stratagraph.protocol.storage.ReadBatchResponse;
 import io.stratagraph.protocol.storage.ReadResult;

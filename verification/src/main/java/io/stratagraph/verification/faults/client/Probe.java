@@ -1,5 +1,6 @@
 package io.stratagraph.verification.faults.client;
 
+import io.stratagraph.model.ElementId;
 import io.stratagraph.verification.faults.history.Operation;
 import java.time.Duration;
 import java.util.List;
@@ -37,11 +38,13 @@ public final class Probe implements AutoCloseable {
 
     private static final int RATE_PER_CLASS = 500;
     private static final int MAX_RETRY_COUNT = 3;
+    private static final Duration POLL_INTERVAL = Duration.ofMillis(50);
 
     private final FrontConnections connections;
     private final Requests requests;
     private final Recorder recorder;
     private final Queue<Sample> samples = new ConcurrentLinkedQueue<>();
+    private final Queue<Long> openRequestNanos = new ConcurrentLinkedQueue<>();
     private final ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor();
     private final Thread scheduler = Thread.ofPlatform().daemon().unstarted(this::scheduleRequests);
     private volatile boolean isClosed;
@@ -68,6 +71,17 @@ public final class Probe implements AutoCloseable {
                 .toList();
     }
 
+    public int getSlot(Sample sample) {
+        return ElementId.of(requests.getRegister(sample.register())).getSlot();
+    }
+
+    /** Returns when every request that was due before {@code untilNanos}, which has passed, has completed. */
+    public void waitForSamples(long untilNanos) throws InterruptedException {
+        while (openRequestNanos.stream().anyMatch(intendedNanos -> intendedNanos < untilNanos)) {
+            Thread.sleep(POLL_INTERVAL);
+        }
+    }
+
     /** Returns when every request has completed. */
     @Override
     public void close() throws InterruptedException {
@@ -86,7 +100,14 @@ public final class Probe implements AutoCloseable {
                 // Reads are offset from writes, so that they do not always meet a pending write.
                 int position =
                         requestClass == RequestClass.WRITE ? requestIndex : requestIndex + Requests.REGISTER_COUNT / 2;
-                var _ = executor.submit(() -> samples.add(measureRequest(requestClass, position, intendedNanos)));
+                openRequestNanos.add(intendedNanos);
+                var _ = executor.submit(() -> {
+                    try {
+                        return samples.add(measureRequest(requestClass, position, intendedNanos));
+                    } finally {
+                        openRequestNanos.remove(intendedNanos);
+                    }
+                });
             }
         }
     }

@@ -229,7 +229,7 @@ public final class Requests {
         return prefix + "/color" + group + "." + color;
     }
 
-    private String getRegister(int register) {
+    String getRegister(int register) {
         return prefix + "/register" + register;
     }
 

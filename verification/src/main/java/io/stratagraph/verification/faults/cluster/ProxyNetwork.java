@@ -9,17 +9,24 @@ import java.net.ServerSocket;
 import java.net.Socket;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
 import java.util.function.BiPredicate;
+import org.jspecify.annotations.Nullable;
 
 /**
  * TCP proxies between the nodes of a local cluster, which need no privileges. Nodes advertise 127.0.0.1, where the
  * proxies listen, and bind {@link #NODE_HOST}. A partition holds back the bytes from one node to another, in that
  * direction only. They arrive late when it heals, as TCP's retransmissions would, unless the connection is reset.
- * Clients reach every node at all times.
+ * A {@link SlowLink} delays the bytes instead. Clients reach every node at all times.
  */
 public final class ProxyNetwork implements AutoCloseable {
     static final String NODE_HOST = "127.0.0.2";
@@ -28,9 +35,12 @@ public final class ProxyNetwork implements AutoCloseable {
     private static final int ACCEPT_BACKLOG = 512;
     private static final Duration POLL_INTERVAL = Duration.ofMillis(10);
 
-    private record Partition(List<LocalNode> nodes, BiPredicate<String, String> isBlocked) {}
+    private record Partition(
+            List<LocalNode> nodes,
+            BiPredicate<String, String> isAffected,
+            @Nullable SlowLink link) {}
 
-    private static final Partition HEALED = new Partition(List.of(), (sender, receiver) -> false);
+    private static final Partition HEALED = new Partition(List.of(), (sender, receiver) -> false, null);
 
     private final class Connection {
         final Socket inbound;
@@ -44,9 +54,20 @@ public final class ProxyNetwork implements AutoCloseable {
         }
 
         boolean isBlocked(boolean isTowardTarget) {
+            Partition current = partition;
+            return current.link() == null && isAffected(current, isTowardTarget);
+        }
+
+        @Nullable
+        SlowLink findSlowLink(boolean isTowardTarget) {
+            Partition current = partition;
+            return isAffected(current, isTowardTarget) ? current.link() : null;
+        }
+
+        private boolean isAffected(Partition current, boolean isTowardTarget) {
             return !source.isEmpty()
                     && !target.isEmpty()
-                    && partition.isBlocked().test(isTowardTarget ? source : target, isTowardTarget ? target : source);
+                    && current.isAffected().test(isTowardTarget ? source : target, isTowardTarget ? target : source);
         }
     }
 
@@ -64,7 +85,13 @@ public final class ProxyNetwork implements AutoCloseable {
 
     /** Holds back the traffic for which {@code isBlocked} accepts the names of the sender and the receiver. */
     public void partition(List<LocalNode> nodes, BiPredicate<String, String> isBlocked) throws IOException {
-        partition = new Partition(nodes, isBlocked);
+        partition = new Partition(nodes, isBlocked, null);
+        identifyEnds(List.copyOf(connections), nodes);
+    }
+
+    /** Passes the traffic for which {@code isSlow} accepts the names of the sender and the receiver through {@code link}. */
+    public void slowDown(List<LocalNode> nodes, BiPredicate<String, String> isSlow, SlowLink link) throws IOException {
+        partition = new Partition(nodes, isSlow, link);
         identifyEnds(List.copyOf(connections), nodes);
     }
 
@@ -132,7 +159,10 @@ public final class ProxyNetwork implements AutoCloseable {
 
     private static void copyBytes(Connection connection, Socket from, Socket to, boolean isTowardTarget) {
         try (from;
-                to) {
+                to;
+                ExecutorService delayedWriter =
+                        Executors.newSingleThreadExecutor(Thread.ofVirtual().factory())) {
+            Future<?> lastWrite = CompletableFuture.completedFuture(null);
             byte[] buffer = new byte[BUFFER_BYTES];
             int length;
             do {
@@ -140,11 +170,21 @@ public final class ProxyNetwork implements AutoCloseable {
                 while (connection.isBlocked(isTowardTarget) && !connection.inbound.isClosed()) {
                     Thread.sleep(POLL_INTERVAL);
                 }
-                if (length > 0 && !connection.inbound.isClosed()) {
+                SlowLink link = connection.findSlowLink(isTowardTarget);
+                if (length > 0 && link != null) {
+                    byte[] bytes = Arrays.copyOf(buffer, length);
+                    long arrivalNanos = link.enqueueBytes(length);
+                    lastWrite = delayedWriter.submit(() -> {
+                        Thread.sleep(Duration.ofNanos(arrivalNanos - System.nanoTime()));
+                        to.getOutputStream().write(bytes);
+                        return null;
+                    });
+                } else if (length > 0 && !connection.inbound.isClosed()) {
+                    lastWrite.get();
                     to.getOutputStream().write(buffer, 0, length);
                 }
             } while (length >= 0);
-        } catch (IOException | InterruptedException e) {
+        } catch (IOException | InterruptedException | ExecutionException e) {
             // Both sockets are closed now, which ends the other direction too.
         }
     }

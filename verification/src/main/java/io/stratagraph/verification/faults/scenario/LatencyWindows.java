@@ -6,6 +6,7 @@ import io.stratagraph.verification.faults.client.Probe.Sample;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
@@ -26,12 +27,30 @@ final class LatencyWindows {
     private final double[] windowMillis;
 
     LatencyWindows(Probe probe, RequestClass requestClass, long faultNanos, long endNanos, EventLog log) {
+        this(probe, requestClass, _ -> true, faultNanos, endNanos, log);
+    }
+
+    /** From the fault on, only the requests that {@code filter} accepts count. */
+    LatencyWindows(
+            Probe probe,
+            RequestClass requestClass,
+            Predicate<Sample> filter,
+            long faultNanos,
+            long endNanos,
+            EventLog log) {
         double baselineMillis = computeP99(
                 probe.getSamples(requestClass, faultNanos - BASELINE.toNanos() / 2, faultNanos - WINDOW_NANOS));
-        normalMillis = Math.max(requestClass.limitMillis, 2 * baselineMillis);
+        normalMillis = Math.max(requestClass.limitMillis, Double.isFinite(baselineMillis) ? 2 * baselineMillis : 0);
         windowMillis = IntStream.range(0, (int) ((endNanos - faultNanos) / WINDOW_NANOS))
-                .mapToDouble(i -> computeP99(probe.getSamples(
-                        requestClass, faultNanos + i * WINDOW_NANOS, faultNanos + (i + 1) * WINDOW_NANOS)))
+                .mapToDouble(i ->
+                        computeP99(probe
+                                .getSamples(
+                                        requestClass,
+                                        faultNanos + i * WINDOW_NANOS,
+                                        faultNanos + (i + 1) * WINDOW_NANOS)
+                                .stream()
+                                .filter(filter)
+                                .toList()))
                 .toArray();
         log.printEvent("  %s p99 ms: %.1f before, then per second %s"
                 .formatted(

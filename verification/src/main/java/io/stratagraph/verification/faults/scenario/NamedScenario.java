@@ -4,6 +4,7 @@ import io.stratagraph.protocol.cluster.NodeRole;
 import io.stratagraph.verification.faults.cluster.ClusterUnderTest;
 import io.stratagraph.verification.faults.scenario.NodeFailure.Mode;
 import io.stratagraph.verification.faults.scenario.NodeFailure.Victim;
+import java.time.Duration;
 import java.util.List;
 import java.util.Random;
 
@@ -15,7 +16,12 @@ public enum NamedScenario {
     INDEX_BACKLOG,
     NODE_FAILURES,
     NODE_PARTITIONS,
+    BROKEN_LINKS,
+    SLOW_NODES,
+    LOST_PARTITIONS,
+    SECOND_RESTART,
     REBUILD,
+    SLOW_REBUILD,
     OPERATIONS,
     INDEX_GROWTH,
     EMPTY_MAJORITY,
@@ -29,7 +35,27 @@ public enum NamedScenario {
         IndexPauses pauses = new IndexPauses(cluster, log);
         OperatorActions operator = new OperatorActions(cluster, log);
         DiskFailures disks = new DiskFailures(cluster, log, random);
+        PartialFailures partial = new PartialFailures(cluster, log);
+        List<String> storage = cluster.getNames(NodeRole.STORAGE);
         return switch (this) {
+            case BROKEN_LINKS ->
+                List.of(
+                        (clients, _) -> partial.cutFrontServersFromMetadataLeader(clients),
+                        (clients, _) -> partial.cutLinkToMetadataLeader(clients),
+                        (clients, _) -> partial.cutLinkBetweenZones(clients),
+                        (clients, _) -> partial.cutOffZonesInTurn(clients));
+            case SLOW_NODES ->
+                List.of(
+                        (clients, _) -> partial.delayNode(clients, storage.getLast(), Duration.ofMillis(60)),
+                        (clients, _) -> partial.throttleNode(clients, storage.get(1)),
+                        (clients, _) -> partial.delayNode(clients, storage.getFirst(), Duration.ofMillis(420)));
+            case LOST_PARTITIONS -> List.of((clients, _) -> partial.killMajorityOfSomePartitions(clients));
+            case SECOND_RESTART ->
+                List.of(new SecondRestart(cluster, log, false), new SecondRestart(cluster, log, true));
+            case SLOW_REBUILD ->
+                List.of(
+                        (clients, _) -> new SlowRebuild(cluster, log, clients).rebuildNode(false),
+                        (clients, _) -> new SlowRebuild(cluster, log, clients).rebuildNode(true));
             case REORDERED_UPDATES -> List.of(new ReorderedUpdates(cluster, log, random));
             case FRONT_CRASHES -> List.of(new FrontCrashes(cluster, log, random));
             case INDEX_PAUSE ->

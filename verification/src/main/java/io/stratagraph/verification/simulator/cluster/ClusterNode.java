@@ -1,7 +1,5 @@
 package io.stratagraph.verification.simulator.cluster;
 
-import java.util.List;
-import io.stratagraph.protocol.cluster.PeerMonitor;
 import io.stratagraph.front.expiry.ExpiryOptions;
 import io.stratagraph.front.expiry.ExpirySweeper;
 import io.stratagraph.front.transaction.TransactionManager;
@@ -11,11 +9,13 @@ import io.stratagraph.protocol.cluster.ClusterView;
 import io.stratagraph.protocol.cluster.NodeConfig;
 import io.stratagraph.protocol.cluster.NodeRole;
 import io.stratagraph.protocol.cluster.NodeStatus;
+import io.stratagraph.protocol.cluster.PeerMonitor;
 import io.stratagraph.runtime.NodeRuntime;
 import io.stratagraph.simulation.SimulatedNode;
 import io.stratagraph.storage.StorageNode;
 import java.time.Duration;
 import java.util.Objects;
+import java.util.List;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
