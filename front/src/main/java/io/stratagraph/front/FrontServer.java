@@ -132,7 +132,7 @@ public final class FrontServer implements AutoCloseable {
                 .execute(() -> reportingLane
                         .view()
                         .start(() -> new NodeStatus(
-                                isReady() && isWarm, List.of(), 0, List.of(), 0, peerMonitor.getFailingLinks())));
+                                isReady() && isWarm, List.of(), 0, List.of(), 0, 0, peerMonitor.getFailingLinks())));
         reportingLane.runtime().getLoop().execute(reportingLane.upgrader()::start);
         reportingLane.runtime().getLoop().execute(reportingLane.sweeper()::start);
         NettyLoop loop = reportingLane.runtime().getLoop();

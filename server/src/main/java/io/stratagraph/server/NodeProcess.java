@@ -21,6 +21,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -69,8 +70,13 @@ final class NodeProcess {
                         StorageNode.open(runtime, config, RaftOptions.DEFAULT, PartitionOptions.DEFAULT, rebuildDelay))
                 .join();
         node.setWarm(false);
+        node.setCompiling(true);
         listen(runtime, node::start);
-        startWarmUp(dataDirectory).thenRun(() -> node.setWarm(true));
+        CompletableFuture<Void> warmedUp = startWarmUp(dataDirectory);
+        warmedUp.thenRun(() -> node.setCompiling(false));
+        warmedUp.copy()
+                .completeOnTimeout(null, warmUp.getMaxDuration().toNanos(), TimeUnit.NANOSECONDS)
+                .thenRun(() -> node.setWarm(true));
         finishStart(runtime, node::findHealthProblem, () -> {
             Futures.callOnLoop(runtime.getLoop(), node::handOffLeadership).join();
             runOnLoop(runtime, node::close);

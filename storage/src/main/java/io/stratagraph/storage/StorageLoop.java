@@ -22,6 +22,7 @@ import java.util.concurrent.TimeUnit;
 /** What one event loop of a storage node owns: whole partitions, with their log, their cache and a view of the cluster. */
 final class StorageLoop implements AutoCloseable {
     private static final long MAP_RETRY_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
+    private static final long MAX_NEXT_LEADER_QUEUE_MILLIS = 20;
 
     final ClusterView view;
     final KeyValueStore store;
@@ -67,6 +68,12 @@ final class StorageLoop implements AutoCloseable {
 
     void setWarm(boolean isWarm) {
         placement.setWarm(isWarm);
+        partitions.setWarm(isWarm);
+    }
+
+    /** Returns false while a further leadership would be served slowly. */
+    boolean acceptsLeadership() {
+        return !partitions.isPreloading() && placement.getQueueMillis() <= MAX_NEXT_LEADER_QUEUE_MILLIS;
     }
 
     /** Returns this loop's part of the node's heartbeat. */
@@ -79,6 +86,7 @@ final class StorageLoop implements AutoCloseable {
                         0,
                         partitions.describeBackgroundWork(),
                         placement.getSyncMillis(),
+                        placement.getQueueMillis(),
                         List.of()),
                 view.getMap().version());
     }

@@ -55,6 +55,7 @@ public final class StorageNode implements AutoCloseable {
 
     private boolean isClosed;
     private volatile boolean isWarm = true;
+    private volatile boolean isCompiling;
 
     /** As of the last heartbeat. */
     private volatile boolean isReady;
@@ -135,6 +136,11 @@ public final class StorageNode implements AutoCloseable {
         firstLoop.loop.execute(() -> loops.forEach(handle -> handle.execute(loop -> loop.setWarm(isWarm))));
     }
 
+    /** While {@code isCompiling}, the node may be ready and win elections, but no placement transfers a leadership to it. Thread-safe. */
+    public void setCompiling(boolean isCompiling) {
+        this.isCompiling = isCompiling;
+    }
+
     /** Gives this node's leaderships to other replicas, so that a {@link #close} that follows interrupts nothing. */
     public CompletableFuture<Void> handOffLeadership() {
         return callLoops(loop -> loop.placement.handOffLeadership()).thenRun(() -> {});
@@ -184,9 +190,13 @@ public final class StorageNode implements AutoCloseable {
                         rpc.getMembership().getFormatGate().getAdmittedVersion()));
         rpc.register(
                 MetadataProtocol.PROBE_NEXT_LEADER,
-                (_, _) -> isWarm
-                        ? CompletableFuture.completedFuture(config.name())
-                        : CompletableFuture.failedFuture(StratagraphException.retryable("the node is warming up")));
+                (_, _) -> callLoops(loop -> CompletableFuture.completedFuture(loop.acceptsLeadership()))
+                        .thenApply(verdicts -> {
+                            if (!isWarm || isCompiling || verdicts.contains(false)) {
+                                throw StratagraphException.retryable("The node is warming up or overloaded");
+                            }
+                            return config.name();
+                        }));
         for (RpcMethod<Long, Void> method : List.of(IndexMethods.CLOSE_SCAN, BackupMethods.UNPIN)) {
             rpc.registerOneWay(
                     method,
@@ -247,6 +257,7 @@ public final class StorageNode implements AutoCloseable {
                         .distinct()
                         .toList(),
                 parts.stream().mapToLong(NodeStatus::syncMillis).max().orElse(0),
+                parts.stream().mapToLong(NodeStatus::queueMillis).max().orElse(0),
                 peerMonitor.getLinks());
     }
 

@@ -41,7 +41,7 @@ final class LivenessAdvice {
             }
             if (report.isUp() && status.map().slowNodes().contains(name)) {
                 notices.add(
-                        "%s gives up its leaderships, because its network or disk is much slower than the other nodes'. Check both; it leads again by itself."
+                        "%s gives up its leaderships, because its network, disk or processor is much slower than the other nodes'. Check them; it leads again by itself."
                                 .formatted(name));
             }
         }

@@ -43,7 +43,7 @@ public final class MetadataProtocol {
     public static final RpcMethod<Void, String> PROBE_NODE =
             RpcMethod.of(26, "probeNode", Void.class, String.class).withWorkClass(WorkClass.CONSENSUS);
 
-    /** Like {@link #PROBE_NODE}, but a storage node refuses it while it is warming up. */
+    /** Like {@link #PROBE_NODE}, but a storage node refuses it while it is warming up or overloaded. */
     public static final RpcMethod<Void, String> PROBE_NEXT_LEADER =
             RpcMethod.of(29, "probeNextLeader", Void.class, String.class).withWorkClass(WorkClass.CONSENSUS);
 

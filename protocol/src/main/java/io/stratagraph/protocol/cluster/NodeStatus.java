@@ -9,6 +9,7 @@ import java.util.List;
  * @param indexLag the intent records that an index node knows to be unapplied
  * @param problems sentences for the operator, each saying what is wrong and what to do
  * @param syncMillis how long the log sync in progress has typically been running, on the slowest loop of a storage node
+ * @param queueMillis how long short reads have typically been queued in the last second, likewise
  * @param links the nodes that a storage node probes, or those that a front server does not reach
  */
 public record NodeStatus(
@@ -17,9 +18,10 @@ public record NodeStatus(
         long indexLag,
         List<String> problems,
         long syncMillis,
+        long queueMillis,
         List<PeerLink> links) {
     public NodeStatus(boolean ready, List<Replica> replicas, long indexLag, List<String> problems) {
-        this(ready, replicas, indexLag, problems, 0, List.of());
+        this(ready, replicas, indexLag, problems, 0, 0, List.of());
     }
 
     /**

@@ -42,6 +42,9 @@ public final class WarmUp {
     /** Clients that have sent this many requests need the processors, and their requests warm the same code. */
     private static final int MAX_CLIENT_REQUEST_COUNT = 5_000;
 
+    /** A storage node that also catches up compiles slowly. It is ready in time, but continues for this many times as long. */
+    private static final int STORAGE_DURATION_MULTIPLE = 5;
+
     private final NodeRole role;
     private final Duration maxDuration;
     private final CompletableFuture<Void> completion = new CompletableFuture<>();
@@ -73,9 +76,14 @@ public final class WarmUp {
             completion.complete(null);
         } else {
             Thread.ofPlatform().name("warm-up").daemon().start(() -> runAndReport(dataDirectory));
-            completion.completeOnTimeout(null, maxDuration.plus(CLOSE_TIMEOUT).toNanos(), TimeUnit.NANOSECONDS);
+            completion.completeOnTimeout(null, getRunLimit().plus(CLOSE_TIMEOUT).toNanos(), TimeUnit.NANOSECONDS);
         }
         return completion.copy();
+    }
+
+    /** Returns after how long the node must be ready, even if the warm-up continues. */
+    public Duration getMaxDuration() {
+        return maxDuration;
     }
 
     /** Ends a started warm-up, and returns when its files are deleted. */
@@ -86,9 +94,10 @@ public final class WarmUp {
 
     private void runAndReport(@Nullable Path dataDirectory) {
         long startNanos = System.nanoTime();
-        LOG.info("Warming up for at most maxSeconds={}", maxDuration.toSeconds());
+        LOG.info("Warming up for at most maxSeconds={}", getRunLimit().toSeconds());
         try {
-            long requestCount = runInDirectory(dataDirectory, startNanos + maxDuration.toNanos());
+            long requestCount =
+                    runInDirectory(dataDirectory, startNanos + getRunLimit().toNanos());
             LOG.info(
                     "Warmed up with requestCount={} and clientRequestCount={} in durationMillis={}",
                     requestCount,
@@ -126,6 +135,10 @@ public final class WarmUp {
         } finally {
             PathUtils.deleteDirectory(directory);
         }
+    }
+
+    private Duration getRunLimit() {
+        return maxDuration.multipliedBy(role == NodeRole.STORAGE ? STORAGE_DURATION_MULTIPLE : 1);
     }
 
     private boolean isActive(long deadlineNanos) {

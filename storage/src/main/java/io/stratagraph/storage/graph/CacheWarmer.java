@@ -128,6 +128,11 @@ final class CacheWarmer {
         budget.setLeader(cache, true);
     }
 
+    /** Returns whether a preload of any partition of this loop is running. */
+    boolean isPreloading() {
+        return budget.runningPriorities.contains(Priority.PRELOAD);
+    }
+
     void stop() {
         isStopped = true;
         timer.cancel();

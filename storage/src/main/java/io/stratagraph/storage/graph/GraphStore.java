@@ -364,6 +364,15 @@ public final class GraphStore implements AutoCloseable {
         warmer.setLeader(leader);
     }
 
+    /** Loads the partition into the unused part of the cache once, without waiting for reads that miss. */
+    public void preloadCache() {
+        warmer.requestPreload();
+    }
+
+    public boolean isPreloading() {
+        return warmer.isPreloading();
+    }
+
     /** Frees the history that only snapshots below {@code floorTimestamp} need, and refuses those from now on. */
     public void collectHistory(long floorTimestamp) {
         store.raiseFloor(floorTimestamp);

@@ -49,6 +49,8 @@ public final class PartitionHost implements AutoCloseable {
     /** Bounds the log that a restart replays when the write rate is too low for Raft to ask for a checkpoint. */
     private static final long CHECKPOINT_PERIOD_NANOS = TimeUnit.MINUTES.toNanos(2);
 
+    private static final long MAX_PRELOAD_WAIT_NANOS = TimeUnit.MINUTES.toNanos(3);
+
     /** A sum over the replicas, computed on the loop and read by the metrics endpoint. */
     private record StateGauge(AtomicLong value, ToLongFunction<PartitionState> function) {}
 
@@ -58,6 +60,7 @@ public final class PartitionHost implements AutoCloseable {
     private final ResolvedTimestamps resolvedTimestamps;
     private final List<StateGauge> gauges;
     private final Cancellable maintenanceTimer;
+    private final long startNanos;
     private final Int2ObjectMap<PartitionReplica> replicas = new Int2ObjectLinkedOpenHashMap<>();
 
     /** The partitions for which this loop is responsible, whether or not the node has a replica of them. */
@@ -73,6 +76,7 @@ public final class PartitionHost implements AutoCloseable {
     private long lastCheckpointNanos;
 
     private boolean isCheckpointing;
+    private boolean isWarm = true;
     private boolean isClosed;
 
     public PartitionHost(
@@ -82,7 +86,8 @@ public final class PartitionHost implements AutoCloseable {
         this.raftHost = raftHost;
         this.scans = new SnapshotScans(runtime.getLoop());
         this.resolvedTimestamps = new ResolvedTimestamps(context);
-        this.lastCheckpointNanos = runtime.getLoop().getNanos();
+        this.startNanos = runtime.getLoop().getNanos();
+        this.lastCheckpointNanos = startNanos;
         this.gauges = List.of(
                 createGauge(
                         "prepared.transactions",
@@ -117,6 +122,19 @@ public final class PartitionHost implements AutoCloseable {
         if (ownedPartitions.addAll(partitions) && context.view().isReady()) {
             applyMap(context.view().getMap());
         }
+    }
+
+    /** Until the loop is warm, the replicas that it is to lead load their data into the cache. */
+    public void setWarm(boolean isWarm) {
+        this.isWarm = isWarm;
+    }
+
+    /** Returns whether the cache is being filled, in the first minutes of the process. */
+    public boolean isPreloading() {
+        return context.loop().getNanos() - startNanos < MAX_PRELOAD_WAIT_NANOS
+                && replicas.values().stream()
+                        .map(PartitionReplica::getState)
+                        .anyMatch(state -> state != null && state.getGraph().isPreloading());
     }
 
     /** Releases the snapshots that an index scan or a backup has pinned under {@code scanId}. */
@@ -275,9 +293,27 @@ public final class PartitionHost implements AutoCloseable {
                 .forEach(action);
     }
 
+    private void preloadCache() {
+        replicas.forEach((partition, replica) -> {
+            String preferredLeader = context.view()
+                    .getMap()
+                    .getPlacement(partition)
+                    .listTargets()
+                    .getFirst();
+            PartitionState state = replica.getState();
+            if (state != null
+                    && preferredLeader.equals(context.view().getConfig().name())) {
+                state.getGraph().preloadCache();
+            }
+        });
+    }
+
     private void runMaintenance() {
         // Separate tasks let the loop serve its sockets in between.
         replicas.values().forEach(replica -> context.loop().execute(() -> replica.runMaintenance(resolvedTimestamps)));
+        if (!isWarm) {
+            preloadCache();
+        }
         scans.closeIdleScans();
         for (StateGauge gauge : gauges) {
             gauge.value.set(replicas.values().stream()

@@ -15,6 +15,7 @@ import io.stratagraph.runtime.Futures;
 import io.stratagraph.runtime.NodeAddress;
 import io.stratagraph.runtime.NodeRuntime;
 import io.stratagraph.runtime.Rpc;
+import io.stratagraph.runtime.work.WorkClass;
 import io.stratagraph.storage.placement.GroupReconciler.Step;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -46,6 +47,9 @@ public final class PlacementAgent implements AutoCloseable {
     /** A node that skips the warm-up has cold code and caches, so its second leadership comes this much later, and the rest twice. */
     private static final int WARM_UP_TICKS = 5 * TICKS_PER_SECOND;
 
+    /** After a warm-up they come this far apart, so that the node can refuse the next if the last has overloaded it. */
+    private static final int WARM_TRANSFER_TICKS = 3 * TICKS_PER_SECOND / 2;
+
     /** A slower node cannot finish its election in time, so a transfer to it would only interrupt the partition. */
     private static final long MAX_TRANSFER_ROUND_TRIP_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
 
@@ -60,6 +64,7 @@ public final class PlacementAgent implements AutoCloseable {
 
     private static final class GroupState {
         boolean isStepRunning;
+        boolean wasRefused;
         int stableLeaderTicks;
         long requestCount;
         long requestRate;
@@ -76,7 +81,10 @@ public final class PlacementAgent implements AutoCloseable {
     /** The age of the log's sync in progress at each tick of the last five seconds. */
     private final long[] syncAgesNanos = new long[5 * TICKS_PER_SECOND];
 
-    private int nextSyncAgeIndex;
+    /** The queue delay of short reads at each tick of the last second. */
+    private final long[] queueDelaysNanos = new long[TICKS_PER_SECOND];
+
+    private long tickCount;
     private boolean isWarm = true;
 
     /** {@code requestCounts} returns how many requests this node has received for a partition so far. */
@@ -95,6 +103,10 @@ public final class PlacementAgent implements AutoCloseable {
 
     public long getSyncMillis() {
         return TimeUnit.NANOSECONDS.toMillis(Medians.computeMedian(Arrays.stream(syncAgesNanos)));
+    }
+
+    public long getQueueMillis() {
+        return TimeUnit.NANOSECONDS.toMillis(Medians.computeMedian(Arrays.stream(queueDelaysNanos)));
     }
 
     /** The replicas of a node that is not warm campaign last. */
@@ -168,8 +180,9 @@ public final class PlacementAgent implements AutoCloseable {
     }
 
     private void runTick() {
-        syncAgesNanos[nextSyncAgeIndex] = host.getSyncAgeNanos();
-        nextSyncAgeIndex = (nextSyncAgeIndex + 1) % syncAgesNanos.length;
+        tickCount++;
+        syncAgesNanos[(int) (tickCount % syncAgesNanos.length)] = host.getSyncAgeNanos();
+        queueDelaysNanos[(int) (tickCount % queueDelaysNanos.length)] = loop.getQueueDelayNanos(WorkClass.SHORT_READ);
         ClusterMap map = view.getMap();
         if (!map.isPlaced()) {
             return;
@@ -203,13 +216,11 @@ public final class PlacementAgent implements AutoCloseable {
                 .thenCompose(ignored -> findStep(group)
                         .filter(step -> group.getTerm() == term)
                         .map(step -> probeNextLeader(step.nextLeader())
-                                .whenComplete((_, error) -> {
-                                    // The warm-up counts as stable time, so the transfer follows as soon as it ends.
-                                    if (error == null || !(Futures.unwrap(error) instanceof StratagraphException)) {
-                                        state.stableLeaderTicks = 0;
+                                .handle((_, error) -> recordProbe(group, state, error))
+                                .thenCompose(mayRun -> {
+                                    if (!mayRun) {
+                                        return CompletableFuture.<Void>completedFuture(null);
                                     }
-                                })
-                                .thenCompose(_ -> {
                                     LOG.info("Partition {}: {}", group.getGroupId(), step.description());
                                     return step.action().apply(group);
                                 }))
@@ -217,7 +228,23 @@ public final class PlacementAgent implements AutoCloseable {
                 .whenComplete((ignored, error) -> state.isStepRunning = false);
     }
 
-    /** Fails if {@code nodeName} is not null, and is warming up or does not respond in time. */
+    /**
+     * Returns whether a step may run after its probe ended with {@code error}. The time in which the next leader refuses
+     * counts as stable, so the first transfer follows as soon as it accepts.
+     */
+    private boolean recordProbe(RaftGroup group, GroupState state, @Nullable Throwable error) {
+        int delayTicks = getTransferDelayTicks(group);
+        int postponedTicks = state.wasRefused && !isSlow() ? getTransferRank(group) * WARM_TRANSFER_TICKS : 0;
+        state.wasRefused = error != null && Futures.unwrap(error) instanceof StratagraphException;
+        if (state.wasRefused || (error == null && postponedTicks > 0)) {
+            state.stableLeaderTicks = state.wasRefused ? delayTicks : delayTicks - postponedTicks;
+            return false;
+        }
+        state.stableLeaderTicks = 0;
+        return error == null;
+    }
+
+    /** Fails if {@code nodeName} is not null, and refuses leaderships or does not respond in time. */
     @SuppressWarnings("NullAway") // null is the only value of Void.
     private CompletableFuture<?> probeNextLeader(@Nullable String nodeName) {
         NodeAddress address = nodeName == null ? null : view.findAddress(nodeName);
@@ -243,14 +270,18 @@ public final class PlacementAgent implements AutoCloseable {
                                 || getState(group).stableLeaderTicks >= getTransferDelayTicks(group)));
     }
 
-    private long getTransferDelayTicks(RaftGroup group) {
+    private int getTransferDelayTicks(RaftGroup group) {
+        return STABLE_LEADER_TICKS + getTransferRank(group) * WARM_UP_TICKS;
+    }
+
+    private int getTransferRank(RaftGroup group) {
         ClusterMap map = view.getMap();
         String target = map.getPlacement(group.getGroupId()).listTargets().getFirst();
         long earlierCount = map.partitions().stream()
                 .filter(other -> other.id() < group.getGroupId()
                         && other.listTargets().getFirst().equals(target))
                 .count();
-        return STABLE_LEADER_TICKS + Math.min(earlierCount, 2) * WARM_UP_TICKS;
+        return (int) Math.min(earlierCount, 2);
     }
 
     private GroupReconciler createReconciler(RaftGroup group) {

@@ -101,7 +101,7 @@ public final class PlacementController {
                 .filter(report -> report.node().role() == NodeRole.STORAGE)
                 .toList());
         links.forEach((name, observed) -> recordReachability(name, observed.values()));
-        List<String> slowNodes = slowNodeDetector.updateSlowNodes(map, computeLatencies(reports, links));
+        List<String> slowNodes = slowNodeDetector.updateSlowNodes(map, collectSamples(reports, links));
         if (!slowNodes.equals(map.slowNodes())) {
             return map.withSlowNodes(slowNodes);
         }
@@ -135,9 +135,9 @@ public final class PlacementController {
         }
     }
 
-    private static Map<String, SlowNodeDetector.Latency> computeLatencies(
+    private static Map<String, SlowNodeDetector.Sample> collectSamples(
             List<NodeReport> reports, Map<String, Map<String, PeerLink>> links) {
-        Map<String, SlowNodeDetector.Latency> latencies = new HashMap<>();
+        Map<String, SlowNodeDetector.Sample> samples = new HashMap<>();
         for (NodeReport report : reports) {
             String name = report.node().name();
             NodeStatus status = report.findStatus();
@@ -145,10 +145,18 @@ public final class PlacementController {
                 long roundTripMillis = Medians.computeMedian(links.getOrDefault(name, Map.of()).values().stream()
                         .filter(PeerLink::isWorking)
                         .mapToLong(PeerLink::roundTripMillis));
-                latencies.put(name, new SlowNodeDetector.Latency(roundTripMillis, status.syncMillis()));
+                samples.put(
+                        name,
+                        new SlowNodeDetector.Sample(
+                                roundTripMillis,
+                                status.syncMillis(),
+                                status.queueMillis(),
+                                status.replicas().stream()
+                                        .mapToLong(NodeStatus.Replica::requestRate)
+                                        .sum()));
             }
         }
-        return latencies;
+        return samples;
     }
 
     private void trackPlacements(ClusterMap map) {

@@ -12,7 +12,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Chooses the storage nodes that should lead nothing, because their network or disk is much slower than that of the median
+ * Chooses the storage nodes that should lead nothing, because their network, disk or processor is much slower than that of the median
  * node. Performs no I/O, and counts time in {@link PlacementController#TICK}s.
  *
  * <p>Invariant: {@code 2 * slowNodeCount < storageNodeCount}.
@@ -25,9 +25,15 @@ final class SlowNodeDetector {
     private static final int ROUND_TRIP_MEDIAN_MULTIPLE = 2;
     private static final long SYNC_MARGIN_MILLIS = 30;
     private static final int SYNC_MEDIAN_MULTIPLE = 4;
+    private static final long QUEUE_MARGIN_MILLIS = 50;
+    private static final int QUEUE_MEDIAN_MULTIPLE = 4;
+    private static final int FEW_REQUESTS_PERCENT = 75;
 
     /** Longer than the effect of one pause on the probes. */
     private static final int DETECTION_TICKS = 16;
+
+    /** A normal sample cancels this many slow ones, so a node is detected if over three quarters of its samples are slow. */
+    private static final int SLOW_TICKS_PER_NORMAL_TICK = 3;
 
     /** A node leads again after this long without a slow sample, and after twice as long at each recurrence. */
     private static final int RECOVERY_TICKS = 120;
@@ -35,7 +41,14 @@ final class SlowNodeDetector {
     private static final int MAX_RECOVERY_DOUBLINGS = 4;
 
     /** {@code roundTripMillis} is the median over the node's observers. */
-    record Latency(long roundTripMillis, long syncMillis) {}
+    record Sample(long roundTripMillis, long syncMillis, long queueMillis, long requestRate) {
+        /** A queue counts only on a node that serves few requests. Moving the leaders of a busy one would overload others. */
+        boolean exceeds(Sample limit) {
+            return roundTripMillis > limit.roundTripMillis
+                    || syncMillis > limit.syncMillis
+                    || (queueMillis > limit.queueMillis && requestRate < limit.requestRate);
+        }
+    }
 
     private static final class NodeState {
         int slowTicks;
@@ -45,39 +58,41 @@ final class SlowNodeDetector {
 
     private final Map<String, NodeState> states = new HashMap<>();
 
-    /** Advances by one tick and returns the slow nodes. {@code latencies} has the storage nodes that are up. */
-    List<String> updateSlowNodes(ClusterMap map, Map<String, Latency> latencies) {
-        Latency limit = new Latency(
-                ROUND_TRIP_MARGIN_MILLIS
-                        + ROUND_TRIP_MEDIAN_MULTIPLE * computeMedian(latencies, Latency::roundTripMillis),
-                SYNC_MARGIN_MILLIS + SYNC_MEDIAN_MULTIPLE * computeMedian(latencies, Latency::syncMillis));
+    /** Advances by one tick and returns the slow nodes. {@code samples} has the storage nodes that are up. */
+    List<String> updateSlowNodes(ClusterMap map, Map<String, Sample> samples) {
+        Sample limit = new Sample(
+                ROUND_TRIP_MARGIN_MILLIS + ROUND_TRIP_MEDIAN_MULTIPLE * computeMedian(samples, Sample::roundTripMillis),
+                SYNC_MARGIN_MILLIS + SYNC_MEDIAN_MULTIPLE * computeMedian(samples, Sample::syncMillis),
+                QUEUE_MARGIN_MILLIS + QUEUE_MEDIAN_MULTIPLE * computeMedian(samples, Sample::queueMillis),
+                computeMedian(samples, Sample::requestRate) * FEW_REQUESTS_PERCENT / 100);
         List<String> names =
                 map.getNodes(NodeRole.STORAGE).stream().map(NodeInfo::name).toList();
         List<String> slowNames = new ArrayList<>(map.slowNodes());
         slowNames.retainAll(names);
         int maxSlowCount = (names.size() - 1) / 2;
         for (String name : names) {
-            Latency latency = latencies.get(name);
-            if (latency == null) {
+            Sample sample = samples.get(name);
+            if (sample == null) {
                 continue;
             }
             NodeState state = states.computeIfAbsent(name, _ -> new NodeState());
-            boolean exceedsLimit =
-                    latency.roundTripMillis > limit.roundTripMillis || latency.syncMillis > limit.syncMillis;
-            state.slowTicks = exceedsLimit ? Math.min(state.slowTicks + 1, DETECTION_TICKS) : 0;
+            boolean exceedsLimit = sample.exceeds(limit);
+            state.slowTicks = exceedsLimit
+                    ? Math.min(state.slowTicks + 1, DETECTION_TICKS)
+                    : Math.max(0, state.slowTicks - SLOW_TICKS_PER_NORMAL_TICK);
             state.normalTicks = exceedsLimit ? 0 : state.normalTicks + 1;
             if (state.slowTicks == DETECTION_TICKS && !slowNames.contains(name) && slowNames.size() < maxSlowCount) {
-                LOG.warn("Moving leadership off node={}: it has {}, above {}", name, latency, limit);
+                LOG.warn("Moving leadership off node={}: it has {}, and the limit is {}", name, sample, limit);
                 slowNames.add(name);
             } else if (state.normalTicks >= (RECOVERY_TICKS << state.recoveryCount) && slowNames.remove(name)) {
-                LOG.info("node={} may lead again: it has {}", name, latency);
+                LOG.info("node={} may lead again: it has {}", name, sample);
                 state.recoveryCount = Math.min(state.recoveryCount + 1, MAX_RECOVERY_DOUBLINGS);
             }
         }
         return slowNames.stream().limit(maxSlowCount).toList();
     }
 
-    private static long computeMedian(Map<String, Latency> latencies, ToLongFunction<Latency> metric) {
-        return Medians.computeMedian(latencies.values().stream().mapToLong(metric));
+    private static long computeMedian(Map<String, Sample> samples, ToLongFunction<Sample> metric) {
+        return Medians.computeMedian(samples.values().stream().mapToLong(metric));
     }
 }

@@ -145,6 +145,17 @@ class MissPathTest {
     }
 
     @Test
+    void preloadsEdgesWithoutAnyRead() {
+        StoreFixture fixture = createColdStore(16 << 20, 3000);
+        fixture.graph.preloadCache();
+        fixture.simulation.runFor(Duration.ofSeconds(2));
+
+        assertThat(fixture.disk.countAccesses(
+                        () -> fixture.read(new ReadOperation.Adjacency(NEIGHBORS, IDS.subList(0, 3000), null), 1)))
+                .isZero();
+    }
+
+    @Test
     void followerWarmsEdgesAfterLeaderOfItsLoop() {
         StoreFixture fixture = createColdStore(16 << 20, 3000);
         fixture.graph.setLeader(true);

@@ -112,8 +112,15 @@ class PlacementSimulationTest {
         assertThat(countLedPartitions(coldName)).isZero();
         assertThat(cluster.takeLongestCommitGap()).isLessThan(Duration.ofSeconds(1));
 
+        cluster.storageNodes.get(coldName).setCompiling(true);
         cluster.storageNodes.get(coldName).setWarm(true);
+        cluster.simulation.runFor(Duration.ofSeconds(5));
+        assertThat(countLedPartitions(coldName)).isZero();
+
+        cluster.storageNodes.get(coldName).setCompiling(false);
         cluster.simulation.runFor(Duration.ofSeconds(1));
+        assertThat(countLedPartitions(coldName)).isOne();
+        cluster.simulation.runFor(Duration.ofSeconds(3));
         assertThat(countLedPartitions(coldName)).isGreaterThanOrEqualTo(2);
     }
 

@@ -7,10 +7,13 @@ import io.stratagraph.protocol.cluster.NodeInfo;
 import io.stratagraph.protocol.cluster.NodeRole;
 import io.stratagraph.runtime.NodeAddress;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class SlowNodeDetectorTest {
     private static final NodeAddress ADDRESS = new NodeAddress("node", 1);
@@ -32,6 +35,31 @@ class SlowNodeDetectorTest {
     }
 
     @Test
+    void detectsDelayDespiteSomeNormalSamples() {
+        Map<String, SlowNodeDetector.Sample> samples = new HashMap<>();
+        for (int tick = 1; tick <= 32; tick++) {
+            NAMES.forEach(name -> samples.put(name, new SlowNodeDetector.Sample(10, 0, 0, 0)));
+            samples.put("a", new SlowNodeDetector.Sample(tick % 8 == 0 ? 10 : 70, 0, 0, 0));
+            map = map.withSlowNodes(detector.updateSlowNodes(map, samples));
+        }
+
+        assertThat(map.slowNodes()).containsExactly("a");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"500, true", "1000, false", "3000, false"})
+    void takesQueueForSlownessOnlyOnNodeWithFewRequests(long requestRate, boolean isSlow) {
+        Map<String, SlowNodeDetector.Sample> samples = new HashMap<>();
+        NAMES.forEach(name -> samples.put(name, new SlowNodeDetector.Sample(1, 0, 2, 1000)));
+        samples.put("a", new SlowNodeDetector.Sample(1, 0, 300, requestRate));
+        for (int tick = 0; tick < 40; tick++) {
+            map = map.withSlowNodes(detector.updateSlowNodes(map, samples));
+        }
+
+        assertThat(map.slowNodes().contains("a")).isEqualTo(isSlow);
+    }
+
+    @Test
     void marksOnlyAMinority() {
         assertThat(runForSeconds(10, "a", "b", "c")).isEmpty();
         assertThat(runForSeconds(10, "a", "b")).containsExactly("a");
@@ -47,13 +75,13 @@ class SlowNodeDetectorTest {
     }
 
     private List<String> runForSeconds(int seconds, String... delayedNames) {
-        Map<String, SlowNodeDetector.Latency> latencies = NAMES.stream()
+        Map<String, SlowNodeDetector.Sample> samples = NAMES.stream()
                 .collect(Collectors.toMap(
                         name -> name,
-                        name -> new SlowNodeDetector.Latency(
-                                List.of(delayedNames).contains(name) ? 70 : 10, 0)));
+                        name -> new SlowNodeDetector.Sample(
+                                List.of(delayedNames).contains(name) ? 70 : 10, 0, 0, 0)));
         for (long tick = Duration.ofSeconds(seconds).dividedBy(PlacementController.TICK); tick > 0; tick--) {
-            map = map.withSlowNodes(detector.updateSlowNodes(map, latencies));
+            map = map.withSlowNodes(detector.updateSlowNodes(map, samples));
         }
         return map.slowNodes();
     }

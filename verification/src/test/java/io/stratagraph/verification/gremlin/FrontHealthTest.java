@@ -96,10 +96,12 @@ class FrontHealthTest {
         Path directory = cluster.getCluster().getDirectory();
         cluster.close();
 
-        cluster = TestCluster.restartWithOption(directory, "--warm-up=6");
+        cluster = TestCluster.restartWithOption(directory, "--warm-up=3");
 
-        while (!Files.readString(directory.resolve("logs/front1.log")).contains("Warmed up with")) {
-            Thread.sleep(50);
+        for (String name : List.of("front1", "storage1")) {
+            while (!Files.readString(directory.resolve("logs/" + name + ".log")).contains("Warmed up with")) {
+                Thread.sleep(50);
+            }
         }
         while (!cluster.runSuccessfully("cluster", "status").matches("(?s).*front1 +front +\\S+ +ready.*")) {
             Thread.sleep(50);

@@ -14,8 +14,8 @@ import io.stratagraph.runtime.NodeRuntime;
 import io.stratagraph.simulation.SimulatedNode;
 import io.stratagraph.storage.StorageNode;
 import java.time.Duration;
-import java.util.Objects;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
@@ -139,7 +139,7 @@ public final class ClusterNode {
         front = new FrontProcess(
                 runtime, view, new TransactionManager(runtime, view, layout.forwardsIntents(), layout.readPolicy()));
         PeerMonitor peerMonitor = new PeerMonitor(runtime, view);
-        view.start(() -> new NodeStatus(view.isReady(), List.of(), 0, List.of(), 0, peerMonitor.getFailingLinks()));
+        view.start(() -> new NodeStatus(view.isReady(), List.of(), 0, List.of(), 0, 0, peerMonitor.getFailingLinks()));
         new ExpirySweeper(
                         runtime,
                         view,
