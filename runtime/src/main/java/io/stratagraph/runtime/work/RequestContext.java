@@ -65,6 +65,11 @@ public final class RequestContext implements AutoCloseable {
         return memory;
     }
 
+    /** Returns a context with the same deadline and class, and with memory and cancellation of its own. */
+    public RequestContext createSibling() {
+        return new RequestContext(pool, workClass, deadlineNanos);
+    }
+
     /** Returns the most that the request can reserve on an otherwise idle node. */
     public long getMaxMemoryBytes() {
         return pool.getMaxBytes();

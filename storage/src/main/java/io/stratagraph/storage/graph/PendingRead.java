@@ -1,5 +1,6 @@
 package io.stratagraph.storage.graph;
 
+import java.util.Objects;
 import io.stratagraph.model.codec.ByteWriter;
 import io.stratagraph.protocol.storage.ReadResult;
 import io.stratagraph.runtime.EventLoop;
@@ -27,6 +28,10 @@ final class PendingRead {
     private final ProbedGroups groups;
     private final long timestamp;
     private final RequestContext context;
+
+    /** The reads of several requests share {@link #context}, and must not fail for the memory of this one. */
+    private final RequestContext memory;
+
     private final LoadedKeys loadedKeys;
     private final ReadProgress progress = new ReadProgress();
     private final CompletableFuture<ReadResult.KeyResults> future = new CompletableFuture<>();
@@ -61,6 +66,7 @@ final class PendingRead {
         this.groups = groups;
         this.timestamp = timestamp;
         this.context = context;
+        this.memory = context.createSibling();
         this.loadedKeys = store.createLoadedKeys();
         this.earlyResults = new byte[Math.min(WINDOW_KEY_COUNT, groups.getKeyCount())][];
     }
@@ -74,23 +80,22 @@ final class PendingRead {
             long timestamp,
             RequestContext context) {
         PendingRead read = new PendingRead(loop, store, reader, groups, timestamp, context);
+        // An evicted read frees its results at once, and not when its next slice has its turn.
+        read.memory.addCancelListener(() -> read.fail(Objects.requireNonNull(read.memory.getCancellation())));
         read.runSlice();
-        if (!read.future.isDone()) {
-            // An evicted read must free its results at once, and not when its next slice has its turn.
-            Runnable discarder = () -> Arrays.fill(read.earlyResults, null);
-            context.addCancelListener(discarder);
-            read.future.whenComplete((_, _) -> context.removeCancelListener(discarder));
-        }
         return read.future;
     }
 
     private void runSlice() {
+        if (future.isDone()) {
+            return;
+        }
         try {
             context.throwIfCancelled();
             store.checkReadable(timestamp);
             evaluateWindow();
             context.recordWork(progress.workUnits);
-            context.reserveMemory(unreservedBytes);
+            memory.reserveMemory(unreservedBytes);
             unreservedBytes = 0;
             if (!isFinished()) {
                 startLoads();
@@ -101,6 +106,7 @@ final class PendingRead {
         }
         if (isFinished()) {
             loadedKeys.close();
+            memory.close();
             future.complete(new ReadResult.KeyResults(output.getBuffer(), 0, output.getSize()));
         } else if (awaitedCount == 0) {
             loop.execute(context.getWorkClass(), this::runSlice);
@@ -155,15 +161,14 @@ final class PendingRead {
         WorkClass workClass = reader.isContinuation() ? WorkClass.BACKGROUND : context.getWorkClass();
         store.checkDiskCapacity(workClass);
         // The limit keeps a row of any size readable.
-        long scanBytes = Math.min(reader.estimateScanBytes(groups, key, progress), context.getMaxMemoryBytes() / 2);
-        context.reserveMemory(scanBytes);
+        long scanBytes = Math.min(reader.estimateScanBytes(groups, key, progress), memory.getMaxMemoryBytes() / 2);
+        memory.reserveMemory(scanBytes);
         scanCount++;
         KeyRange range = KeyRange.ofKey(groups.createGroupKey(key));
         await(store.scanAsync(range, timestamp, workClass, context, reader.createScan(groups, key, progress))
-                .whenComplete((_, _) -> context.getMemory().release(scanBytes))
+                .whenComplete((_, _) -> memory.getMemory().release(scanBytes))
                 .thenAccept(result -> {
-                    context.throwIfCancelled();
-                    context.reserveMemory(result.length);
+                    memory.reserveMemory(result.length);
                     earlyResults[key % earlyResults.length] = result;
                 }));
     }
@@ -195,6 +200,8 @@ final class PendingRead {
 
     private void fail(Throwable failure) {
         loadedKeys.close();
+        memory.close();
+        Arrays.fill(earlyResults, null);
         future.completeExceptionally(failure);
     }
 }

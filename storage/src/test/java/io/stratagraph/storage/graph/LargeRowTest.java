@@ -81,13 +81,15 @@ class LargeRowTest {
         fixture.read(read, 1);
         MemoryPool pool = new MemoryPool(9 * ROW_BYTES);
 
+        RequestContext sharedContext = new RequestContext(pool, WorkClass.SHORT_READ, Long.MAX_VALUE);
         List<CompletableFuture<ReadResult>> reads = Stream.generate(() -> fixture.graph.readAsync(
-                        read, 1, new RequestContext(pool, WorkClass.SHORT_READ, Long.MAX_VALUE)))
+                        read, 1, sharedContext))
                 .limit(20)
                 .toList();
 
         assertThat(reads.subList(4, 20)).allMatch(CompletableFuture::isCompletedExceptionally);
         reads.subList(0, 4).forEach(fixture.simulation::await);
+        assertThat(pool.getReservedBytes()).isZero();
     }
 
     /** The row grows and shrinks across both thresholds, and pairs of blind writes apply out of order. */
