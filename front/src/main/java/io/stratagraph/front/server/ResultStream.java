@@ -1,5 +1,7 @@
 package io.stratagraph.front.server;
 
+import io.stratagraph.model.StratagraphException;
+import java.util.AbstractList;
 import io.netty.buffer.ByteBuf;
 import io.stratagraph.front.execution.ResultSink;
 import io.stratagraph.front.plan.value.Values;
@@ -79,13 +81,33 @@ final class ResultStream implements ResultSink {
         long resultBytes = results.stream().mapToLong(Values::estimateBytes).sum();
         request.state().reserveMemory(resultBytes);
         unencodedResults = results;
+        int unencodedCount = results.size();
         return request.loop()
-                .runInBackground(() -> responder.encodeMessages(unencodedResults, batchSize, last))
+                .runInBackground(() -> responder.encodeMessages(createUnencodedView(unencodedCount), batchSize, last))
                 .thenCompose(messages -> {
                     unencodedResults = List.of();
                     request.state().releaseMemory(stopped ? 0 : resultBytes);
                     return addMessages(messages, last);
                 });
+    }
+
+    /** Encoding the returned list fails at the next result once the attempt has failed, which frees the partial output. */
+    private List<@Nullable Object> createUnencodedView(int count) {
+        return new AbstractList<@Nullable Object>() {
+            @Override
+            public @Nullable Object get(int index) {
+                List<@Nullable Object> results = unencodedResults;
+                if (results.isEmpty()) {
+                    throw StratagraphException.retryable("the attempt ended while its results were being encoded");
+                }
+                return results.get(index);
+            }
+
+            @Override
+            public int size() {
+                return count;
+            }
+        };
     }
 
     private CompletableFuture<Void> addMessages(List<ByteBuf> messages, boolean last) {
