@@ -37,6 +37,9 @@ final class IsolationCommand implements Callable<Integer> {
             description = "The edges that edge_deletion creates and deletes.")
     private int deletedEdgeCount = 1_000_000;
 
+    @Option(names = "--deletion-batch", paramLabel = "N", description = "The edges that each of its requests deletes.")
+    private int deletionBatchSize = 10_000;
+
     @Mixin
     private TrafficOptions traffic;
 
@@ -52,6 +55,7 @@ final class IsolationCommand implements Callable<Integer> {
     @Override
     public Integer call() throws InterruptedException, ExecutionException {
         requireWithin(command, "--deleted-edges", deletedEdgeCount, 1, 100_000_000);
+        requireWithin(command, "--deletion-batch", deletionBatchSize, 1, 100_000);
         RunSettings settings = traffic.toSettings(serverOptions.toServers(), 0, 1, false);
         ClusterMonitor monitor = new ClusterMonitor(serverOptions.createAdminClient());
         List<IsolationReport> reports = new ArrayList<>();
@@ -63,6 +67,7 @@ final class IsolationCommand implements Callable<Integer> {
                     traffic.getRate(),
                     Duration.ofSeconds(settings.durationSeconds()),
                     deletedEdgeCount,
+                    deletionBatchSize,
                     traffic::getLatencyLimitMillis);
             for (HeavyWork work : kinds) {
                 output.printProgress("Measuring without and with work=" + work);

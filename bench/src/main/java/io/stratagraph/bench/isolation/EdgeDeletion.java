@@ -14,18 +14,19 @@ import org.apache.tinkerpop.gremlin.structure.util.empty.EmptyGraph;
 final class EdgeDeletion implements HeavyClients {
     private static final String LABEL = "benchmark_deletion";
     private static final int SOURCE_COUNT = 2_000;
-    private static final int DELETION_BATCH_SIZE = 10_000;
 
     private final GraphTraversalSource g = EmptyGraph.instance().traversal();
     private final StockSender sender;
+    private final int batchSize;
     private final String supernodeId = LABEL + "/" + UUID.randomUUID();
     private final Object[] sourceIds = IntStream.range(0, SOURCE_COUNT)
             .mapToObj(index -> supernodeId + "/" + index)
             .toArray();
     private volatile boolean hasEdges = true;
 
-    /** Creates the supernode with {@code edgeCount} edges. */
-    EdgeDeletion(StockSender sender, int edgeCount) {
+    /** Creates the supernode with {@code edgeCount} edges, of which each request deletes {@code batchSize}. */
+    EdgeDeletion(StockSender sender, int edgeCount, int batchSize) {
+        this.batchSize = batchSize;
         this.sender = sender;
         sender.execute(0, g.addV(LABEL).property(T.id, supernodeId).count());
         sender.execute(
@@ -48,7 +49,7 @@ final class EdgeDeletion implements HeavyClients {
         try {
             while (hasEdges) {
                 sender.executeWithFailover(
-                        0, g.V(supernodeId).bothE().limit(DELETION_BATCH_SIZE).drop());
+                        0, g.V(supernodeId).bothE().limit(batchSize).drop());
                 outcomes.recordSuccess();
                 hasEdges = !sender.executeWithFailover(
                                 0, g.V(supernodeId).bothE().limit(1).id())

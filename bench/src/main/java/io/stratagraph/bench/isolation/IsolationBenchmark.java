@@ -36,6 +36,7 @@ public record IsolationBenchmark(
         int rate,
         Duration duration,
         int deletedEdgeCount,
+        int deletionBatchSize,
         ToIntFunction<Category> latencyLimitMillis) {
     private static final int ANALYST_COUNT = 20;
     private static final int WITHIN_VALUE_COUNT = 100_000;
@@ -99,7 +100,7 @@ public record IsolationBenchmark(
                                 .has(PropertyKeys.AMOUNT, P.within(amounts))
                                 .count());
             }
-            case EDGE_DELETION -> new EdgeDeletion(sender, deletedEdgeCount);
+            case EDGE_DELETION -> new EdgeDeletion(sender, deletedEdgeCount, deletionBatchSize);
             case UNREAD_RESULTS ->
                 new UnreadResults(
                         servers,
