@@ -25,6 +25,12 @@ public final class QueryDriver {
     /** A row costs an operator about a quarter of what a key costs storage, in whose units slices are measured. */
     private static final int ROWS_PER_WORK_UNIT = 4;
 
+    /**
+     * Beyond this, the slices of a short read already yield to other requests. Otherwise a hundred heavy queries that start
+     * together would hold the lane for a second before they become background work.
+     */
+    private static final long MAX_INLINE_WORK_UNITS = RequestContext.SHORT_READ_WORK_UNITS / 5;
+
     private final EventLoop loop;
     private final Executor backgroundExecutor;
     private final RequestContext request;
@@ -119,10 +125,22 @@ public final class QueryDriver {
             return;
         }
         isActive = true;
-        if (request.getWorkClass() == WorkClass.BACKGROUND && request.getCancellation() == null) {
-            backgroundExecutor.execute(this::runSlice);
+        if (request.getCancellation() == null && isPastInlineWork()) {
+            queueSlice();
         } else {
             runSlice();
+        }
+    }
+
+    private boolean isPastInlineWork() {
+        return request.getWorkClass() == WorkClass.BACKGROUND || request.getWorkUnits() > MAX_INLINE_WORK_UNITS;
+    }
+
+    private void queueSlice() {
+        if (request.getWorkClass() == WorkClass.BACKGROUND) {
+            backgroundExecutor.execute(this::runSlice);
+        } else {
+            loop.execute(isPastInlineWork() ? WorkClass.BACKGROUND : request.getWorkClass(), this::runSlice);
         }
     }
 
@@ -149,10 +167,8 @@ public final class QueryDriver {
         if (isFinished) {
             finishQuery();
             completion.complete(null);
-        } else if (context.mustYield() && request.getWorkClass() == WorkClass.BACKGROUND) {
-            backgroundExecutor.execute(this::runSlice);
         } else if (context.mustYield()) {
-            loop.execute(request.getWorkClass(), this::runSlice);
+            queueSlice();
         } else {
             isActive = false;
         }

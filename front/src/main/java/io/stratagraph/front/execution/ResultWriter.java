@@ -12,6 +12,9 @@ final class ResultWriter {
 
     private static final int MAX_CHUNK_BYTES = 1 << 20;
 
+    /** A result is measured and converted on the loop, in several passes over its members. */
+    private static final int BYTES_PER_WORK_UNIT = 64;
+
     private final Scope scope;
     private final Operator input;
     private final ResultSink sink;
@@ -69,8 +72,9 @@ final class ResultWriter {
         long bulk = batch.getBulk(position);
         boolean keepsBulk = bulk > 1 && sink.acceptsBulk();
         chunk.add(keepsBulk ? new DefaultRemoteTraverser<>(value, bulk) : value);
-        chunkBytes += scope.retainValue(value, Long.BYTES);
-        scope.context.recordWork(1);
+        long byteCount = scope.retainValue(value, Long.BYTES);
+        chunkBytes += byteCount;
+        scope.context.recordWork(1 + byteCount / BYTES_PER_WORK_UNIT);
         if (keepsBulk || ++writtenBulk == bulk) {
             writtenBulk = 0;
             position++;

@@ -37,7 +37,7 @@ final class FrontierRead<K, V extends @Nullable Object> extends CompletableFutur
     /** Decoding this much takes about a millisecond. */
     private static final int MAX_INLINE_DECODE_BYTES = 64 << 10;
 
-    private static final int BYTES_PER_WORK_UNIT = 64;
+    private static final int BYTES_PER_WORK_UNIT = 32;
 
     /** Smaller reads are bounded by the number of requests alone. */
     private static final int MIN_CHARGED_BYTES = 64 << 10;

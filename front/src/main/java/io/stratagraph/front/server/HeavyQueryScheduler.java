@@ -3,11 +3,9 @@ package io.stratagraph.front.server;
 import io.stratagraph.runtime.EventLoop;
 import io.stratagraph.runtime.work.RequestContext;
 import io.stratagraph.runtime.work.WorkClass;
-import java.util.ArrayList;
-import java.util.Comparator;
-import java.util.List;
-import java.util.PriorityQueue;
-import java.util.Queue;
+import java.util.LinkedHashSet;
+import java.util.Objects;
+import java.util.SequencedSet;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -16,13 +14,20 @@ import org.jspecify.annotations.Nullable;
  * Paces the executor's background queries while their lane also serves short requests. Confined to the lane's loop.
  *
  * <p>Priorities do not protect short requests from the garbage collector, which stops the process for as long as it copies
- * the objects that heavy queries have recently allocated and still hold. So only {@link #MAX_RUNNING_COUNT} queries run in
- * each time slice, those that have done the least work, and their time and the growth of their memory are rate-limited. See
- * journal/isolation.md.
+ * the objects that heavy queries have recently allocated and still hold. So two queries run at a time, one of moderate size
+ * and one large, and their time and the growth of their memory are rate-limited. See journal/isolation.md.
  */
 final class HeavyQueryScheduler {
-    static final int MAX_RUNNING_COUNT = 2;
-    static final long TIME_SLICE_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+    /** A query is large after this much work, which takes some tens of milliseconds. */
+    static final long LARGE_WORK_UNITS = 10 * RequestContext.SHORT_READ_WORK_UNITS;
+
+    private static final long MODERATE_TIME_SLICE_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+
+    /** About the time between two young collections, so that few queries run within it. */
+    static final long LARGE_TIME_SLICE_NANOS = TimeUnit.SECONDS.toNanos(1);
+
+    /** A query loses the rest of its time slice when it has waited this long for storage or for its client. */
+    private static final long MAX_IDLE_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
 
     /** Queries run for one in this many nanoseconds. Their reads take about as much again outside their tasks. */
     static final int TIME_DIVISOR = 8;
@@ -41,8 +46,8 @@ final class HeavyQueryScheduler {
     private static final long MAX_TIMER_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
 
     private final EventLoop loop;
-    private final List<Query> running = new ArrayList<>();
-    private final Queue<Query> waiting = new PriorityQueue<>(Comparator.comparingLong(query -> query.queuedWorkUnits));
+    private final Slot moderateSlot = new Slot(MODERATE_TIME_SLICE_NANOS);
+    private final Slot largeSlot = new Slot(LARGE_TIME_SLICE_NANOS);
 
     private long windowStartNanos;
     private int shortRequestCount;
@@ -79,24 +84,15 @@ final class HeavyQueryScheduler {
     /** Starts the tasks that may run now, and sets a timer if others remain. */
     private void dispatchTasks() {
         long nowNanos = loop.getNanos();
-        boolean isBusy = nowNanos - busyUntilNanos < 0;
-        if (!isBusy) {
+        if (nowNanos - busyUntilNanos >= 0) {
             nextTaskNanos = nowNanos - BURST_NANOS;
+            moderateSlot.startAllTasks();
+            largeSlot.startAllTasks();
+        } else if (nowNanos - nextTaskNanos >= 0) {
+            moderateSlot.startNextTask(nowNanos);
+            largeSlot.startNextTask(nowNanos);
         }
-        for (Query query : List.copyOf(running)) {
-            if (!isBusy || nowNanos - query.sliceEndNanos >= 0) {
-                running.remove(query);
-                query.enqueueIfRunnable();
-            }
-        }
-        if (nowNanos - nextTaskNanos >= 0) {
-            while (!waiting.isEmpty() && (!isBusy || running.size() < MAX_RUNNING_COUNT)) {
-                running.add(waiting.remove());
-                running.getLast().sliceEndNanos = nowNanos + TIME_SLICE_NANOS;
-            }
-            running.forEach(Query::startTask);
-        }
-        if (!isTimerScheduled && (!waiting.isEmpty() || running.stream().anyMatch(query -> query.task != null))) {
+        if (!isTimerScheduled && !(moderateSlot.waiting.isEmpty() && largeSlot.waiting.isEmpty())) {
             isTimerScheduled = true;
             loop.schedule(Math.clamp(nextTaskNanos - nowNanos, MIN_TIMER_NANOS, MAX_TIMER_NANOS), () -> {
                 isTimerScheduled = false;
@@ -105,16 +101,58 @@ final class HeavyQueryScheduler {
         }
     }
 
+    /** Gives time slices to its queries in turn. */
+    private static final class Slot {
+        /** The queries with a task that has not started, in the order in which they get the slot. */
+        final SequencedSet<Query> waiting = new LinkedHashSet<>();
+
+        final long timeSliceNanos;
+
+        @Nullable
+        Query owner;
+
+        long sliceStartNanos;
+        long lastTaskNanos;
+
+        Slot(long timeSliceNanos) {
+            this.timeSliceNanos = timeSliceNanos;
+        }
+
+        void startAllTasks() {
+            owner = null;
+            while (!waiting.isEmpty()) {
+                waiting.removeFirst().startTask();
+            }
+        }
+
+        void startNextTask(long nowNanos) {
+            boolean keepsOwner = owner != null
+                    && nowNanos - sliceStartNanos < timeSliceNanos
+                    && (waiting.contains(owner) || nowNanos - lastTaskNanos < MAX_IDLE_NANOS);
+            if (!keepsOwner) {
+                owner = waiting.isEmpty() ? null : waiting.getFirst();
+                sliceStartNanos = nowNanos;
+            }
+            if (owner != null && waiting.remove(owner)) {
+                lastTaskNanos = nowNanos;
+                owner.startTask();
+            }
+        }
+
+        void removeQuery(Query query) {
+            waiting.remove(query);
+            owner = query.equals(owner) ? null : owner;
+        }
+    }
+
     /** One query, which has at most one task at a time. */
     final class Query implements Executor, AutoCloseable {
         private final RequestContext request;
         private @Nullable Runnable cancelListener;
 
-        /** Not null exactly while the query is in {@link #waiting}, or is in {@link #running} and delayed. */
+        /** Not null exactly while the query waits at a {@link Slot}. */
         private @Nullable Runnable task;
 
-        private long queuedWorkUnits;
-        private long sliceEndNanos;
         private long peakBytes;
 
         private Query(RequestContext request) {
@@ -124,17 +162,20 @@ final class HeavyQueryScheduler {
         @Override
         public void execute(Runnable newTask) {
             task = newTask;
-            if (cancelListener == null) {
-                peakBytes = request.getMemory().getReservedBytes();
-                cancelListener = this::leaveQueues;
-                request.addCancelListener(cancelListener);
-            }
             if (request.getCancellation() != null) {
-                leaveQueues();
+                leaveSlots();
                 return;
             }
-            if (!running.contains(this)) {
-                enqueueIfRunnable();
+            if (cancelListener == null) {
+                peakBytes = request.getMemory().getReservedBytes();
+                cancelListener = this::leaveSlots;
+                request.addCancelListener(cancelListener);
+            }
+            if (request.getWorkUnits() < LARGE_WORK_UNITS) {
+                moderateSlot.waiting.add(this);
+            } else {
+                moderateSlot.removeQuery(this);
+                largeSlot.waiting.add(this);
             }
             dispatchTasks();
         }
@@ -143,14 +184,14 @@ final class HeavyQueryScheduler {
         public void close() {
             if (cancelListener != null) {
                 request.removeCancelListener(cancelListener);
-                leaveQueues();
+                leaveSlots();
             }
         }
 
-        /** A cancelled query needs its task to release its memory and to respond. */
-        private void leaveQueues() {
-            waiting.remove(this);
-            running.remove(this);
+        /** A cancelled query needs its task to release its memory. */
+        private void leaveSlots() {
+            moderateSlot.removeQuery(this);
+            largeSlot.removeQuery(this);
             Runnable lastTask = task;
             task = null;
             if (lastTask != null) {
@@ -159,19 +200,10 @@ final class HeavyQueryScheduler {
             dispatchTasks();
         }
 
-        private void enqueueIfRunnable() {
-            if (task != null) {
-                queuedWorkUnits = request.getWorkUnits();
-                waiting.add(this);
-            }
-        }
-
         private void startTask() {
-            Runnable started = task;
+            Runnable started = Objects.requireNonNull(task);
             task = null;
-            if (started != null) {
-                loop.execute(WorkClass.BACKGROUND, () -> runTask(started));
-            }
+            loop.execute(WorkClass.BACKGROUND, () -> runTask(started));
         }
 
         private void runTask(Runnable started) {

@@ -29,6 +29,7 @@ import org.jspecify.annotations.Nullable;
 /** Checks, admits and starts the requests of one lane, and reports their failures. Confined to the lane's loop. */
 public final class RequestDispatcher {
 
+    private static final int MESSAGE_BYTES_PER_WORK_UNIT = 32;
     private static final ClientError OVERLOADED = ClientError.of(
             StratagraphException.retryable("the cluster is overloaded: too many requests are in progress"));
     private static final String STOPPING_DETAIL = "the front server is stopping";
@@ -260,6 +261,7 @@ public final class RequestDispatcher {
                 return null;
             }
             ActiveRequest request = new ActiveRequest(memory, startNanos, options.timeoutMillis());
+            request.getContext().recordWork(compiler.getMessage().byteCount() / MESSAGE_BYTES_PER_WORK_UNIT);
             request.getContext().setSheddable(!query.isMutating());
             return new QueryRequest(query, compilation, options, loop, request, responder);
         } catch (RuntimeException | OutOfMemoryError | StackOverflowError e) {

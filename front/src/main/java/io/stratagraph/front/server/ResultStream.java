@@ -1,12 +1,12 @@
 package io.stratagraph.front.server;
 
-import io.stratagraph.model.StratagraphException;
-import java.util.AbstractList;
 import io.netty.buffer.ByteBuf;
 import io.stratagraph.front.execution.ResultSink;
 import io.stratagraph.front.plan.value.Values;
 import io.stratagraph.front.query.QueryLimits;
+import io.stratagraph.model.StratagraphException;
 import io.stratagraph.runtime.work.WorkClass;
+import java.util.AbstractList;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;

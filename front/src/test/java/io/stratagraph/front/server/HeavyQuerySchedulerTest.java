@@ -16,7 +16,7 @@ import org.junit.jupiter.api.Test;
 
 class HeavyQuerySchedulerTest {
     private static final Duration READ_LATENCY = Duration.ofMillis(1);
-    private static final Duration TIME_SLICE = Duration.ofNanos(HeavyQueryScheduler.TIME_SLICE_NANOS);
+    private static final Duration TIME_SLICE = Duration.ofNanos(HeavyQueryScheduler.LARGE_TIME_SLICE_NANOS);
 
     private final Simulation simulation = new Simulation(1);
     private final EventLoop loop = simulation.addNode("front").start().getLoop();
@@ -58,19 +58,20 @@ class HeavyQuerySchedulerTest {
     }
 
     @Test
-    void runsFewQueriesAtATimeAndAllInTurn() {
+    void runsLargeQueriesInTurnAndAModerateOneBesideThem() {
         startShortRequests();
-        List<EndlessQuery> queries = startQueries(20, 0);
+        List<EndlessQuery> queries = startQueries(5, 0);
+        queries.forEach(query -> query.request.recordWork(HeavyQueryScheduler.LARGE_WORK_UNITS));
 
         simulation.runFor(TIME_SLICE.dividedBy(2));
-        assertThat(queries).filteredOn(query -> query.taskCount > 0).hasSize(HeavyQueryScheduler.MAX_RUNNING_COUNT);
+        assertThat(queries).filteredOn(query -> query.taskCount > 0).hasSize(1);
 
-        simulation.runFor(TIME_SLICE.multipliedBy(40));
-        assertThat(queries).allMatch(query -> query.taskCount > 50);
+        EndlessQuery moderate = new EndlessQuery(0);
+        simulation.runFor(READ_LATENCY.multipliedBy(20));
+        assertThat(moderate.taskCount).isGreaterThan(10);
 
-        EndlessQuery latest = new EndlessQuery(0);
-        simulation.runFor(TIME_SLICE.multipliedBy(3).dividedBy(2));
-        assertThat(latest.taskCount).isPositive();
+        simulation.runFor(TIME_SLICE.multipliedBy(5));
+        assertThat(queries).allMatch(query -> query.taskCount > 500);
     }
 
     @Test

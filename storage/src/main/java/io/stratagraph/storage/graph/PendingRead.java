@@ -1,6 +1,5 @@
 package io.stratagraph.storage.graph;
 
-import java.util.Objects;
 import io.stratagraph.model.codec.ByteWriter;
 import io.stratagraph.protocol.storage.ReadResult;
 import io.stratagraph.runtime.EventLoop;
@@ -8,6 +7,7 @@ import io.stratagraph.runtime.Futures;
 import io.stratagraph.runtime.work.RequestContext;
 import io.stratagraph.runtime.work.WorkClass;
 import java.util.Arrays;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 

@@ -82,8 +82,8 @@ class LargeRowTest {
         MemoryPool pool = new MemoryPool(9 * ROW_BYTES);
 
         RequestContext sharedContext = new RequestContext(pool, WorkClass.SHORT_READ, Long.MAX_VALUE);
-        List<CompletableFuture<ReadResult>> reads = Stream.generate(() -> fixture.graph.readAsync(
-                        read, 1, sharedContext))
+        List<CompletableFuture<ReadResult>> reads = Stream.generate(
+                        () -> fixture.graph.readAsync(read, 1, sharedContext))
                 .limit(20)
                 .toList();
 
