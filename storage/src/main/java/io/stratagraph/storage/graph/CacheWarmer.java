@@ -130,7 +130,7 @@ final class CacheWarmer {
 
     /** Returns whether a preload of any partition of this loop is running. */
     boolean isPreloading() {
-        return budget.runningPriorities.contains(Priority.PRELOAD);
+        return budget.isRunning(Priority.PRELOAD);
     }
 
     void stop() {

@@ -57,6 +57,10 @@ final class WarmingBudget {
         return hasRoom(priority) && runningPriorities.stream().allMatch(running -> running.compareTo(priority) >= 0);
     }
 
+    boolean isRunning(Priority priority) {
+        return runningPriorities.contains(priority);
+    }
+
     void beginPage(Priority priority) {
         runningPriorities.add(priority);
         mayHaveReplaceableEntries |= !priority.isLeaderPass;
