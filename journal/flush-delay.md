@@ -59,3 +59,17 @@ each iteration showed planned sleeps of 0.3, 0.8, 1.3 and up to 5.2 ms in a row.
 just queued a task, but the pacer had already moved its next tick forward, so the skipped sleeps added up and were then
 taken at once. The loop now always takes the sleep, and no sleep exceeds one tick. The CPU figure had looked better with
 the bug, 1.9 to 2.2 us.
+
+## The cost of TLS
+
+Measured on release 0.1.0, TLS for clients and between nodes together costs 7% to 17% of the operations per core:
+
+| `bench run --rate 5000`, alternating | Run 1 | Run 2 | Run 3 |
+| --- | --- | --- | --- |
+| Operations/s per core without TLS | 1,893 | 1,932 | 1,994 |
+| With TLS | 1,649 | 1,806 | 1,660 |
+| Front server CPU per operation without TLS, us | 123 | 118 | 118 |
+| With TLS | 140 | 133 | 143 |
+
+These are 12-second runs on 500,000 edges, with 1 front, 3 storage and 2 index processes on a shared 32-core host. The
+rate is far below the peak, so messages are batched little and TLS has many small records to encrypt.
