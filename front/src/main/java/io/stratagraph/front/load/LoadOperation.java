@@ -24,7 +24,7 @@ public final class LoadOperation {
     private static CompletableFuture<byte[]> applyBatch(
             TransactionManager transactions, byte[] request, RequestContext context) {
         LoadBatch batch = AdminOperation.decodeRequest(LoadBatch.CODEC, request);
-        RowGroups rows = RowGroups.of(batch.rows());
+        RowsByKind rows = RowsByKind.of(batch.rows());
         RowMerger merger = new RowMerger(batch.replacesSingleValues());
         return transactions.runWrite(
                 context,

@@ -69,7 +69,7 @@ public final class RestoreOperations {
     }
 
     private CompletableFuture<byte[]> applyBatch(RequestContext context, RestoreBatch batch) {
-        RowGroups rows = RowGroups.of(batch.rows());
+        RowsByKind rows = RowsByKind.of(batch.rows());
         return transactions.runWrite(
                 context,
                 transaction -> new RestoreMarker(transaction)

@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
 /** Reads the elements that rows name, in one round per kind, and writes only what the rows change. */
 record RowWriter(GraphTransaction transaction) {
     /** Creates the absent elements of a load, and adds properties to the others. */
-    CompletableFuture<LoadResult> mergeRows(RowGroups rows, RowMerger merger) {
+    CompletableFuture<LoadResult> mergeRows(RowsByKind rows, RowMerger merger) {
         if (!rows.wholeVertices().isEmpty()) {
             throw StratagraphException.invalidRequest("Only a restore batch can have whole vertices");
         }
@@ -33,7 +33,7 @@ record RowWriter(GraphTransaction transaction) {
     }
 
     /** Creates the absent elements of a backup, and fails if one of the others differs from the backup's. */
-    CompletableFuture<Void> restoreRows(RowGroups rows, boolean isResumed) {
+    CompletableFuture<Void> restoreRows(RowsByKind rows, boolean isResumed) {
         if (!rows.vertices().isEmpty()) {
             throw StratagraphException.invalidRequest("A restore batch can have only whole vertices");
         }

@@ -111,13 +111,14 @@ public final class Clients {
     public List<Future<Operation>> appendToAllItems(int frontIndex, boolean retries) {
         ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor();
         List<Future<Operation>> appends = new ArrayList<>();
-        for (int i = 0; i < Requests.GROUP_COUNT * Requests.GROUP_SIZE; i += 2) {
-            int group = i / Requests.GROUP_SIZE;
-            List<String> items = requests.getItems(group).subList(i % Requests.GROUP_SIZE, i % Requests.GROUP_SIZE + 2);
+        for (int i = 0; i < Requests.ITEM_SET_COUNT * Requests.ITEM_SET_SIZE; i += 2) {
+            int itemSet = i / Requests.ITEM_SET_SIZE;
+            List<String> items =
+                    requests.getItems(itemSet).subList(i % Requests.ITEM_SET_SIZE, i % Requests.ITEM_SET_SIZE + 2);
             appends.add(executor.submit(() -> {
                 long deadlineNanos = System.nanoTime() + RETRY_TIMEOUT.toNanos();
                 while (true) {
-                    Operation append = recorder.execute(frontIndex, requests.createAppend(group, items, 2, 0, false));
+                    Operation append = recorder.execute(frontIndex, requests.createAppend(itemSet, items, 2, 0, false));
                     if (append.isOk() || !retries) {
                         return append;
                     }
@@ -193,7 +194,7 @@ public final class Clients {
         if (choice < 4) {
             runRegisterStep(frontIndex, random);
         } else if (choice < 8) {
-            runGroupStep(frontIndex, random);
+            runItemSetStep(frontIndex, random);
         } else {
             runOwnerStep(frontIndex, random);
         }
@@ -213,21 +214,21 @@ public final class Clients {
         }
     }
 
-    private void runGroupStep(int frontIndex, Random random) throws InterruptedException {
-        int group = pickSkewed(random, Requests.GROUP_COUNT);
+    private void runItemSetStep(int frontIndex, Random random) throws InterruptedException {
+        int itemSet = pickSkewed(random, Requests.ITEM_SET_COUNT);
         int color = random.nextInt(Requests.COLOR_COUNT);
         switch (random.nextInt(6)) {
-            case 0 -> sendRequest(random, frontIndex, requests.createGroupRead(group, color));
-            case 1, 2 -> sendRequest(random, frontIndex, requests.createGroupSearch(group, color));
+            case 0 -> sendRequest(random, frontIndex, requests.createItemSetRead(itemSet, color));
+            case 1, 2 -> sendRequest(random, frontIndex, requests.createItemSetSearch(itemSet, color));
             default -> {
-                List<String> items = new ArrayList<>(requests.getItems(group));
+                List<String> items = new ArrayList<>(requests.getItems(itemSet));
                 Collections.shuffle(items, random);
                 int writeCount = 1 + random.nextInt(2);
                 // An item that is read but not written exposes write skew.
                 int itemCount = writeCount + random.nextInt(2);
                 boolean isIdempotent = random.nextInt(4) == 0;
                 Request append =
-                        requests.createAppend(group, items.subList(0, itemCount), writeCount, color, isIdempotent);
+                        requests.createAppend(itemSet, items.subList(0, itemCount), writeCount, color, isIdempotent);
                 if (isIdempotent) {
                     recorder.executeRepeatedly(
                             frontIndex, append, List.of(pickTransport(random), pickTransport(random)));

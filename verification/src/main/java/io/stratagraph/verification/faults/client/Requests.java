@@ -25,8 +25,8 @@ public final class Requests {
               - {label: fault_owner, property: hub, type: string}
             """;
 
-    static final int GROUP_COUNT = 24;
-    static final int GROUP_SIZE = 4;
+    static final int ITEM_SET_COUNT = 24;
+    static final int ITEM_SET_SIZE = 4;
     static final int COLOR_COUNT = 3;
     static final int REGISTER_COUNT = 100;
     static final int HUB_COUNT = 4;
@@ -46,8 +46,8 @@ public final class Requests {
     GraphTraversal<?, ?> createVertices() {
         GraphTraversal<?, ?> traversal =
                 G.with("idempotencyKey", prefix + "/create").inject(0);
-        for (int group = 0; group < GROUP_COUNT; group++) {
-            for (String item : getItems(group)) {
+        for (int itemSet = 0; itemSet < ITEM_SET_COUNT; itemSet++) {
+            for (String item : getItems(itemSet)) {
                 traversal
                         .addV("fault_item")
                         .property(T.id, item)
@@ -65,9 +65,9 @@ public final class Requests {
     }
 
     /** Appends to the first {@code writeCount} items and reads all of them. */
-    Request createAppend(int group, List<String> items, int writeCount, int color, boolean isIdempotent) {
+    Request createAppend(int itemSet, List<String> items, int writeCount, int color, boolean isIdempotent) {
         long id = lastId.incrementAndGet();
-        String value = getColor(group, color);
+        String value = getColor(itemSet, color);
         GraphTraversalSource source = isIdempotent ? G.with("idempotencyKey", prefix + "/" + id) : G;
         GraphTraversal<?, ?> traversal = source.V(items.getFirst()).as("source");
         addAppendSteps(traversal, id, value);
@@ -84,12 +84,12 @@ public final class Requests {
                 projectRow(traversal.V(items.toArray()), View.VALUE, "log"));
     }
 
-    Request createGroupRead(int group, int color) {
-        Object[] items = getItems(group).toArray();
-        String value = getColor(group, color);
+    Request createItemSetRead(int itemSet, int color) {
+        Object[] items = getItems(itemSet).toArray();
+        String value = getColor(itemSet, color);
         return createRequest(
-                Kind.READ_GROUP,
-                getItems(group),
+                Kind.READ_ITEM_SET,
+                getItems(itemSet),
                 value,
                 G.V().has("fault_item", "color", value)
                         .fold()
@@ -109,11 +109,11 @@ public final class Requests {
                                         "transaction")));
     }
 
-    Request createGroupSearch(int group, int color) {
-        String value = getColor(group, color);
+    Request createItemSetSearch(int itemSet, int color) {
+        String value = getColor(itemSet, color);
         return createRequest(
-                Kind.SEARCH_GROUP,
-                getItems(group),
+                Kind.SEARCH_ITEM_SET,
+                getItems(itemSet),
                 value,
                 G.V().has("fault_item", "color", value).elementMap("log"));
     }
@@ -204,9 +204,9 @@ public final class Requests {
     /** Returns reads that together cover every vertex, edge and posting of the round. */
     List<Request> createFullRead() {
         List<Request> reads = new ArrayList<>();
-        for (int group = 0; group < GROUP_COUNT; group++) {
+        for (int itemSet = 0; itemSet < ITEM_SET_COUNT; itemSet++) {
             for (int color = 0; color < COLOR_COUNT; color++) {
-                reads.add(createGroupRead(group, color));
+                reads.add(createItemSetRead(itemSet, color));
             }
         }
         for (int register = 0; register < REGISTER_COUNT; register++) {
@@ -219,14 +219,14 @@ public final class Requests {
         return reads;
     }
 
-    List<String> getItems(int group) {
-        return IntStream.range(0, GROUP_SIZE)
-                .mapToObj(item -> prefix + "/item" + group + "." + item)
+    List<String> getItems(int itemSet) {
+        return IntStream.range(0, ITEM_SET_SIZE)
+                .mapToObj(item -> prefix + "/item" + itemSet + "." + item)
                 .toList();
     }
 
-    private String getColor(int group, int color) {
-        return prefix + "/color" + group + "." + color;
+    private String getColor(int itemSet, int color) {
+        return prefix + "/color" + itemSet + "." + color;
     }
 
     String getRegister(int register) {

@@ -24,7 +24,7 @@ final class AppendChecker extends Checker {
 
     AppendChecker(List<Operation> history) {
         selectKinds(history, Kind.APPEND).forEach(append -> appends.put(append.id(), append));
-        answers = selectKinds(history, Kind.APPEND, Kind.READ_GROUP, Kind.SEARCH_GROUP).stream()
+        answers = selectKinds(history, Kind.APPEND, Kind.READ_ITEM_SET, Kind.SEARCH_ITEM_SET).stream()
                 .filter(Operation::isOk)
                 .toList();
     }
@@ -37,8 +37,8 @@ final class AppendChecker extends Checker {
         for (Operation answer : answers) {
             getLogs(answer).forEach(log -> checkRead(answer, log));
             switch (answer.kind()) {
-                case READ_GROUP -> checkSnapshot(answer);
-                case SEARCH_GROUP -> checkSearch(answer);
+                case READ_ITEM_SET -> checkSnapshot(answer);
+                case SEARCH_ITEM_SET -> checkSearch(answer);
                 default -> checkOwnAppend(answer);
             }
         }

@@ -27,9 +27,9 @@ public record Operation(
         /** Appends its id to the log of each key, sets their color to the value, and links two keys with an edge. */
         APPEND,
         /** Reads logs, colors and edges of the keys, and searches for the color in the value, in one request. */
-        READ_GROUP,
+        READ_ITEM_SET,
         /** Searches for the color in the value, which only the keys can have. */
-        SEARCH_GROUP,
+        SEARCH_ITEM_SET,
         /** Sets the key's indexed property, without reading it, to a value that no other write uses. */
         WRITE_REGISTER,
         READ_REGISTER,

@@ -113,7 +113,7 @@ record IndexPauses(ClusterUnderTest cluster, EventLog log) {
                 .toList();
         ConflictChecker.findViolations(pausedOperations, clients.copyHistory(0)).forEach(log::reportViolation);
         List<Operation> searches = pausedOperations.stream()
-                .filter(operation -> operation.kind() == Operation.Kind.SEARCH_GROUP)
+                .filter(operation -> operation.kind() == Operation.Kind.SEARCH_ITEM_SET)
                 .toList();
         if (searches.isEmpty()
                 || searches.stream().anyMatch(search -> search.outcome() != Operation.Outcome.RETRYABLE)) {

@@ -20,11 +20,11 @@ record ProcessFaults(SimulatedCluster cluster, RandomGenerator random) {
                 "kill",
                 victim -> stopNodes(List.of(victim), SimulatedNode::kill),
                 "kill of several nodes",
-                victim -> stopNodes(drawGroup(victim), SimulatedNode::kill),
+                victim -> stopNodes(drawVictims(victim), SimulatedNode::kill),
                 "power loss",
                 victim -> stopNodes(List.of(victim), SimulatedNode::crash),
                 "power loss of several nodes",
-                victim -> stopNodes(drawGroup(victim), SimulatedNode::crash),
+                victim -> stopNodes(drawVictims(victim), SimulatedNode::crash),
                 "graceful restart",
                 ProcessFaults::stopGracefully,
                 "pause",
@@ -36,7 +36,7 @@ record ProcessFaults(SimulatedCluster cluster, RandomGenerator random) {
     }
 
     /** Returns a majority of the victim's tier, all of that tier, or the whole cluster. */
-    private List<ClusterNode> drawGroup(ClusterNode victim) {
+    private List<ClusterNode> drawVictims(ClusterNode victim) {
         List<ClusterNode> tier = new ArrayList<>(cluster.getNodes(victim.getRole()));
         Collections.shuffle(tier, random);
         return switch (random.nextInt(3)) {

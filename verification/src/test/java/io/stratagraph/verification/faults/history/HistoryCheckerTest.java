@@ -27,15 +27,15 @@ class HistoryCheckerTest {
         void acceptsAnUnknownAppendThatAppearsLateOrNever() {
             addAppend(0, 1, UNKNOWN, List.of("a"));
             addAppend(0, 1, UNKNOWN, List.of("a"));
-            addGroupRead(2, 3, "", "");
-            addGroupRead(4, 5, "1,", "");
+            addItemSetRead(2, 3, "", "");
+            addItemSetRead(4, 5, "1,", "");
             assertThat(findBrokenPromises()).isEmpty();
         }
 
         @Test
         void detectsALostAppend() {
             addAppend(0, 1, OK, List.of("a"), createLog("a", "1,"));
-            addGroupRead(2, 3, "", "");
+            addItemSetRead(2, 3, "", "");
             assertThat(findBrokenPromises()).contains(Promise.DURABILITY);
         }
 
@@ -49,7 +49,7 @@ class HistoryCheckerTest {
         @Test
         void detectsAnAppliedWriteThatWasRefused() {
             addAppend(0, 1, RETRYABLE, List.of("a"));
-            addGroupRead(2, 3, "1,", "");
+            addItemSetRead(2, 3, "1,", "");
             assertThat(findBrokenPromises()).containsExactly(Promise.ERROR_CONTRACT);
         }
 
@@ -70,48 +70,48 @@ class HistoryCheckerTest {
         void detectsALongFork() {
             addAppend(0, 9, UNKNOWN, List.of("a"));
             addAppend(0, 9, UNKNOWN, List.of("b"));
-            addGroupRead(0, 9, "1,", "");
-            addGroupRead(0, 9, "", "2,");
+            addItemSetRead(0, 9, "1,", "");
+            addItemSetRead(0, 9, "", "2,");
             assertThat(findBrokenPromises()).containsExactly(Promise.ISOLATION);
         }
 
         @Test
         void detectsAReadThatGoesBackInTime() {
             addAppend(0, 9, UNKNOWN, List.of("a"));
-            addGroupRead(1, 2, "1,", "");
-            addGroupRead(3, 4, "", "");
+            addItemSetRead(1, 2, "1,", "");
+            addItemSetRead(3, 4, "", "");
             assertThat(findBrokenPromises()).containsExactly(Promise.ISOLATION);
         }
 
         @Test
         void detectsAHalfAppliedWrite() {
             addAppend(0, 1, UNKNOWN, List.of("a", "b"));
-            addGroupRead(2, 3, "1,", "", new Row(View.OUT_EDGE, "a", "1"));
+            addItemSetRead(2, 3, "1,", "", new Row(View.OUT_EDGE, "a", "1"));
             assertThat(findBrokenPromises()).containsExactly(Promise.ATOMICITY);
         }
 
         @Test
         void detectsAHalfEdge() {
             addAppend(0, 1, UNKNOWN, List.of("a", "b"));
-            addGroupRead(2, 3, "1,", "1,", new Row(View.OUT_EDGE, "a", "1"), new Row(View.IN_EDGE, "b", "1"));
+            addItemSetRead(2, 3, "1,", "1,", new Row(View.OUT_EDGE, "a", "1"), new Row(View.IN_EDGE, "b", "1"));
             assertThat(findBrokenPromises()).isEmpty();
-            addGroupRead(2, 3, "1,", "1,", new Row(View.OUT_EDGE, "a", "1"));
+            addItemSetRead(2, 3, "1,", "1,", new Row(View.OUT_EDGE, "a", "1"));
             assertThat(findBrokenPromises()).containsExactly(Promise.ATOMICITY);
         }
 
         @Test
         void detectsASearchThatMissesAnAcknowledgedWrite() {
             addAppend(0, 2, OK, List.of("a"), createLog("a", "1,"));
-            add(Kind.SEARCH_GROUP, List.of("a"), "red", 1, 3, OK);
+            add(Kind.SEARCH_ITEM_SET, List.of("a"), "red", 1, 3, OK);
             assertThat(findBrokenPromises()).isEmpty();
-            add(Kind.SEARCH_GROUP, List.of("a"), "red", 3, 4, OK);
+            add(Kind.SEARCH_ITEM_SET, List.of("a"), "red", 3, 4, OK);
             assertThat(findBrokenPromises()).containsExactly(Promise.SEARCH_FRESHNESS);
         }
 
         @Test
         void detectsASearchHitThatDoesNotMatch() {
             addAppend(0, 1, OK, List.of("a"), createLog("a", "1,"));
-            add(Kind.SEARCH_GROUP, List.of("a"), "blue", 2, 3, OK, new Row(View.SEARCH, "a", "1,"));
+            add(Kind.SEARCH_ITEM_SET, List.of("a"), "blue", 2, 3, OK, new Row(View.SEARCH, "a", "1,"));
             assertThat(findBrokenPromises()).containsExactly(Promise.SEARCH_PRECISION);
         }
 
@@ -119,12 +119,12 @@ class HistoryCheckerTest {
             add(Kind.APPEND, keys, "red", start, end, outcome, logs);
         }
 
-        private void addGroupRead(long start, long end, String firstLog, String secondLog, Row... edges) {
+        private void addItemSetRead(long start, long end, String firstLog, String secondLog, Row... edges) {
             Stream<Row> items = Stream.of(createLog("a", firstLog), createLog("b", secondLog))
                     .flatMap(log -> Stream.of(
                             log, new Row(View.COLOR, log.key(), log.value().isEmpty() ? "" : "red")));
             add(
-                    Kind.READ_GROUP,
+                    Kind.READ_ITEM_SET,
                     List.of("a", "b"),
                     "blue",
                     start,

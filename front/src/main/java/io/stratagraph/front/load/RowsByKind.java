@@ -7,22 +7,22 @@ import java.util.ArrayList;
 import java.util.List;
 
 /** The rows of one batch, grouped by the kind of read that finds their stored elements. */
-record RowGroups(
+record RowsByKind(
         List<LoadRow.VertexRow> vertices,
         List<VertexRecord> wholeVertices,
         List<EdgeRecord> suppliedEdges,
         List<EdgeRecord> generatedEdges) {
-    static RowGroups of(List<LoadRow> rows) {
-        RowGroups groups = new RowGroups(new ArrayList<>(), new ArrayList<>(), new ArrayList<>(), new ArrayList<>());
+    static RowsByKind of(List<LoadRow> rows) {
+        RowsByKind byKind = new RowsByKind(new ArrayList<>(), new ArrayList<>(), new ArrayList<>(), new ArrayList<>());
         for (LoadRow row : rows) {
             switch (row) {
-                case LoadRow.VertexRow vertex -> groups.vertices.add(vertex);
-                case LoadRow.WholeVertexRow(VertexRecord vertex) -> groups.wholeVertices.add(vertex);
-                case LoadRow.ExportedEdgeRow(EdgeRecord edge) -> groups.suppliedEdges.add(edge);
+                case LoadRow.VertexRow vertex -> byKind.vertices.add(vertex);
+                case LoadRow.WholeVertexRow(VertexRecord vertex) -> byKind.wholeVertices.add(vertex);
+                case LoadRow.ExportedEdgeRow(EdgeRecord edge) -> byKind.suppliedEdges.add(edge);
                 case LoadRow.EdgeRow(EdgeRecord edge) ->
-                    (edge.key().supplied() ? groups.suppliedEdges : groups.generatedEdges).add(edge);
+                    (edge.key().supplied() ? byKind.suppliedEdges : byKind.generatedEdges).add(edge);
             }
         }
-        return groups;
+        return byKind;
     }
 }
