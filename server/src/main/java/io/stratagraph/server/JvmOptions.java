@@ -23,6 +23,15 @@ public final class JvmOptions {
     private static final long MAX_YOUNG_MEBIBYTES = 1024;
     private static final Path HUGE_PAGE_SETTING = Path.of("/sys/kernel/mm/transparent_hugepage/enabled");
 
+    /** Less inlining and fewer loop optimizations halve a storage node's compile time; see journal/storage-cpu.md. */
+    private static final List<String> STORAGE_COMPILER_OPTIONS = List.of(
+            "-XX:InlineSmallCode=1000",
+            "-XX:MaxInlineLevel=9",
+            "-XX:FreqInlineSize=150",
+            "-XX:LoopOptsCount=5",
+            "-XX:LoopUnrollLimit=0",
+            "-XX:-UseLoopPredicate");
+
     private JvmOptions() {}
 
     /** Prints the options for the arguments of {@code node run}, one per line, for {@code bin/stratagraph}. */
@@ -58,6 +67,9 @@ public final class JvmOptions {
         if (role != NodeRole.FRONT) {
             // A front server fails only the query that exhausted the heap.
             options.add("-XX:+ExitOnOutOfMemoryError");
+        }
+        if (role == NodeRole.STORAGE) {
+            options.addAll(STORAGE_COMPILER_OPTIONS);
         }
         if (findLast(overrides, "-XX:\\+Use(Serial|Parallel|Z|Shenandoah)GC").isEmpty()) {
             options.addAll(createCollectorOptions(role, overrides));
