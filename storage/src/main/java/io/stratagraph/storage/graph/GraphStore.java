@@ -359,9 +359,10 @@ public final class GraphStore implements AutoCloseable {
         return new GraphSnapshot(engine.getStateStore().createSnapshot(), overlay, layout, names.getReadOnlyCopy());
     }
 
-    /** Only a leader serves reads, which decides what to load into the cache. */
+    /** Only a leader serves reads, which decides what the cache loads and keeps. */
     public void setLeader(boolean leader) {
         warmer.setLeader(leader);
+        cache.setStandby(!leader);
     }
 
     /** Loads the partition into the unused part of the cache once, without waiting for reads that miss. */

@@ -14,6 +14,9 @@ final class GroupCache {
     /** Until edges are read, as during a bulk load, writing one needs no look-up. */
     private boolean mayHaveLists;
 
+    /** Set while the replica serves no reads. A write then evicts a long list, which costs more to rewrite than all its other work. */
+    private boolean isStandby;
+
     /** {@code instanceId} is never reused on a loop, so the entries of a closed replica are unreachable. */
     GroupCache(ReadCache cache, KeyLayout layout, int instanceId) {
         this.cache = cache;
@@ -65,6 +68,10 @@ final class GroupCache {
         return namespace >= firstNamespace && namespace < firstNamespace + KeySpace.COUNT;
     }
 
+    void setStandby(boolean standby) {
+        isStandby = standby;
+    }
+
     /** Keeps a row or claim current if it is cached. Writes never add a group, so a bulk load evicts nothing. */
     void updateValue(byte[] key, byte[] cachedForm) {
         replace(Slice.of(key), Slice.of(cachedForm));
@@ -73,6 +80,10 @@ final class GroupCache {
     /** Applies the change of {@code edgeKey} to the head or list {@code key}, and returns whether that changed a cached value. */
     boolean updateLists(GroupKind kind, Slice key, byte[] edgeKey, int groupLength, byte @Nullable [] value) {
         Slice head = mayHaveLists ? cache.get(getNamespace(key), getOwner(key), false) : null;
+        if (head != null && isStandby && kind == GroupKind.LIST && head.length() > CacheTable.MAX_VALUE_BYTES) {
+            replace(key, null);
+            return true;
+        }
         headWriter.truncate(0);
         if (head == null || !AdjacencyHead.applyChange(headWriter, kind, head, edgeKey, groupLength, value)) {
             return false;

@@ -1,5 +1,7 @@
 package io.stratagraph.storage.graph;
 
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.stratagraph.model.ElementId;
@@ -43,6 +45,20 @@ class HotKeyCostTest {
             fixture.commit(1, new Mutation.AddEdge(Direction.OUT, createEdge("uses", target)));
         }
         readNeighbors(FIRST_LINKS, 1);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"true, 0", "false, 1"})
+    void keepsAWrittenLongListOnlyWhileItServesReads(boolean isLeader, int expectedMissCount) {
+        AdjacencyQuery firstLinks = AdjacencyQuery.of(Direction.OUT, List.of("uses"), 100, AdjacencyQuery.Output.NEIGHBORS);
+        readNeighbors(firstLinks, 1);
+        fixture.graph.setLeader(isLeader);
+        long startCount = fixture.graph.getVersionedStore().getMissCount();
+
+        fixture.commit(2, new Mutation.RemoveEdge(Direction.OUT, createEdge("uses", 70)));
+
+        assertThat(readNeighbors(firstLinks, 2)).hasSize(100).contains(ElementId.of(69)).doesNotContain(ElementId.of(70));
+        assertThat(fixture.graph.getVersionedStore().getMissCount() - startCount).isEqualTo(expectedMissCount);
     }
 
     @Test
