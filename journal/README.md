@@ -11,6 +11,7 @@ fallback, and the "fast path" is what the executor replaced.
 | [raft-core](raft-core.md) | A deterministic Raft that tolerates old and empty disks |
 | [write-ahead-log](write-ahead-log.md) | One log for several Raft groups |
 | [replication-cycle](replication-cycle.md) | Pacing syncs and appends, and the cost of writes |
+| [storage-cpu](storage-cpu.md) | Hand-overs, pauses, allocation and compile time of a storage node |
 | [timestamps](timestamps.md) | Ordering requests without trusting a clock |
 | [replaced-processes](replaced-processes.md) | Keeping a replaced process from voting |
 | [restart-record](restart-record.md) | Resuming at once after a process restart |
@@ -34,6 +35,7 @@ fallback, and the "fast path" is what the executor replaced.
 | Entry | Subject |
 | --- | --- |
 | [commit-protocol](commit-protocol.md) | Committing in one replication round |
+| [decided-commits](decided-commits.md) | Reading a commit before its decision is logged |
 | [front-transactions](front-transactions.md) | Snapshot reads and buffered writes on the front server |
 | [hot-keys](hot-keys.md) | Blind writes and counters on one vertex |
 | [check-then-write](check-then-write.md) | Edge ranges and snapshot isolation |

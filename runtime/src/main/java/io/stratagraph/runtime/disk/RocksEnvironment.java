@@ -104,7 +104,8 @@ public final class RocksEnvironment implements AutoCloseable {
     private Options createBaseOptions() {
         Properties properties = new Properties();
         properties.setProperty("memtable_op_scan_flush_trigger", String.valueOf(MAX_TOMBSTONE_RUN));
-        // Without it, a write that is not concurrent searches from the top of the skip list for each of its sorted keys.
+        // Without it, a write that is not concurrent searches from the top of the skip list for each of its sorted
+        // keys.
         properties.setProperty("memtable_insert_with_hint_prefix_extractor", "rocksdb.CappedPrefix.1");
         try (DBOptions databaseOptions = new DBOptions();
                 ColumnFamilyOptions familyOptions = ColumnFamilyOptions.getColumnFamilyOptionsFromProps(properties)) {

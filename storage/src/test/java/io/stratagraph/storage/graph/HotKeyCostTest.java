@@ -1,7 +1,5 @@
 package io.stratagraph.storage.graph;
 
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.stratagraph.model.ElementId;
@@ -25,6 +23,8 @@ import java.util.Map;
 import java.util.function.Predicate;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Counts the change log records that reads of one account visit while it has many commits above their snapshot. */
 class HotKeyCostTest {
@@ -50,15 +50,20 @@ class HotKeyCostTest {
     @ParameterizedTest
     @CsvSource({"true, 0", "false, 1"})
     void keepsAWrittenLongListOnlyWhileItServesReads(boolean isLeader, int expectedMissCount) {
-        AdjacencyQuery firstLinks = AdjacencyQuery.of(Direction.OUT, List.of("uses"), 100, AdjacencyQuery.Output.NEIGHBORS);
+        AdjacencyQuery firstLinks =
+                AdjacencyQuery.of(Direction.OUT, List.of("uses"), 100, AdjacencyQuery.Output.NEIGHBORS);
         readNeighbors(firstLinks, 1);
         fixture.graph.setLeader(isLeader);
         long startCount = fixture.graph.getVersionedStore().getMissCount();
 
         fixture.commit(2, new Mutation.RemoveEdge(Direction.OUT, createEdge("uses", 70)));
 
-        assertThat(readNeighbors(firstLinks, 2)).hasSize(100).contains(ElementId.of(69)).doesNotContain(ElementId.of(70));
-        assertThat(fixture.graph.getVersionedStore().getMissCount() - startCount).isEqualTo(expectedMissCount);
+        assertThat(readNeighbors(firstLinks, 2))
+                .hasSize(100)
+                .contains(ElementId.of(69))
+                .doesNotContain(ElementId.of(70));
+        assertThat(fixture.graph.getVersionedStore().getMissCount() - startCount)
+                .isEqualTo(expectedMissCount);
     }
 
     @Test

@@ -1,0 +1,72 @@
+# CPU time and pauses of a storage node
+
+## Problem
+
+At 60,000 operations/s on one host, storage took 83 to 86 us per operation, against a goal of 50. One of three nodes at 30,000/s, on 16 cores of a
+shared 32-core host, had these shares:
+
+| Part | Share | Unit cost |
+| --- | --- | --- |
+| Reads from memory | 28% | 370 ns per key, of which 110 wait for the cache's index and entries |
+| Applying entries, on three replicas | 15% | 16 us per write and replica |
+| Sockets and polling | 14% | 44 us per frame sent |
+| Loads and scans of other threads, with their hand-overs | 12% | |
+| Syncs, with their hand-overs | 9% | 290 us each |
+| Write-back | 6% | 6 us per write and replica |
+| Prepares and index pulls | 5% | |
+
+## Roofline of a write
+
+The inputs are estimates. A write changes about four keys on three replicas. Each key costs about four dependent cache misses of 100 ns in the cache and the change log, and 1.2 us in RocksDB's
+skip list, which makes 19 us. Flushes and compactions add about 10, and two prepares about 5. Each node's 250 syncs and 1,000 Raft frames a second cost 47 us per
+write at 15,000 writes/s on six nodes, and less at higher rates.
+
+The floor with this cycle and this store is thus about 80 us per write, or 20 per operation, and a write takes about twice that. With 150 ns per key, reads add 10,
+and their frames 10. A goal of 50 therefore needs every part near its floor; **it is not met.**
+
+## Changes
+
+Unless stated, figures are from three alternating runs of 4 + 6 + 4 nodes with 2 million edges at 60,000/s, on a quiet 32-core host.
+
+| Change | Gain |
+| --- | --- |
+| Look-ups that RocksDB can answer from memory run on the loop | Disk threads took 8.3, 8.5 and 8.1 us per operation instead of 12.1, 10.9 and 11.0. The loop took about 1 us more |
+| `ByteReader` does not escape in `readVarInt` | A cached read allocates 54 bytes per key instead of 125, and takes 135 to 146 ns instead of 160 to 164, in a microbenchmark on a busy host |
+| Heap pages are mapped ahead of G1 | The longest pause was 10, 11 and 10 ms instead of 54, 13 and 12 |
+| Those three together | 83.2, 83.6 and 83.3 us per operation instead of 91.5, 85.1 and 83.1 |
+| RocksDB keeps an insertion hint | 1,204 and 1,241 ns per key instead of 1,479 and 1,391, in a microbenchmark |
+| A replica without readers evicts a long list instead of rewriting it | Aimed at about 2% of the samples |
+
+I had expected the look-ups to save 7 us. Most of their cost is in RocksDB, on any thread, and not in waking one.
+
+### Pauses
+
+Young pauses took either 3 to 5 ms or 19 to 27 ms. The long ones promoted into new regions and had 50 to 80 ms of system time: a page fault of this virtual machine also
+faults in its host. `-XX:+AlwaysPreTouch` was not timed. At that rate it would add about half a minute of CPU time to each start, and make the heaps of a
+local cluster resident. A thread now calls `madvise(MADV_POPULATE_WRITE)` for a 48th of the heap beyond each generation. Only the first run on a machine meets
+pages that its host has never mapped, and that run was the old version's, so the table does not isolate this gain.
+
+### Compile time
+
+CPU seconds of the compilers per storage node, over a bulk load and 40 s of traffic without a warm-up, with two lanes. All nodes had the options.
+
+| Options | Compilers, s | Storage per operation when warm, us | p50 of traversals in the first 12 s, ms |
+| --- | --- | --- | --- |
+| None | 40.7, 36.1, 37.1 | 102.1, 90.6, 82.7 | 3,146, 27, 28 |
+| `InlineSmallCode=1500 MaxInlineLevel=9 LoopUnrollLimit=0 LoopOptsCount=5` | 29.4, 27.8, 27.3 | 87.3, 90.8, 81.2 | 18, 11, 15 |
+| `InlineSmallCode=1000 MaxInlineLevel=9` | 24.8, 22.6, 24.3 | 96.3, 88.3, 84.4 | 12, 9, 10 |
+| **The same with `FreqInlineSize=150 LoopOptsCount=5 LoopUnrollLimit=0 -UseLoopPredicate`** | 18.3, 18.2, 17.5 | 89.3, 81.6, 81.6 | 9, 7, 8 |
+
+The host became faster from round to round, and stole much time in the first run.
+
+## Dropped or not built
+
+| Option | Reason |
+| --- | --- |
+| Reads refer to their template by index | No gain in the microbenchmark. The profiler had attributed the inlined loop to the template's look-up |
+| Write buffers of 32 MiB | Insertion takes half the time, but compactions get another level. Not timed in a cluster |
+| Huge pages for RocksDB's arenas | 5 to 15% of insertion, and needs variables in each node's environment |
+| One sync for all loops | An estimated 5% with three loops, and nothing with one. It needs a shared log file |
+| Appends to each follower in alternate cycles | It would halve Raft's frames, an estimated 3% at 60,000/s, but delay commits and follower reads |
+| A mapped restart record | 0.5%, and a kill could tear the record |
+| Avoiding the inode write of each sync | It stores the modification time, and only on ext4 without a journal |
