@@ -59,3 +59,9 @@ request or wrong answer.
 
 **A bug that only the real run showed.** `cluster stop` signals all nodes at once, and they handed leadership to each other for
 the whole 2 s timeout: 1,327 elections. A stopping node now declines to campaign.
+
+## Successors with three partitions per node
+
+Each node's partitions had the same two followers. On 30 machines, one of them took over two of a killed node's three partitions, and its reads rose from
+370,000 to 620,000 keys a second, which saturated it. Each further pair of partitions now has other followers, if the cluster has six nodes. Each loop paces its own Raft
+messages, so we expect few further frames; that was not measured by itself. The cost is that more pairs of nodes share a partition: 10 of the other 59 in place of 4.

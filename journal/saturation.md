@@ -47,3 +47,45 @@ It allocates 28 KB per operation, of which ids are 7.5%. With 180 partitions, as
 With 60 ms added to one storage node's packets at 80,000/s, p99 rose from about 210 to 305 ms and stayed there for all 25 s. Reads left the node within
 a second, but a follower must get its barrier from the same slow leader, so the followers were then avoided too. Leadership did not move, because the limit
 was 100 ms above four times the median round trip. It is now 25 ms above twice the median.
+
+## The first run of this release on 120 machines
+
+One set of 40 front, 60 storage and 20 index machines, 200 million edges loaded in 101 s, no client retries, single runs of 10 to 14 s.
+
+| Reads go to | Interval | Offered per second | Completed | Traversal p50 in ms | Front, storage cores | Frames per storage node |
+| --- | --- | --- | --- | --- | --- | --- |
+| Leaders | The controller's 17 ms | 420,000 | 412,910 | 100 | 57, 74 | 3,400 |
+| Leaders | 9 ms | 590,000 | 526,139 | 127 | 67, 88 | 6,800 |
+| The own zone | 8 ms | 420,000 | 392,664 | 140 | 64, 92 | 6,500 |
+
+Every failure was a front server's refusal. The generator used its connections in turn, so the slowest front machines refused while others had capacity.
+It now chooses the connection with the fewest open requests. Reading in the own zone saved no frames, because prepares still go to every leader. The
+skeleton forwarded them. It also costs more on both tiers, so `leader` stays the default.
+
+## Frames per round trip
+
+With the frame budget doubled for the sake of 120 machines and of one host, 30 machines got an interval of 2.25 ms. A storage machine then spent 1.25 cores
+on its network tunnel, and a read's round trip took 17 ms. Its callers could not see that, since each counted only its own frames. A response frame now
+repeats the request frame's send time, and a busy node spaces the frames of each connection by its round trip.
+
+One set of 30 machines at 135,000/s. The setting changed every 10 s, twice through the list. The writes made the second pass heavier.
+
+| Interval | Frames per storage node | Busy cores of a storage, front machine | Traversal p50, p99 in ms: first pass | Second pass |
+| --- | --- | --- | --- | --- |
+| Half a round trip | 7,100 | 2.6, 2.5 | 82, 229 | 88, refusals |
+| One | 5,900 | 2.4, 2.4 | 74, 206 | 68, 156 |
+| Two | 4,200 | 2.2, 2.3 | 72, 180 | 73, 201 |
+| 5 ms | 5,800 | 2.4, 2.4 | 76, 195 | 84, refusals |
+| 8 ms | 4,000 | 2.2, 2.1 | 65, 133 | 77, refusals |
+
+The default is 1.5. My first guess was a third of a round trip, which changed nothing.
+
+## Wrong guesses about the lanes
+
+| Guess | Test | Result |
+| --- | --- | --- |
+| Storage loops wait for a core as long as they run, because the kernel wakes them on a busy one | 30 machines, each loop and lane bound to a core and released, three times each | A read's median took 33, 39 and 34 ms bound, and 49, 30 and 29 ms free |
+| A lane loses its cache when it migrates | Two front servers side by side, one bound | CPU per operation within 5%, in either direction |
+| G1's barriers, the prefetch instruction, inlining limits or the type profile width cost much | Two front servers side by side, one option each | All within 3% |
+
+The same build took 52 us per operation on one virtual machine and 120 on another. A lane is mostly waiting for memory, and neighbors on the host decide how long.
