@@ -89,3 +89,25 @@ The default is 1.5. My first guess was a third of a round trip, which changed no
 | G1's barriers, the prefetch instruction, inlining limits or the type profile width cost much | Two front servers side by side, one option each | All within 3% |
 
 The same build took 52 us per operation on one virtual machine and 120 on another. A lane is mostly waiting for memory, and neighbors on the host decide how long.
+
+## Faults on 30 machines, before and after
+
+Two sets of machines, single runs, three client retries. The second build had the pacing above, different successors, a packed cache that warms itself
+on leaders and followers, and leaderships that return only to a warm node. None of these has a figure of its own here.
+
+| Case | Before | After |
+| --- | --- | --- |
+| The first 25 s after a bulk load | 26% of 100,000/s failed, with the disk threads at 1.4 cores | None of 75,000/s failed |
+| 147,500/s | 0.4% failed; p50 118 ms, p99 395 | None failed; p50 88 ms, p99 210 |
+| A storage node killed at 120,000 to 125,000/s | 54,000 failed over 7 s | None failed; p99 1,040, 745 and 383 ms in three seconds, then as before |
+| It restarts and leads again | 280,000 failed during its catch-up, and then 60% of all requests for 35 s | None failed; one second with a p99 of 1,262 ms |
+| 60 ms of delay on one storage node at 105,000/s | | None failed; p99 rose from 150 to at most 350 ms, for 12 s |
+| The metadata leader killed, a front server killed and an index node paused, at 100,000/s | | 310 requests had an unknown outcome on the closed connections; p99 was 750 to 1,070 ms for 3 s after the first |
+| 260,000/s offered | | 148,994/s completed with no election, but after 4 to 5 s |
+
+The collapse after the restart had three causes. The optimizing compiler of a loaded machine was still busy 100 s after the start, the node got its leaderships
+back at 40 s, and the slow-node detector wanted 16 consecutive slow samples, which took 35 s. One slow partition is enough, because most traversals read it.
+
+In the last row, the retries triple the offered requests, and they wait in the sockets, where admission control does not see them.
+
+Half of the front servers had a third lane in the second run. At 147,500/s they took 1.85 cores against 1.47 and served no more requests, so the default stays at two.
