@@ -1,5 +1,6 @@
 package io.stratagraph.front.fallback.process;
 
+import org.apache.tinkerpop.gremlin.process.traversal.step.util.SupplyingBarrierStep;
 import io.stratagraph.front.fallback.semantics.Steps;
 import io.stratagraph.front.fallback.structure.WorkBudget;
 import io.stratagraph.front.plan.value.Values;
@@ -58,7 +59,7 @@ final class StepAllocations {
 
     /** Those of {@link #COLLECTING_STEPS} whose state has a constant size. */
     private static final List<Class<?>> CONSTANT_STATE_STEPS =
-            List.of(CountGlobalStep.class, ProfileSideEffectStep.class, RangeGlobalStepContract.class);
+            List.of(CountGlobalStep.class, ProfileSideEffectStep.class, RangeGlobalStepContract.class, SupplyingBarrierStep.class);
 
     /**
      * The map steps that emit a value that exists already, or one of constant size. Any other may copy its input and operands,
