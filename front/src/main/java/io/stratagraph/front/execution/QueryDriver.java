@@ -14,8 +14,10 @@ import io.stratagraph.runtime.work.RequestContext;
 import io.stratagraph.runtime.work.WorkClass;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Runs one plan in one transaction, on the transaction's event loop. The query runs in slices: it suspends while it waits
@@ -35,7 +37,10 @@ public final class QueryDriver {
     private final Executor backgroundExecutor;
     private final RequestContext request;
     private final QueryContext context;
-    private final ResultWriter writer;
+
+    /** Null once the query has ended. A future that it waited for, such as that of a client that does not read, may live on. */
+    private @Nullable ResultWriter writer;
+
     private final CompletableFuture<Void> completion = new CompletableFuture<>();
     private final Runnable cancelListener = this::resumeQuery;
     /** Whether a slice is running or queued. */
@@ -152,7 +157,7 @@ public final class QueryDriver {
             do {
                 hasNewEvent = false;
                 request.throwIfCancelled();
-                isFinished = writer.poll();
+                isFinished = Objects.requireNonNull(writer).poll();
             } while (!isFinished && hasNewEvent && !context.mustYield());
         } catch (RuntimeException | StackOverflowError e) {
             finishQuery();
@@ -177,5 +182,6 @@ public final class QueryDriver {
     private void finishQuery() {
         request.removeCancelListener(cancelListener);
         context.close();
+        writer = null;
     }
 }

@@ -104,7 +104,7 @@ final class QueryExecutor {
         request.state().startAttempt(transaction, request.options().idempotencyKey() != null);
         transaction.setIsolation(request.options().isolation());
         return startQuery(request, transaction, stream)
-                .whenComplete((_, _) -> stream.stopStreaming())
+                .whenComplete((_, failure) -> stream.stopStreaming(failure != null))
                 .thenApply(_ -> {
                     request.state().chargeTransaction();
                     return stream;

@@ -150,7 +150,11 @@ final class ResultStream implements ResultSink {
         return retainedResults;
     }
 
-    void stopStreaming() {
+    /** The messages of a failed attempt are dropped, because a client that does not read keeps this stream reachable. */
+    void stopStreaming(boolean hasFailed) {
+        if (hasFailed) {
+            heldMessages.clear();
+        }
         stopped = true;
         unencodedResults = List.of();
     }

@@ -158,9 +158,24 @@ class FrontMemoryTest {
     @CsvSource({"g, 1, 1000", "g, 150, 1", FALLBACK_SOURCE + ", 10, 15"})
     void endsTheRequestsOfClientsThatDoNotRead(String source, int connectionCount, int pipelinedCount)
             throws Exception {
+        sendWithoutReading(buildRead(source, 100), connectionCount, pipelinedCount, 3_000);
+    }
+
+    /** Each query holds 30 MB of sorted rows when it times out, and its connection stays open. */
+    @Test
+    void freesTheStateOfAQueryWhoseClientStillDoesNotRead() throws Exception {
+        String script = "g.inject(1..1500).unfold().asString().concat('%s').order()".formatted("x".repeat(20_000));
+        for (int count = 0; count < 8; count++) {
+            sendWithoutReading(script, 1, 1, 700);
+        }
+    }
+
+    /** Returns when all requests have ended. */
+    private void sendWithoutReading(String script, int connectionCount, int pipelinedCount, int timeoutMillis)
+            throws Exception {
         String readCount = "stratagraph_front_requests_seconds_count{kind=\"read\"}";
         double expectedReadCount = readMetric(readCount) + connectionCount * pipelinedCount;
-        Map<String, Object> arguments = Map.of("gremlin", buildRead(source, 100), "evaluationTimeout", 3_000);
+        Map<String, Object> arguments = Map.of("gremlin", script, "evaluationTimeout", timeoutMillis);
         for (int index = 0; index < connectionCount; index++) {
             WebSocket socket = WebSocketProbe.CLIENT
                     .newWebSocketBuilder()

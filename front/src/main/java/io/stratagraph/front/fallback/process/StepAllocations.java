@@ -1,6 +1,5 @@
 package io.stratagraph.front.fallback.process;
 
-import org.apache.tinkerpop.gremlin.process.traversal.step.util.SupplyingBarrierStep;
 import io.stratagraph.front.fallback.semantics.Steps;
 import io.stratagraph.front.fallback.structure.WorkBudget;
 import io.stratagraph.front.plan.value.Values;
@@ -41,6 +40,7 @@ import org.apache.tinkerpop.gremlin.process.traversal.step.map.SplitLocalStep;
 import org.apache.tinkerpop.gremlin.process.traversal.step.sideEffect.ProfileSideEffectStep;
 import org.apache.tinkerpop.gremlin.process.traversal.step.util.BulkSet;
 import org.apache.tinkerpop.gremlin.process.traversal.step.util.StringLocalStep;
+import org.apache.tinkerpop.gremlin.process.traversal.step.util.SupplyingBarrierStep;
 import org.jspecify.annotations.Nullable;
 
 /** Estimates what TinkerPop's steps allocate for one traverser. */
@@ -58,8 +58,11 @@ final class StepAllocations {
             List.of(Barrier.class, Mutating.class, SideEffectCapable.class);
 
     /** Those of {@link #COLLECTING_STEPS} whose state has a constant size. */
-    private static final List<Class<?>> CONSTANT_STATE_STEPS =
-            List.of(CountGlobalStep.class, ProfileSideEffectStep.class, RangeGlobalStepContract.class, SupplyingBarrierStep.class);
+    private static final List<Class<?>> CONSTANT_STATE_STEPS = List.of(
+            CountGlobalStep.class,
+            ProfileSideEffectStep.class,
+            RangeGlobalStepContract.class,
+            SupplyingBarrierStep.class);
 
     /**
      * The map steps that emit a value that exists already, or one of constant size. Any other may copy its input and operands,
