@@ -71,21 +71,32 @@ final class CandidateSource {
         return count;
     }
 
-    /** Returns the next {@code count} postings, or fewer at the end. One call may be in progress at a time. */
-    CompletableFuture<List<byte[]>> take(int count) {
-        return fillPostings(new ArrayList<>(), count);
+    long getBufferedBytes() {
+        return streams.stream().mapToLong(ShardStream::getBufferedBytes).sum();
     }
 
-    private CompletableFuture<List<byte[]>> fillPostings(List<byte[]> postings, int count) {
-        while (postings.size() < count) {
+    /**
+     * Returns the next {@code count} postings, or fewer at the end or once they have {@code maxByteCount}. One call may be in
+     * progress at a time.
+     */
+    CompletableFuture<List<byte[]>> take(int count, long maxByteCount) {
+        return fillPostings(new ArrayList<>(), count, maxByteCount);
+    }
+
+    private CompletableFuture<List<byte[]>> fillPostings(List<byte[]> postings, int count, long maxByteCount) {
+        long remainingBytes = maxByteCount;
+        while (postings.size() < count && remainingBytes > 0) {
             ShardStream stream = mergeOrder == null ? findFirstUnfinished() : findNextInOrder(mergeOrder);
             if (stream == null) {
                 break;
             }
             if (stream.needsPage()) {
-                return fetchPages(count - postings.size()).thenCompose(ignored -> fillPostings(postings, count));
+                long laterBytes = remainingBytes;
+                return fetchPages(count - postings.size())
+                        .thenCompose(ignored -> fillPostings(postings, count, laterBytes));
             }
             postings.add(stream.remove());
+            remainingBytes -= postings.getLast().length;
         }
         return CompletableFuture.completedFuture(postings);
     }

@@ -46,7 +46,8 @@ public final class IndexClient {
     public CompletableFuture<List<byte[]>> readCandidates(
             IndexDefinition index, KeyRanges ranges, long timestamp, int count) {
         IndexScan scan = new IndexScan(index, ranges, IndexScan.Shape.ALL_VALUES);
-        return new CandidateSource(scan, router, predictor, timestamp, CandidateSource.Order.ASCENDING).take(count);
+        return new CandidateSource(scan, router, predictor, timestamp, CandidateSource.Order.ASCENDING)
+                .take(count, Long.MAX_VALUE);
     }
 
     /** Sends the intent records that a commit returned to the replicas of their shard. A lost batch is pulled. */

@@ -26,6 +26,11 @@ public final class SearchCursor {
     /** Bounds the postings of another index that are buffered, verified and sorted at once. */
     private static final int MAX_PROBED_COUNT = 65_536;
 
+    /** A posting holds its whole value, and is not charged to the request, so both counts have a limit in bytes too. */
+    private static final int MAX_CANDIDATE_BYTES = 512 << 10;
+
+    private static final int MAX_PROBED_BYTES = 4 << 20;
+
     private final SearchPlan plan;
     private final @Nullable List<String> propertyKeys;
     private final VertexReader reader;
@@ -76,11 +81,14 @@ public final class SearchCursor {
         if (plan.isOrdered()
                 && !current.needsSort()
                 && probedCount > 0
-                && probedCount < Math.min(MAX_PROBED_COUNT, 2 * (candidateCount - acceptedCount))) {
+                && probedCount < Math.min(MAX_PROBED_COUNT, 2 * (candidateCount - acceptedCount))
+                && sources.stream().skip(1).allMatch(source -> source.getBufferedBytes() < MAX_PROBED_BYTES)) {
             return probeAndSelect().thenCompose(ignored -> next(maxCount));
         }
         return current.source()
-                .take(current.needsSort() ? Integer.MAX_VALUE : estimateCandidateCount(maxCount))
+                .take(
+                        current.needsSort() ? Integer.MAX_VALUE : estimateCandidateCount(maxCount),
+                        current.needsSort() ? Long.MAX_VALUE : MAX_CANDIDATE_BYTES)
                 .thenCompose(postings -> {
                     candidateCount += postings.size();
                     return current.verifier().verify(postings);

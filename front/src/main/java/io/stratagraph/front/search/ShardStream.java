@@ -14,6 +14,7 @@ final class ShardStream {
     private final long timestamp;
     private final boolean descending;
     private final ArrayDeque<byte[]> buffer = new ArrayDeque<>();
+    private long bufferedBytes;
 
     /** The part of the scan's ranges that no page has covered. */
     private KeyRanges remainingRanges;
@@ -39,7 +40,10 @@ final class ShardStream {
                 descending,
                 maxPostingCount);
         return router.search(request).thenAccept(page -> {
-            buffer.addAll(page.postings());
+            for (byte[] posting : page.postings()) {
+                buffer.add(posting);
+                bufferedBytes += posting.length;
+            }
             byte[] cursor = page.cursor();
             remainingRanges = cursor == null ? KeyRanges.EMPTY : remainingRanges.getRemainder(cursor, descending);
         });
@@ -58,11 +62,16 @@ final class ShardStream {
         return buffer.size();
     }
 
+    long getBufferedBytes() {
+        return bufferedBytes;
+    }
+
     byte @Nullable [] peek() {
         return buffer.peek();
     }
 
     byte[] remove() {
+        bufferedBytes -= buffer.element().length;
         return buffer.remove();
     }
 }
