@@ -14,14 +14,12 @@ import org.jspecify.annotations.Nullable;
  * Paces the executor's background queries while their lane also serves short requests. Confined to the lane's loop.
  *
  * <p>Priorities do not protect short requests from the garbage collector, which stops the process for as long as it copies
- * the objects that heavy queries have recently allocated and still hold. So two queries run at a time, one of moderate size
- * and one large, and their time and the growth of their memory are rate-limited. See journal/isolation.md.
+ * the objects that heavy queries have recently allocated and still hold. So one large query runs at a time, and its time
+ * and the growth of its memory are rate-limited. Smaller queries are part of ordinary workloads, and are not delayed. See journal/isolation.md.
  */
 final class HeavyQueryScheduler {
-    /** A query is large after this much work, which takes some tens of milliseconds. */
-    static final long LARGE_WORK_UNITS = 10 * RequestContext.SHORT_READ_WORK_UNITS;
-
-    private static final long MODERATE_TIME_SLICE_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+    /** A query is large after this much work, which takes about half a second. */
+    static final long LARGE_WORK_UNITS = 100 * RequestContext.SHORT_READ_WORK_UNITS;
 
     /** About the time between two young collections, so that few queries run within it. */
     static final long LARGE_TIME_SLICE_NANOS = TimeUnit.SECONDS.toNanos(1);
@@ -39,15 +37,15 @@ final class HeavyQueryScheduler {
 
     private static final long BUSY_WINDOW_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
 
-    /** Unused time is saved up to this much, so that a single query of moderate size is not delayed. */
+    /** Unused time is saved up to this much, so that a query that is barely large is not delayed. */
     static final long BURST_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
 
     private static final long MIN_TIMER_NANOS = TimeUnit.MILLISECONDS.toNanos(2);
     private static final long MAX_TIMER_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
 
     private final EventLoop loop;
-    private final Slot moderateSlot = new Slot(MODERATE_TIME_SLICE_NANOS);
-    private final Slot largeSlot = new Slot(LARGE_TIME_SLICE_NANOS);
+    
+    private final Slot largeSlot = new Slot();
 
     private long windowStartNanos;
     private int shortRequestCount;
@@ -86,13 +84,13 @@ final class HeavyQueryScheduler {
         long nowNanos = loop.getNanos();
         if (nowNanos - busyUntilNanos >= 0) {
             nextTaskNanos = nowNanos - BURST_NANOS;
-            moderateSlot.startAllTasks();
+            
             largeSlot.startAllTasks();
         } else if (nowNanos - nextTaskNanos >= 0) {
-            moderateSlot.startNextTask(nowNanos);
+            
             largeSlot.startNextTask(nowNanos);
         }
-        if (!isTimerScheduled && !(moderateSlot.waiting.isEmpty() && largeSlot.waiting.isEmpty())) {
+        if (!isTimerScheduled && !largeSlot.waiting.isEmpty()) {
             isTimerScheduled = true;
             loop.schedule(Math.clamp(nextTaskNanos - nowNanos, MIN_TIMER_NANOS, MAX_TIMER_NANOS), () -> {
                 isTimerScheduled = false;
@@ -106,7 +104,7 @@ final class HeavyQueryScheduler {
         /** The queries with a task that has not started, in the order in which they get the slot. */
         final SequencedSet<Query> waiting = new LinkedHashSet<>();
 
-        final long timeSliceNanos;
+        
 
         @Nullable
         Query owner;
@@ -114,9 +112,7 @@ final class HeavyQueryScheduler {
         long sliceStartNanos;
         long lastTaskNanos;
 
-        Slot(long timeSliceNanos) {
-            this.timeSliceNanos = timeSliceNanos;
-        }
+        
 
         void startAllTasks() {
             owner = null;
@@ -127,7 +123,7 @@ final class HeavyQueryScheduler {
 
         void startNextTask(long nowNanos) {
             boolean keepsOwner = owner != null
-                    && nowNanos - sliceStartNanos < timeSliceNanos
+                    && nowNanos - sliceStartNanos < LARGE_TIME_SLICE_NANOS
                     && (waiting.contains(owner) || nowNanos - lastTaskNanos < MAX_IDLE_NANOS);
             if (!keepsOwner) {
                 owner = waiting.isEmpty() ? null : waiting.getFirst();
@@ -150,7 +146,7 @@ final class HeavyQueryScheduler {
         private final RequestContext request;
         private @Nullable Runnable cancelListener;
 
-        /** Not null exactly while the query waits at a {@link Slot}. */
+        /** Not null exactly while the query waits at the {@link Slot}. */
         private @Nullable Runnable task;
 
         private long peakBytes;
@@ -161,36 +157,35 @@ final class HeavyQueryScheduler {
 
         @Override
         public void execute(Runnable newTask) {
-            task = newTask;
+            if (request.getWorkUnits() < LARGE_WORK_UNITS && request.getCancellation() == null) {
+ loop.execute(WorkClass.BACKGROUND, newTask);
+ return;
+}
+task = newTask;
             if (request.getCancellation() != null) {
-                leaveSlots();
+                leaveSlot();
                 return;
             }
             if (cancelListener == null) {
                 peakBytes = request.getMemory().getReservedBytes();
-                cancelListener = this::leaveSlots;
+                cancelListener = this::leaveSlot;
                 request.addCancelListener(cancelListener);
             }
-            if (request.getWorkUnits() < LARGE_WORK_UNITS) {
-                moderateSlot.waiting.add(this);
-            } else {
-                moderateSlot.removeQuery(this);
-                largeSlot.waiting.add(this);
-            }
-            dispatchTasks();
+            largeSlot.waiting.add(this);
+dispatchTasks();
         }
 
         @Override
         public void close() {
             if (cancelListener != null) {
                 request.removeCancelListener(cancelListener);
-                leaveSlots();
+                leaveSlot();
             }
         }
 
         /** A cancelled query needs its task to release its memory. */
-        private void leaveSlots() {
-            moderateSlot.removeQuery(this);
+        private void leaveSlot() {
+            
             largeSlot.removeQuery(this);
             Runnable lastTask = task;
             task = null;

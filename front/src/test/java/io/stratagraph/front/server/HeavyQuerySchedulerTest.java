@@ -52,7 +52,7 @@ class HeavyQuerySchedulerTest {
 
     @Test
     void delaysNoQueryWithoutShortRequests() {
-        List<EndlessQuery> queries = startQueries(20, 1 << 20);
+        List<EndlessQuery> queries = startLargeQueries(20, 1 << 20);
         simulation.runFor(READ_LATENCY.multipliedBy(100));
         assertThat(queries).allMatch(query -> query.taskCount > 90);
     }
@@ -60,8 +60,8 @@ class HeavyQuerySchedulerTest {
     @Test
     void runsLargeQueriesInTurnAndAModerateOneBesideThem() {
         startShortRequests();
-        List<EndlessQuery> queries = startQueries(5, 0);
-        queries.forEach(query -> query.request.recordWork(HeavyQueryScheduler.LARGE_WORK_UNITS));
+        List<EndlessQuery> queries = startLargeQueries(5, 0);
+        
 
         simulation.runFor(TIME_SLICE.dividedBy(2));
         assertThat(queries).filteredOn(query -> query.taskCount > 0).hasSize(1);
@@ -75,9 +75,16 @@ class HeavyQuerySchedulerTest {
     }
 
     @Test
-    void limitsTheGrowthOfMemoryOnlyWhileShortRequestsArrive() {
+void delaysNoModerateQueryBesideShortRequests() {
+startShortRequests();
+List<EndlessQuery> queries = Stream.generate(() -> new EndlessQuery(1 << 20)).limit(20).toList();
+simulation.runFor(READ_LATENCY.multipliedBy(100));
+assertThat(queries).allMatch(query -> query.taskCount > 90);
+}
+
+@Test void limitsTheGrowthOfMemoryOnlyWhileShortRequestsArrive() {
         Cancellable shortRequests = startShortRequests();
-        startQueries(20, 100_000);
+        startLargeQueries(20, 100_000);
 
         simulation.runFor(Duration.ofSeconds(5));
         long bytesPerSecond = HeavyQueryScheduler.MAX_GROWTH_BYTES_PER_SECOND;
@@ -91,7 +98,7 @@ class HeavyQuerySchedulerTest {
     @Test
     void endsAWaitingQueryAsSoonAsItIsCancelled() {
         startShortRequests();
-        List<EndlessQuery> queries = startQueries(20, 1 << 30);
+        List<EndlessQuery> queries = startLargeQueries(20, 1 << 30);
         simulation.runFor(TIME_SLICE);
 
         loop.execute(() -> queries.forEach(query -> query.request.cancel(StratagraphException.retryable("test"))));
@@ -107,9 +114,9 @@ class HeavyQuerySchedulerTest {
         return requests;
     }
 
-    private List<EndlessQuery> startQueries(int count, long bytesPerTask) {
-        return Stream.generate(() -> new EndlessQuery(bytesPerTask))
-                .limit(count)
-                .toList();
+    private List<EndlessQuery> startLargeQueries(int count, long bytesPerTask) {
+        List<EndlessQuery> queries = Stream.generate(() -> new EndlessQuery(bytesPerTask)).limit(count).toList();
+queries.forEach(query -> query.request.recordWork(HeavyQueryScheduler.LARGE_WORK_UNITS));
+return queries;
     }
 }
