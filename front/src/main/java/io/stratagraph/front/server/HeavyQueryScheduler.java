@@ -44,7 +44,7 @@ final class HeavyQueryScheduler {
     private static final long MAX_TIMER_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
 
     private final EventLoop loop;
-    
+
     private final Slot largeSlot = new Slot();
 
     private long windowStartNanos;
@@ -84,10 +84,10 @@ final class HeavyQueryScheduler {
         long nowNanos = loop.getNanos();
         if (nowNanos - busyUntilNanos >= 0) {
             nextTaskNanos = nowNanos - BURST_NANOS;
-            
+
             largeSlot.startAllTasks();
         } else if (nowNanos - nextTaskNanos >= 0) {
-            
+
             largeSlot.startNextTask(nowNanos);
         }
         if (!isTimerScheduled && !largeSlot.waiting.isEmpty()) {
@@ -104,15 +104,11 @@ final class HeavyQueryScheduler {
         /** The queries with a task that has not started, in the order in which they get the slot. */
         final SequencedSet<Query> waiting = new LinkedHashSet<>();
 
-        
-
         @Nullable
         Query owner;
 
         long sliceStartNanos;
         long lastTaskNanos;
-
-        
 
         void startAllTasks() {
             owner = null;
@@ -158,10 +154,10 @@ final class HeavyQueryScheduler {
         @Override
         public void execute(Runnable newTask) {
             if (request.getWorkUnits() < LARGE_WORK_UNITS && request.getCancellation() == null) {
- loop.execute(WorkClass.BACKGROUND, newTask);
- return;
-}
-task = newTask;
+                loop.execute(WorkClass.BACKGROUND, newTask);
+                return;
+            }
+            task = newTask;
             if (request.getCancellation() != null) {
                 leaveSlot();
                 return;
@@ -172,7 +168,7 @@ task = newTask;
                 request.addCancelListener(cancelListener);
             }
             largeSlot.waiting.add(this);
-dispatchTasks();
+            dispatchTasks();
         }
 
         @Override
@@ -185,7 +181,7 @@ dispatchTasks();
 
         /** A cancelled query needs its task to release its memory. */
         private void leaveSlot() {
-            
+
             largeSlot.removeQuery(this);
             Runnable lastTask = task;
             task = null;

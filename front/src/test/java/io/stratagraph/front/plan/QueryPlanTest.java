@@ -30,6 +30,12 @@ class QueryPlanTest {
                 "g.V(1).inE('paid').order().by('at', desc).limit(10).valueMap()",
                 "g.V().hasLabel('device').has('ip', between(1, 9)).order().by('ip').limit(50)",
                 "g.V(1).repeat(both().simplePath()).until(hasId(2)).limit(1).path().by(id)",
+                "g.mergeV([(T.label): 'account', email: 'e']).id().next()",
+                "g.mergeE([(T.label): 'uses_card', (Direction.OUT): 1, (Direction.IN): 2]).iterate()",
+                "g.mergeV([(T.label): 'account', email: 'e']).as('a').mergeV([(T.label): 'card', n: 1]).as('c').mergeE([(T.label): 'uses', (from): Merge.outV, (to): Merge.inV]).option(Merge.outV, select('a')).option(Merge.inV, select('c'))",
+                "g.V().has('card', 'fingerprint', 'c-1').property('status', 'flagged').iterate()",
+                "g.with('idempotencyKey', 'k').V(1).addE('paid').to(V(2)).property('payment_id', 'k').iterate()",
+                "g.V().has('card', 'status', 'flagged').repeat(both('a', 'b').simplePath()).emit().times(4).hasLabel('account').dedup().values('email').order()",
                 "g.V(1).as('a').out().in().where(neq('a')).groupCount().by('name')"
             })
     void compilesCommonShapes(String script) {

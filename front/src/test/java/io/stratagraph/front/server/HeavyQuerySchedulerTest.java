@@ -61,7 +61,6 @@ class HeavyQuerySchedulerTest {
     void runsLargeQueriesInTurnAndAModerateOneBesideThem() {
         startShortRequests();
         List<EndlessQuery> queries = startLargeQueries(5, 0);
-        
 
         simulation.runFor(TIME_SLICE.dividedBy(2));
         assertThat(queries).filteredOn(query -> query.taskCount > 0).hasSize(1);
@@ -75,14 +74,16 @@ class HeavyQuerySchedulerTest {
     }
 
     @Test
-void delaysNoModerateQueryBesideShortRequests() {
-startShortRequests();
-List<EndlessQuery> queries = Stream.generate(() -> new EndlessQuery(1 << 20)).limit(20).toList();
-simulation.runFor(READ_LATENCY.multipliedBy(100));
-assertThat(queries).allMatch(query -> query.taskCount > 90);
-}
+    void delaysNoModerateQueryBesideShortRequests() {
+        startShortRequests();
+        List<EndlessQuery> queries =
+                Stream.generate(() -> new EndlessQuery(1 << 20)).limit(20).toList();
+        simulation.runFor(READ_LATENCY.multipliedBy(100));
+        assertThat(queries).allMatch(query -> query.taskCount > 90);
+    }
 
-@Test void limitsTheGrowthOfMemoryOnlyWhileShortRequestsArrive() {
+    @Test
+    void limitsTheGrowthOfMemoryOnlyWhileShortRequestsArrive() {
         Cancellable shortRequests = startShortRequests();
         startLargeQueries(20, 100_000);
 
@@ -115,8 +116,10 @@ assertThat(queries).allMatch(query -> query.taskCount > 90);
     }
 
     private List<EndlessQuery> startLargeQueries(int count, long bytesPerTask) {
-        List<EndlessQuery> queries = Stream.generate(() -> new EndlessQuery(bytesPerTask)).limit(count).toList();
-queries.forEach(query -> query.request.recordWork(HeavyQueryScheduler.LARGE_WORK_UNITS));
-return queries;
+        List<EndlessQuery> queries = Stream.generate(() -> new EndlessQuery(bytesPerTask))
+                .limit(count)
+                .toList();
+        queries.forEach(query -> query.request.recordWork(HeavyQueryScheduler.LARGE_WORK_UNITS));
+        return queries;
     }
 }
