@@ -51,6 +51,9 @@ fallback, and the "fast path" is what the executor replaced.
 | [adjacency-layout](adjacency-layout.md) | The key layout of edges |
 | [history-and-cache](history-and-cache.md) | The change log and the read cache |
 | [history-skipping](history-skipping.md) | Reads whose cost does not grow with the snapshot's age |
+| [label-keys](label-keys.md) | Scanning a label, and counts, without work on the loop |
+| [expiry](expiry.md) | Finding and removing expired elements, and dropping hubs |
+| [erasure](erasure.md) | When a deleted value leaves every file |
 | [miss-path](miss-path.md) | Cache misses off the event loop |
 | [rocksdb-tuning](rocksdb-tuning.md) | RocksDB's options |
 | [read-batching](read-batching.md) | Sharing calls among reads |

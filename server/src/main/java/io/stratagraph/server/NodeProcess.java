@@ -64,10 +64,10 @@ final class NodeProcess {
         finishStart(lanes.getFirst(), server::close);
     }
 
-    void startStorage(Path dataDirectory, int dataLoopCount, Duration rebuildDelay) {
+    void startStorage(Path dataDirectory, int dataLoopCount, Duration rebuildDelay, RaftOptions raftOptions) {
         NettyRuntime runtime = createStatefulRuntime(dataDirectory, StorageLoops.computeTotalLoopCount(dataLoopCount));
-        StorageNode node = runtime.callAndWait(() ->
-                        StorageNode.open(runtime, config, RaftOptions.DEFAULT, PartitionOptions.DEFAULT, rebuildDelay))
+        StorageNode node = runtime.callAndWait(
+                        () -> StorageNode.open(runtime, config, raftOptions, PartitionOptions.DEFAULT, rebuildDelay))
                 .join();
         node.setWarm(false);
         node.setCompiling(true);

@@ -5,6 +5,7 @@ import io.stratagraph.protocol.cluster.Decommission;
 import io.stratagraph.protocol.cluster.NodeConfig;
 import io.stratagraph.protocol.cluster.NodeInfo;
 import io.stratagraph.protocol.cluster.NodeRole;
+import io.stratagraph.raft.RaftOptions;
 import io.stratagraph.runtime.NodeAddress;
 import io.stratagraph.runtime.process.RuntimeOptions;
 import io.stratagraph.server.local.ClusterFile;
@@ -110,6 +111,13 @@ public final class NodeRunCommand implements Callable<Integer> {
     private long rebuildDelaySeconds = StorageNode.DEFAULT_REBUILD_DELAY.toSeconds();
 
     @Option(
+            names = "--erasure-period",
+            paramLabel = "SECONDS",
+            description =
+                    "How often a storage or index node rewrites its files to erase deleted values (default: ${DEFAULT-VALUE}).")
+    private int erasurePeriodSeconds = (int) RuntimeOptions.DEFAULT_ERASURE_PERIOD.toSeconds();
+
+    @Option(
             names = "--warm-up",
             paramLabel = "SECONDS",
             description =
@@ -165,6 +173,10 @@ public final class NodeRunCommand implements Callable<Integer> {
             throw new IllegalArgumentException("--storage-loops=%d must be from 1 to %d"
                     .formatted(storageLoopCount, StorageLoops.MAX_DATA_LOOP_COUNT));
         }
+        if (erasurePeriodSeconds < 1) {
+            throw new IllegalArgumentException(
+                    "--erasure-period=%d must be at least 1".formatted(erasurePeriodSeconds));
+        }
         if (ioThreadCount < 0) {
             throw new IllegalArgumentException("--io-threads=%d must not be negative".formatted(ioThreadCount));
         }
@@ -184,7 +196,8 @@ public final class NodeRunCommand implements Callable<Integer> {
                 security.readSecret(),
                 security.getNodeTls(hosts),
                 (long) (heapBytes * STORE_SHARE),
-                Duration.ofNanos(TimeUnit.MICROSECONDS.toNanos(maxFlushDelayMicros)));
+                Duration.ofNanos(TimeUnit.MICROSECONDS.toNanos(maxFlushDelayMicros)),
+                Duration.ofSeconds(erasurePeriodSeconds));
         if (role != NodeRole.FRONT) {
             loadStoreLibrary();
         }
@@ -201,7 +214,10 @@ public final class NodeRunCommand implements Callable<Integer> {
                     process.startFront(laneCount, front.toServerOptions(listenHost, port, security.getClientAccess()));
                 case STORAGE ->
                     process.startStorage(
-                            requireDataDirectory(), storageLoopCount, Duration.ofSeconds(rebuildDelaySeconds));
+                            requireDataDirectory(),
+                            storageLoopCount,
+                            Duration.ofSeconds(rebuildDelaySeconds),
+                            RaftOptions.DEFAULT.withMaxEntryAge(options.erasurePeriod()));
                 case INDEX -> process.startIndex(requireDataDirectory());
             }
         } catch (RuntimeException e) {

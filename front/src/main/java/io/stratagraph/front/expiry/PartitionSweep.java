@@ -26,7 +26,7 @@ final class PartitionSweep {
     private static final Logger LOG = LoggerFactory.getLogger(PartitionSweep.class);
 
     /** Per second and storage node. */
-    private static final double MAX_REMOVAL_RATE = 16_000;
+    private static final double MAX_REMOVAL_RATE = 10_000;
 
     /** Per second and storage node, while little is expired. */
     private static final double IDLE_SCAN_RATE = 100_000;

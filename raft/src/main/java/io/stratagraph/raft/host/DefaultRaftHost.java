@@ -57,6 +57,7 @@ public final class DefaultRaftHost implements RaftHost {
     private final TreeMap<Integer, HostedGroup> groups = new TreeMap<>();
     private final ArrayDeque<HostedGroup> groupsToFlush = new ArrayDeque<>();
     private final WriteAheadLog writeAheadLog;
+    private final LogAging aging;
     private final Cancellable timer;
 
     private long tickCount;
@@ -99,6 +100,7 @@ public final class DefaultRaftHost implements RaftHost {
             failNode(e);
             throw e;
         }
+        this.aging = new LogAging(writeAheadLog, options.maxEntryAge(), loop.getNanos());
         this.timer = loop.scheduleRepeating(Timing.TICK_NANOS, () -> runGuarded(this::tick));
         rpc.registerOneWay(RaftMethods.DELIVER, (peer, envelope) -> runGuarded(() -> receiveMessage(peer, envelope)));
         rpc.register(RaftMethods.OFFER_SNAPSHOT, (peer, offer) -> receiveOffer(offer));
@@ -278,7 +280,8 @@ public final class DefaultRaftHost implements RaftHost {
             group.tick(tickCount % Timing.HEARTBEAT_TICKS == 0);
         }
         boolean isCheckpointTick = tickCount % CHECKPOINT_REQUEST_TICKS == 0;
-        long position = writeAheadLog.findDropPosition(options.retainedLogBytes());
+        long position = Math.max(
+                writeAheadLog.findDropPosition(options.retainedLogBytes()), aging.pollAgedPosition(loop.getNanos()));
         if (position > 0) {
             long forcedPosition = writeAheadLog.findDropPosition(options.maxRetainedLogBytes());
             long rebuildPosition = forcedPosition == 0 ? 0 : writeAheadLog.findDropPosition(getRebuildLogBytes());

@@ -3,6 +3,8 @@ package io.stratagraph.raft.wal;
 import io.stratagraph.runtime.Disk;
 import io.stratagraph.runtime.DiskFile;
 import java.util.ArrayDeque;
+import java.util.HashSet;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 
 /**
@@ -16,6 +18,10 @@ final class SegmentAllocator {
     private final Disk disk;
     private final int maxSegmentBytes;
     private final ArrayDeque<Segment> recycled = new ArrayDeque<>();
+
+    /** The files created since the last {@link #retireFiles}. A recycled file keeps old entries wherever it is not overwritten. */
+    private final Set<DiskFile> recyclableFiles = new HashSet<>();
+
     private long nextSequence;
     private int nextSegmentBytes;
 
@@ -35,6 +41,7 @@ final class SegmentAllocator {
             return disk.rename(old.getFileName(), name).thenApply(ignored -> new Segment(sequence, old.file));
         }
         DiskFile file = disk.open(name);
+        recyclableFiles.add(file);
         int size = nextSegmentBytes;
         nextSegmentBytes = (int) Math.min(2L * size, maxSegmentBytes);
         return file.preallocate(size)
@@ -45,12 +52,25 @@ final class SegmentAllocator {
     /** Takes back a segment that no durable manifest lists. */
     void release(Segment segment) {
         long size = segment.file.getSize();
-        if (recycled.size() < MAX_RECYCLED_FILES && size >= maxSegmentBytes && size <= 2L * maxSegmentBytes) {
+        if (recyclableFiles.contains(segment.file)
+                && recycled.size() < MAX_RECYCLED_FILES
+                && size >= maxSegmentBytes
+                && size <= 2L * maxSegmentBytes) {
             recycled.add(segment);
         } else {
+            recyclableFiles.remove(segment.file);
             segment.file.close();
             disk.delete(segment.getFileName());
         }
+    }
+
+    /** Deletes the recycled files, recycles none that exists now, and starts again with a small size. */
+    void retireFiles() {
+        recyclableFiles.clear();
+        while (!recycled.isEmpty()) {
+            release(recycled.remove());
+        }
+        nextSegmentBytes = Math.min(FIRST_SEGMENT_BYTES, maxSegmentBytes);
     }
 
     void close() {

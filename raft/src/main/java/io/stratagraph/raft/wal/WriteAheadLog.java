@@ -116,18 +116,28 @@ public final class WriteAheadLog implements AutoCloseable {
         return 0;
     }
 
-    /** Ends the current segment early if that drops others. Repeat the call: the first one only allocates the next segment. */
+    /** Ends the current segment early if that drops others.  */
     public void dropUnusedSegments() {
         if (current != null
                 && segments.headMap(current.startPosition).values().stream().anyMatch(this::isUnused)) {
-            currentCapacity = 0;
-            groupLogs.values().forEach(this::markDirty);
+            sealCurrentSegment();
         }
     }
 
     /** Returns the size of the next frame so far. */
     public int getBufferedBytes() {
         return buffer.getSize();
+    }
+
+    /** Ends the current segment early, and makes sure that each existing file is deleted, not recycled, once it is unused. */
+    public void rollFiles() {
+        allocator.retireFiles();
+        sealCurrentSegment();
+    }
+
+    /** Returns the position before which no segment is appended to. */
+    public long getSealedPosition() {
+        return current == null ? framePosition : current.startPosition;
     }
 
     public boolean canStartSync() {
@@ -245,6 +255,12 @@ public final class WriteAheadLog implements AutoCloseable {
         return dropped;
     }
 
+    /** Without a spare, the next sync allocates one, and {@link #acceptSpare} repeats this. */
+    private void sealCurrentSegment() {
+        currentCapacity = 0;
+        groupLogs.values().forEach(this::markDirty);
+    }
+
     private boolean isUnused(Segment segment) {
         return groupLogs.values().stream().noneMatch(log -> log.hasEntriesIn(segment));
     }
@@ -285,6 +301,9 @@ public final class WriteAheadLog implements AutoCloseable {
             }
             spare = segment;
             isAllocating = false;
+            if (current != null && currentCapacity == 0) {
+                sealCurrentSegment();
+            }
             workListener.run();
         }));
     }

@@ -1,5 +1,6 @@
 package io.stratagraph.runtime.disk;
 
+import java.time.Duration;
 import java.util.List;
 import java.util.Properties;
 import org.rocksdb.BlockBasedTableConfig;
@@ -45,14 +46,16 @@ public final class RocksEnvironment implements AutoCloseable {
     private static final int MAX_TOMBSTONE_RUN = 16_384;
 
     private final long memoryBytes;
+    private final Duration erasurePeriod;
     private final Cache blockCache;
     private final WriteBufferManager writeBufferManager;
     private final BloomFilter bloomFilter;
     private final TablePropertiesCollectorFactory tombstoneCollector;
 
-    public RocksEnvironment(long memoryBytes) {
+    public RocksEnvironment(long memoryBytes, Duration erasurePeriod) {
         RocksDB.loadLibrary();
         this.memoryBytes = memoryBytes;
+        this.erasurePeriod = erasurePeriod;
         // Its shards have at least 32 MiB, so they hold the unpartitioned filters of files from release 0.1.0.
         this.blockCache = new HyperClockCache(memoryBytes, AUTOMATIC_ENTRY_CHARGE, AUTOMATIC_SHARD_BITS, false);
         this.writeBufferManager = new WriteBufferManager(memoryBytes / 2, blockCache);
@@ -100,6 +103,10 @@ public final class RocksEnvironment implements AutoCloseable {
         return prefixLength > 0 ? options.useFixedLengthPrefixExtractor(prefixLength) : options;
     }
 
+    Duration getErasurePeriod() {
+        return erasurePeriod;
+    }
+
     /** Returns the options that have no setter in the Java API, and those that limit runs of tombstones. */
     private Options createBaseOptions() {
         Properties properties = new Properties();
@@ -107,7 +114,11 @@ public final class RocksEnvironment implements AutoCloseable {
         // Without it, a write that is not concurrent searches from the top of the skip list for each of its sorted
         // keys.
         properties.setProperty("memtable_insert_with_hint_prefix_extractor", "rocksdb.CappedPrefix.1");
-        try (DBOptions databaseOptions = new DBOptions();
+        // A manifest holds the first and last key of each file that it ever listed, so every change starts a new one.
+        Properties manifestProperties = new Properties();
+        manifestProperties.setProperty("max_manifest_file_size", "1");
+        manifestProperties.setProperty("max_manifest_space_amp_pct", "0");
+        try (DBOptions databaseOptions = DBOptions.getDBOptionsFromProps(manifestProperties);
                 ColumnFamilyOptions familyOptions = ColumnFamilyOptions.getColumnFamilyOptionsFromProps(properties)) {
             Options options = new Options(databaseOptions, familyOptions);
             options.setTablePropertiesCollectorFactory(List.of(tombstoneCollector));

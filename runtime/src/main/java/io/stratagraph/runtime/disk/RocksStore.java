@@ -35,6 +35,7 @@ public final class RocksStore implements KeyValueStore {
     private final RocksDB database;
     private final RocksReader reader;
     private final RocksReader memoryReader;
+    private final PeriodicCompaction compaction;
     private volatile long nextOverloadCheckNanos = System.nanoTime();
     private volatile boolean isOverloaded;
 
@@ -52,6 +53,7 @@ public final class RocksStore implements KeyValueStore {
         this.reader = new RocksReader(
                 database, prefixLength, null, ReadTier.READ_ALL_TIER, e -> context.reportError("read", directory, e));
         this.memoryReader = reader.createMemoryReader();
+        this.compaction = new PeriodicCompaction(database, directory, environment.getErasurePeriod(), context);
     }
 
     private RocksStore(RocksStore original, DiskContext context) {
@@ -62,6 +64,7 @@ public final class RocksStore implements KeyValueStore {
         this.database = original.database;
         this.reader = original.reader;
         this.memoryReader = original.memoryReader;
+        this.compaction = original.compaction;
     }
 
     /** Returns a handle of the same database whose futures complete on the loop of {@code newContext}. */
@@ -165,6 +168,7 @@ public final class RocksStore implements KeyValueStore {
 
     /** Frees the database. No thread may use the store, its snapshots or its iterators during or after this call. */
     public void release() {
+        compaction.stop();
         reader.close();
         memoryReader.close();
         database.close();

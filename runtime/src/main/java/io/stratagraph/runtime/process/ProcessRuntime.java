@@ -194,7 +194,7 @@ public final class ProcessRuntime implements AutoCloseable {
     /** Loads RocksDB on first use, so that a front server never does. */
     synchronized RocksEnvironment getRocksEnvironment() {
         if (rocksEnvironment == null) {
-            rocksEnvironment = new RocksEnvironment(options.storeMemoryBytes());
+            rocksEnvironment = new RocksEnvironment(options.storeMemoryBytes(), options.erasurePeriod());
         }
         return rocksEnvironment;
     }

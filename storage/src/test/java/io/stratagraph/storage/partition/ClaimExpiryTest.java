@@ -3,6 +3,7 @@ package io.stratagraph.storage.partition;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.stratagraph.model.Slots;
+import io.stratagraph.model.Timestamps;
 import io.stratagraph.model.codec.typed.Codecs;
 import io.stratagraph.model.graph.ClaimKey;
 import io.stratagraph.model.graph.Mutation;
@@ -11,6 +12,7 @@ import io.stratagraph.protocol.storage.ReadRequest;
 import io.stratagraph.protocol.storage.ReadResult;
 import io.stratagraph.protocol.storage.StorageMethods;
 import io.stratagraph.storage.ResultDecoder;
+import java.time.Duration;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -23,10 +25,7 @@ class ClaimExpiryTest {
 
     @Test
     void oneWatermarkExpiresMoreClaimsThanOneCommandRemoves() {
-        List<ClaimKey> keys = IntStream.range(0, 40_000)
-                .mapToObj(index -> ClaimKey.forIdempotencyKey("key" + index))
-                .filter(key -> Slots.getPartition(key.getSlot(), StorageCluster.PARTITION_COUNT) == PARTITION)
-                .toList();
+        List<ClaimKey> keys = selectPartitionKeys(40_000);
         long expiryTimestamp = client.getTimestamp();
         client.commit(keys.stream()
                 .map(key -> new Mutation.PutClaim(key, new byte[] {1}, expiryTimestamp))
@@ -40,6 +39,18 @@ class ClaimExpiryTest {
         assertThat(countStoredClaims(keys)).isZero();
     }
 
+    @Test
+    void claimExpiresWithoutFurtherWrites() {
+        List<ClaimKey> keys = selectPartitionKeys(100);
+        client.commit(new Mutation.PutClaim(
+                keys.getFirst(), new byte[] {1}, client.getTimestamp() + Timestamps.fromMillis(60_000)));
+
+        cluster.simulation.runFor(Duration.ofSeconds(55));
+        assertThat(countStoredClaims(keys)).isOne();
+        cluster.simulation.runFor(Duration.ofSeconds(20));
+        assertThat(countStoredClaims(keys)).isZero();
+    }
+
     private long countStoredClaims(List<ClaimKey> keys) {
         ReadRequest request =
                 new ReadRequest(PARTITION, client.getEpoch(), client.getTimestamp(), new ReadOperation.Claims(keys));
@@ -48,5 +59,12 @@ class ClaimExpiryTest {
         return ResultDecoder.decodeResults(result, Codecs.forType(byte[].class)).stream()
                 .filter(value -> value.length > 0)
                 .count();
+    }
+
+    private static List<ClaimKey> selectPartitionKeys(int candidateCount) {
+        return IntStream.range(0, candidateCount)
+                .mapToObj(index -> ClaimKey.forIdempotencyKey("key" + index))
+                .filter(key -> Slots.getPartition(key.getSlot(), StorageCluster.PARTITION_COUNT) == PARTITION)
+                .toList();
     }
 }

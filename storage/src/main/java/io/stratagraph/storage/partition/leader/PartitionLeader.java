@@ -1,5 +1,6 @@
 package io.stratagraph.storage.partition.leader;
 
+import io.stratagraph.protocol.cluster.RecoveryMethods;
 import io.stratagraph.raft.RaftGroup;
 import io.stratagraph.storage.partition.read.ReadService;
 import io.stratagraph.storage.partition.state.Command;
@@ -24,6 +25,7 @@ public final class PartitionLeader {
 
     private final TimestampSamples attemptSamples = new TimestampSamples();
     private long proposedWatermark;
+    private long lastTimestampFetchNanos;
 
     public PartitionLeader(PartitionContext context, PartitionState state, RaftGroup group) {
         term = new LeaderTerm(context, state, group, this::recoverAbandonedTransactions);
@@ -34,6 +36,7 @@ public final class PartitionLeader {
         pulls = new PullService(term);
         recovery = new RecoveryService(term);
         proposedWatermark = state.getLowWatermark();
+        lastTimestampFetchNanos = term.getNanos();
     }
 
     public void start() {
@@ -96,7 +99,7 @@ public final class PartitionLeader {
     /** Advances the watermark and trims the intent log. Proposes nothing once an idle partition has caught up. */
     public void runMaintenance() {
         long expiredAttempt = attemptSamples.addAndGetDelayed(
-                term.state.getHighestAttemptTimestamp(),
+                Math.max(term.state.getHighestAttemptTimestamp(), findClaimExpiryTimestamp()),
                 term.getNanos(),
                 term.context.options().outcomeWindow().toNanos());
         if (expiredAttempt > 0 && expiredAttempt >= proposedWatermark) {
@@ -109,6 +112,21 @@ public final class PartitionLeader {
         }
         pulls.trimConsumedRecords();
         recovery.requestRecoveryIfRestarted();
+    }
+
+    /** Returns a recently issued timestamp if a claim may expire below it, or else 0. Claims must also expire without any write. */
+    private long findClaimExpiryTimestamp() {
+        if (term.state.getEpochState().getStatus() != RecoveryMethods.Status.SERVING
+                || !term.state.getGraph().mayHaveExpiredClaims(Long.MAX_VALUE)) {
+            return 0;
+        }
+        if (term.getNanos() - lastTimestampFetchNanos
+                >= term.context.options().outcomeWindow().toNanos()) {
+            lastTimestampFetchNanos = term.getNanos();
+            term.clock.fetchTimestamp();
+        }
+        long timestamp = term.context.view().getLatestTimestamp();
+        return term.state.getGraph().mayHaveExpiredClaims(timestamp) ? timestamp : 0;
     }
 
     public void close() {

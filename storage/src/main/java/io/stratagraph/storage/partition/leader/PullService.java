@@ -114,7 +114,7 @@ public final class PullService {
                 .mapToLong(replica -> durablePositions.getOrDefault(replica, 0L))
                 .min()
                 .orElse(0);
-        if (position - proposedTrimPosition >= IntentLog.CHUNK_SIZE) {
+        if (position > proposedTrimPosition) {
             proposedTrimPosition = position;
             term.batcher.appendLazily(new Command.TrimIntents(position));
         }

@@ -50,8 +50,8 @@ public final class IntentLog {
     /** {@code trimmedPosition <= getEnd()}. Records through it are no longer served. */
     private long trimmedPosition;
 
-    /** The chunks below this number are deleted from the store. */
-    private long firstStoredChunk;
+    /** The trimmed position at the last {@link #captureChanges}. The store has the content of no record through it. */
+    private long capturedTrimmedPosition;
 
     /** No chunk above this number has several segments. */
     private long lastSplitChunk;
@@ -63,7 +63,7 @@ public final class IntentLog {
         this.stored = new IntentSegments(keys, store);
         this.maxRecordCount = maxRecordCount;
         this.trimmedPosition = trimmedPosition;
-        this.firstStoredChunk = trimmedPosition / CHUNK_SIZE;
+        this.capturedTrimmedPosition = trimmedPosition;
         this.lastSplitChunk = end / CHUNK_SIZE;
         this.capturedEnd = end;
         this.partialSegment = new Segment(end, new ArrayList<>());
@@ -114,7 +114,7 @@ public final class IntentLog {
 
     /**
      * Like {@link #readAfter}, for a {@code position} that is not {@linkplain #isInMemory in memory} and at least the trimmed
-     * position. The result ends early at a segment that is trimmed meanwhile.
+     * position. The result is empty if that position is trimmed meanwhile.
      */
     public CompletableFuture<List<IntentRecord>> loadAfter(long position, int maxByteCount, GraphEngine engine) {
         record Page(
@@ -137,12 +137,15 @@ public final class IntentLog {
                     return new Page(records, remainingBytes, segment);
                 })
                 .thenApply(page -> {
+                    if (position < trimmedPosition) {
+                        return List.of();
+                    }
                     long end = position + page.records.size();
-                    if (page.lastSegment == null && end >= trimmedPosition) {
+                    if (page.lastSegment == null) {
                         throw stored.createMissingRecordError(end + 1, trimmedPosition);
                     }
                     openSegment =
-                            page.lastSegment != null && page.lastSegment.hasRecordAfter(end) ? page.lastSegment : null;
+                            page.lastSegment.hasRecordAfter(end) ? page.lastSegment : null;
                     if (isInMemory(end)) {
                         copyFromMemory(end, page.remainingBytes, page.records);
                     }
@@ -184,7 +187,7 @@ public final class IntentLog {
      * on another thread.
      */
     Consumer<WriteBatch> captureChanges() {
-        long firstDeletedChunk = firstStoredChunk;
+        long firstDeletedChunk = capturedTrimmedPosition / CHUNK_SIZE;
         long firstKeptChunk = trimmedPosition / CHUNK_SIZE;
         boolean mayBeSplit = firstDeletedChunk <= lastSplitChunk;
         int unchangedCount = countSegmentsThrough(Math.max(capturedEnd, firstKeptChunk * CHUNK_SIZE));
@@ -192,11 +195,16 @@ public final class IntentLog {
         if (capturedEnd < getEnd() && !partialSegment.records().isEmpty()) {
             changed.add(encodePartialSegment());
         }
-        firstStoredChunk = firstKeptChunk;
+        long erasedEnd = trimmedPosition;
+        boolean wasTrimmed = trimmedPosition > capturedTrimmedPosition;
+        capturedTrimmedPosition = trimmedPosition;
         capturedEnd = getEnd();
         return batch -> {
             stored.deleteChunks(firstDeletedChunk, firstKeptChunk, mayBeSplit, batch);
-            changed.forEach(segment -> stored.putSegment(segment.start, segment.bytes, batch));
+            if (wasTrimmed) {
+                stored.eraseRecords(erasedEnd, batch);
+            }
+            changed.forEach(segment -> stored.putSegment(segment.start, segment.bytes, erasedEnd, batch));
         };
     }
 

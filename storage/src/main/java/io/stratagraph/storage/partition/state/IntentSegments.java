@@ -1,5 +1,8 @@
 package io.stratagraph.storage.partition.state;
 
+import java.util.Collections;
+import java.util.ArrayList;
+import io.stratagraph.model.ElementId;
 import io.stratagraph.model.codec.Codec;
 import io.stratagraph.model.codec.typed.Codecs;
 import io.stratagraph.model.graph.IntentRecord;
@@ -18,6 +21,9 @@ import org.jspecify.annotations.Nullable;
 record IntentSegments(PartitionKeys keys, KeyValueReader store) {
     static final int CHUNK_SIZE = 256;
     static final Codec<List<IntentRecord>> CODEC = Codecs.forList(Codecs.forType(IntentRecord.class));
+
+    /** Stands for a trimmed record in a chunk that is kept, so that an idle partition keeps no deleted value. It is never served. */
+    private static final IntentRecord ERASED_RECORD = new IntentRecord(0, ElementId.of(0), new byte[0], false, 0);
 
     /** The {@code records} that follow position {@code start}. */
     record Segment(long start, List<IntentRecord> records) {
@@ -56,8 +62,28 @@ record IntentSegments(PartitionKeys keys, KeyValueReader store) {
         }
     }
 
-    void putSegment(long start, byte[] encodedRecords, WriteBatch batch) {
-        batch.put(getKey(start), encodedRecords);
+    /** Stores a segment without the content of its records through {@code erasedEnd}. */
+    void putSegment(long start, byte[] encodedRecords, long erasedEnd, WriteBatch batch) {
+        batch.put(getKey(start), start < erasedEnd ? encodeErased(new Segment(start, CODEC.fromBytes(encodedRecords)), erasedEnd) : encodedRecords);
+    }
+
+    /** Overwrites the stored records through {@code erasedEnd} in the chunk that continues after it. */
+    void eraseRecords(long erasedEnd, WriteBatch batch) {
+        long position = erasedEnd - erasedEnd % CHUNK_SIZE;
+        while (position < erasedEnd) {
+            Segment segment = findSegment(position);
+            if (segment == null) {
+                return;
+            }
+            batch.put(getKey(segment.start), encodeErased(segment, erasedEnd));
+            position = segment.getEnd();
+        }
+    }
+
+    private static byte[] encodeErased(Segment segment, long erasedEnd) {
+        List<IntentRecord> records = new ArrayList<>(segment.records);
+        Collections.fill(records.subList(0, (int) Math.min(records.size(), erasedEnd - segment.start)), ERASED_RECORD);
+        return CODEC.toBytes(records);
     }
 
     /** Deletes the chunks from {@code firstNumber} to before {@code endNumber}. It reads them only if they {@code mayBeSplit}. */

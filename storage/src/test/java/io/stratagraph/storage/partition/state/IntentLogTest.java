@@ -37,10 +37,12 @@ class IntentLogTest {
             boolean isLarge = random.nextInt(4) == 0;
             appendRecords(random.nextInt(isLarge ? 12 : 200), isLarge ? LARGE_KEY : SMALL_KEY);
             if (random.nextInt(8) == 0) {
-                log.trim(log.getEnd() - random.nextInt(600));
+                log.trim(log.getEnd() - random.nextInt(random.nextBoolean() ? 600 : 3));
             }
             if (random.nextBoolean()) {
                 writeChanges();
+                assertThat(listStoredValues().stream().map(IntentSegments.CODEC::fromBytes).flatMap(List::stream))
+                        .noneMatch(record -> record.timestamp() > 0 && record.timestamp() <= log.getTrimmedPosition());
                 log = random.nextInt(8) == 0 ? openLog(log.getTrimmedPosition(), log.getEnd()) : log;
             }
             long position = random.nextLong(log.getTrimmedPosition(), log.getEnd() + 1);
