@@ -9,6 +9,7 @@ import picocli.CommandLine.Command;
             BenchLoadCommand.class,
             CacheRatioCommand.class,
             BenchRunCommand.class,
+            CheckRingsCommand.class,
             IsolationCommand.class,
             RestartCommand.class,
             StressCommand.class,

@@ -124,7 +124,8 @@ final class DemoCommand implements Callable<Integer> {
                 3,
                 1_000,
                 false,
-                StartKeys.ZIPF);
+                StartKeys.ZIPF,
+                0);
         ClusterMonitor monitor = new ClusterMonitor(new AdminClient(endpoints.getFirst()));
         try (Benchmark benchmark = new Benchmark(settings, monitor, line -> printLine("   " + line))) {
             RunReport report = RunReport.create(benchmark.run(RATE), false, Category::getLatencyLimitMillis);

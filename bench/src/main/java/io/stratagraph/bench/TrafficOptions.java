@@ -68,6 +68,12 @@ final class TrafficOptions {
     @Option(names = "--final-checks", paramLabel = "N", description = "Answers to check exactly after the writes.")
     private int finalCheckCount = 10_000;
 
+    @Option(
+            names = "--expired-before",
+            paramLabel = "EPOCH_MS",
+            description = "Accept that an expiry rule removes the generated payments before this time.")
+    private long expiredBeforeMillis;
+
     @Spec(Spec.Target.MIXEE)
     private CommandSpec command;
 
@@ -103,6 +109,7 @@ final class TrafficOptions {
                 maxRetryCount,
                 finalCheckCount,
                 recordsWindows,
-                startKeys);
+                startKeys,
+                expiredBeforeMillis);
     }
 }

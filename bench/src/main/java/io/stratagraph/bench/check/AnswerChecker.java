@@ -28,11 +28,12 @@ public final class AnswerChecker {
     private final PaymentChecker payments;
     private final SearchChecker searches;
 
-    public AnswerChecker(GeneratedIndexes generated, WriteOutcomes outcomes) {
+    /** A generated payment before {@code expiredBeforeMillis} may be absent. */
+    public AnswerChecker(GeneratedIndexes generated, WriteOutcomes outcomes, long expiredBeforeMillis) {
         this.outcomes = outcomes;
         this.writes = outcomes.getWrites();
         var linkFuture = CompletableFuture.supplyAsync(() -> new LinkModel(generated, outcomes));
-        var paymentFuture = CompletableFuture.supplyAsync(() -> new PaymentChecker(outcomes));
+        var paymentFuture = CompletableFuture.supplyAsync(() -> new PaymentChecker(outcomes, expiredBeforeMillis));
         PropertyModel properties = new PropertyModel(outcomes);
         this.searches = new SearchChecker(outcomes, properties);
         this.links = linkFuture.join();

@@ -26,8 +26,10 @@ final class PaymentChecker {
     private final GeneratedPayments generated;
     private final IntMultimap writesByBuyer;
     private final IntMultimap writesBySeller;
+    private final long expiredBeforeMillis;
 
-    PaymentChecker(WriteOutcomes outcomes) {
+    PaymentChecker(WriteOutcomes outcomes, long expiredBeforeMillis) {
+        this.expiredBeforeMillis = expiredBeforeMillis;
         this.outcomes = outcomes;
         this.writes = outcomes.getWrites();
         this.generated = writes.getDataset().getPayments();
@@ -107,9 +109,13 @@ final class PaymentChecker {
             }
         }
         for (Payment payment : generated.getNewestPayments(sellerRank, NEWEST_PAYMENT_LIMIT)) {
-            matchRequiredPayment(payment, unmatched, oldestMillis);
+            if (payment.createdAtMillis() >= expiredBeforeMillis) {
+                matchRequiredPayment(payment, unmatched, oldestMillis);
+            }
         }
         optional.forEach(unmatched::remove);
+        // Expiry removes these in any order.
+        unmatched.removeIf(payment -> payment.createdAtMillis() < expiredBeforeMillis);
         if (!unmatched.isEmpty()) {
             throw new WrongAnswerException(unmatched.getFirst() + " was never written, or is returned twice");
         }

@@ -9,7 +9,7 @@ package io.stratagraph.bench.data;
  */
 public final class GeneratedLinks {
     public static final int MAX_LINKS_PER_ACCOUNT = 10;
-    static final int ACCOUNTS_PER_RING_BLOCK = 1000;
+    public static final int ACCOUNTS_PER_RING_BLOCK = 1000;
 
     private static final int MIN_RING_SIZE = 3;
     private static final int MAX_RING_SIZE = 20;

@@ -75,7 +75,7 @@ public final class Benchmark implements AutoCloseable {
         WriteLog writes = history.replayWrites(new Schedule(
                 settings.seed(), history.getNextWrite(), 0, rate, operationCount, settings.generatorCount()));
         ResourceUsage usage = sendTraffic(writes, measurements, onMeasurementStart);
-        AnswerChecker checker = new AnswerChecker(generatedIndexes, history.collectOutcomes(writes));
+        AnswerChecker checker = new AnswerChecker(generatedIndexes, history.collectOutcomes(writes), settings.expiredBeforeMillis());
         progress.accept("Checking %,d answers after the writes".formatted(settings.finalCheckCount()));
         int answeredCount = new FinalChecks(stockSender, checker)
                 .run(settings.finalCheckCount(), settings.generatorIndex(), measurements);
@@ -94,7 +94,7 @@ public final class Benchmark implements AutoCloseable {
         Schedule plan = writes.getLastSchedule();
         int rate = plan.rate();
         WriteOutcomes outcomes = history.collectOutcomes(writes);
-        AnswerChecker checker = new AnswerChecker(generatedIndexes, outcomes);
+        AnswerChecker checker = new AnswerChecker(generatedIndexes, outcomes, settings.expiredBeforeMillis());
         int threadCount = getThreadCount(rate);
         ResourceUsage usage;
         try (CheckerPool checkers = new CheckerPool(checker, threadCount);

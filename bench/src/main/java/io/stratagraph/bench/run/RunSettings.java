@@ -9,6 +9,7 @@ import java.time.Duration;
  *
  * @param threadCount the number of sending threads, or 0 to choose it from the rate
  * @param recordsWindows whether latency is also recorded per second
+ * @param expiredBeforeMillis an expiry rule may have removed the generated payments before this time
  */
 public record RunSettings(
         Servers servers,
@@ -24,7 +25,8 @@ public record RunSettings(
         int maxRetryCount,
         int finalCheckCount,
         boolean recordsWindows,
-        StartKeys startKeys) {
+        StartKeys startKeys,
+        long expiredBeforeMillis) {
     public static final int MAX_GENERATOR_COUNT = BenchmarkRecords.MAX_GENERATOR_COUNT;
 
     /** Returns the settings of one generator that measures peak throughput: it resends nothing and skips the final checks. */
@@ -44,7 +46,8 @@ public record RunSettings(
                 0,
                 0,
                 false,
-                startKeys);
+                startKeys,
+                0);
     }
 
     /** The client that sends the requests. */

@@ -25,6 +25,7 @@ import java.util.EnumSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.BiFunction;
+import org.apache.tinkerpop.gremlin.process.traversal.P;
 import org.apache.tinkerpop.gremlin.process.traversal.dsl.graph.GraphTraversalSource;
 import org.apache.tinkerpop.gremlin.structure.Vertex;
 import org.apache.tinkerpop.gremlin.tinkergraph.structure.TinkerGraph;
@@ -43,6 +44,7 @@ class AnswerCheckerTest {
     private final RequestSampler sampler = new RequestSampler(writes);
     private final Queries queries = new Queries(writes);
     private final TinkerGraph graph = TinkerGraph.open();
+    private long expiredBeforeMillis;
 
     @BeforeEach
     void loadGraph() throws InterruptedException {
@@ -77,6 +79,16 @@ class AnswerCheckerTest {
                 }))
                 .isEmpty();
         assertThat(runFinalChecks()).isEmpty();
+    }
+
+    @Test
+    void acceptsOnlyTheRemovalOfExpiredPayments() {
+        expiredBeforeMillis = 1_703_000_000_000L;
+        graph.traversal().E().has("created_at", P.lt(expiredBeforeMillis)).drop().iterate();
+        assertThat(runTraffic((request, _) -> executeRequest(request))).isEmpty();
+
+        expiredBeforeMillis = 1_701_000_000_000L;
+        assertThat(runFinalChecks()).containsExactly(Operation.NEWEST_PAYMENTS);
     }
 
     @Test
@@ -136,7 +148,7 @@ class AnswerCheckerTest {
 
     /** Returns the operations with a wrong answer. {@code server} returns null for a request without an answer. */
     private Set<Operation> runTraffic(BiFunction<Request, Long, List<?>> server) {
-        AnswerChecker checker = new AnswerChecker(generated, outcomes);
+        AnswerChecker checker = new AnswerChecker(generated, outcomes, expiredBeforeMillis);
         Set<Operation> failed = EnumSet.noneOf(Operation.class);
         for (long index = 0; index < SCHEDULE.operationCount(); index++) {
             List<Request> requests = new ArrayList<>(List.of(sampler.getRequest(index)));
@@ -163,7 +175,7 @@ class AnswerCheckerTest {
     private Set<Operation> runFinalChecks() {
         WriteOutcomes imported = new WriteOutcomes(writes);
         imported.importOutcomes(SCHEDULE, 0, outcomes.exportOutcomes(SCHEDULE, 0));
-        AnswerChecker checker = new AnswerChecker(generated, imported);
+        AnswerChecker checker = new AnswerChecker(generated, imported, expiredBeforeMillis);
         Set<Operation> failed = EnumSet.noneOf(Operation.class);
         for (int index = 0; index < 2_000; index++) {
             Request request = checker.toExactRequest(sampler.getRead(index, SCHEDULE.getSendMicros(4_000) / 1000));
