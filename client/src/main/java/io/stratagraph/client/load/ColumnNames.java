@@ -16,6 +16,11 @@ public record ColumnNames(
         Map<String, String> namesBySystemColumn, @Nullable String defaultLabel) {
     public static final ColumnNames NONE = new ColumnNames(Map.of(), null);
 
+    /** Returns the name that an option gives to {@code systemColumn}, or else {@code systemColumn}. */
+    String getName(String systemColumn) {
+        return namesBySystemColumn.getOrDefault(systemColumn, systemColumn);
+    }
+
     /** Returns the system column that {@code name} stands for, or else {@code name}. */
     String resolveName(String name) {
         for (Map.Entry<String, String> entry : namesBySystemColumn.entrySet()) {

@@ -118,9 +118,9 @@ final class CsvFile implements AutoCloseable {
         }
         titleLineCount = 0;
         throw StratagraphException.invalidRequest(
-                "no header with an %s column, separated by commas, semicolons, tabs or bars, in the first %d lines (read as %s); --id-column names the id column of plain CSV"
+                "no header with the column %s, separated by commas, semicolons, tabs or bars, in the first %d lines (read as %s); --id-column names the id column of plain CSV"
                         .formatted(
-                                columnNames.namesBySystemColumn().getOrDefault(CsvHeader.ID, CsvHeader.ID),
+                                columnNames.getName(CsvHeader.ID),
                                 MAX_TITLE_LINE_COUNT,
                                 charset));
     }

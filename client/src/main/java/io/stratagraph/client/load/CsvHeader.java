@@ -71,7 +71,7 @@ final class CsvHeader {
         for (String name : isEdgeFile() ? List.of(ID, FROM, TO) : List.of(ID)) {
             if (!systemPositions.containsKey(name)) {
                 throw invalidRequest("the header has no %s column; --%s-column names it in plain CSV"
-                        .formatted(name, name.substring(1)));
+                        .formatted(options.columnNames().getName(name), name.substring(1)));
             }
         }
         for (int position = 0; position < names.size(); position++) {
@@ -129,11 +129,12 @@ final class CsvHeader {
         }
         String idName = Objects.requireNonNull(header.fields().get(Objects.requireNonNull(systemPositions.get(ID))))
                 .strip();
-        if (idName.equalsIgnoreCase(ID) && !idName.equals(ID) && !propertyColumns.isEmpty()) {
+        String expectedName = idName.startsWith("~") ? ID : options.columnNames().getName(ID);
+        if (!idName.equals(expectedName) && !propertyColumns.isEmpty()) {
             notices.add("%s is read as %s, but property names keep their letter case: %s"
                     .formatted(
                             idName,
-                            ID,
+                            expectedName,
                             propertyColumns.stream().map(PropertyColumn::key).toList()));
         }
         for (PropertyColumn column : propertyColumns) {

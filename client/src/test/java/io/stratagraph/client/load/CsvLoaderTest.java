@@ -208,7 +208,7 @@ class CsvLoaderTest {
     @CsvSource(
             delimiter = '|',
             value = {
-                "id,name                | no header with an ~id column",
+                "id,name                | no header with the column ~id",
                 "~label,name            | no ~id column",
                 "~id,~from              | no ~to column",
                 "~id,~id                | two ~id columns",
@@ -340,6 +340,20 @@ class CsvLoaderTest {
         useColumnNames(Map.of("~id", "key", "~label", "kind"));
         assertThat(loadFiles(text.getBytes(UTF_8)).badRows()).isEmpty();
         assertThat(loadedRows).isEqualTo(PLAIN_ROWS);
+    }
+
+    @Test
+    void reportsAPlainHeaderInAnotherLetterCase() throws Exception {
+        useColumnNames(Map.of("~id", "key"));
+        loadFiles("KEY,NAME\nv1,Ann\n".getBytes(UTF_8));
+        assertThat(notices).singleElement().asString().endsWith("KEY is read as key, but property names keep their letter case: [NAME]");
+    }
+
+    @Test
+    void namesTheMissingPlainColumn() {
+        useColumnNames(Map.of("~id", "key", "~label", "kind"));
+        assertThatThrownBy(() -> loadFiles("number,kind\nv1,person\n".getBytes(UTF_8)))
+                .hasMessageContaining("the header has no key column");
     }
 
     @Test

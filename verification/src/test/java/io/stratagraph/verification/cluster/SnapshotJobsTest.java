@@ -1,5 +1,9 @@
 package io.stratagraph.verification.cluster;
 
+import java.time.OffsetDateTime;
+import java.time.Duration;
+import java.nio.ByteBuffer;
+import java.math.BigInteger;
 import static org.apache.tinkerpop.gremlin.process.traversal.dsl.graph.__.V;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -51,6 +55,11 @@ import org.junit.jupiter.api.io.TempDir;
 class SnapshotJobsTest {
     private static final Dataset DATASET = new Dataset(new DatasetSpec(50_000, 1, IdFormat.INTEGER));
     private static final List<String> LINKS = List.of("uses_card", "uses_device", "ships_to");
+    private static final List<Object> VALUES = List.of(
+            "=1+1", " a;b,\"c\"\n", "", true, (byte) -1, (short) 2, 3, Long.MIN_VALUE, 0.1f, -0.0, Double.NaN, 'c',
+            BigInteger.TEN.pow(30), new BigDecimal("1.10"), new UUID(1, 2), Duration.ofNanos(-1),
+            OffsetDateTime.parse("2024-01-31T08:30:15.123456789Z"), OffsetDateTime.parse("2024-01-31T08:30+05:45"),
+            ByteBuffer.wrap(new byte[] {0, -1}), List.of(1, List.of("a")), Set.of(1L), Map.of(1, "one"));
 
     @TempDir
     private static Path directory;
@@ -78,6 +87,23 @@ class SnapshotJobsTest {
                 .addE("audits")
                 .to(V(1L))
                 .property(T.id, 7L)
+                .iterate();
+        VALUES.forEach(SnapshotJobsTest::addValueInEveryPosition);
+    }
+
+    private static void addValueInEveryPosition(Object value) {
+        g.addV("typed")
+                .property(Cardinality.single, "single", value)
+                .property(Cardinality.single, value.getClass().getSimpleName(), value)
+                .property(Cardinality.set, "set", value)
+                .property(Cardinality.set, "set", "other")
+                .property(Cardinality.list, "list", value)
+                .property(Cardinality.list, "list", value)
+                .property(Cardinality.list, "annotated", 1, "meta", value)
+                .addE("typed")
+                .to(V("=sample"))
+                .property("value", value)
+                .property(value.getClass().getSimpleName(), value)
                 .iterate();
     }
 
