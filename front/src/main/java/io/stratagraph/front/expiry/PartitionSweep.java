@@ -25,15 +25,6 @@ import org.slf4j.LoggerFactory;
 final class PartitionSweep {
     private static final Logger LOG = LoggerFactory.getLogger(PartitionSweep.class);
 
-    /** Per second and storage node. */
-    private static final double MAX_REMOVAL_RATE = 10_000;
-
-    /** Per second and storage node, while little is expired. */
-    private static final double IDLE_SCAN_RATE = 100_000;
-
-    /** Examining this many elements costs about as much as removing one, so each removal permits that beyond the idle rate. */
-    private static final int EXAMINED_PER_REMOVAL = 64;
-
     /** A front server without work asks this many times per lease whether it has to take over. */
     private static final int IDLE_REQUESTS_PER_LEASE = 3;
 
@@ -41,6 +32,7 @@ final class PartitionSweep {
 
     private final ExpirySweeper sweeper;
     private final int partition;
+    private final ExpiryPacing pacing = new ExpiryPacing();
 
     /** Random, which spreads the partitions over the front servers. */
     private final long priority;
@@ -82,7 +74,7 @@ final class PartitionSweep {
                     }
                     OptionalLong nowMillis = sweeper.getConfirmedMillis();
                     return lease.isGranted() && nowMillis.isPresent()
-                            ? removeExpired(nowMillis.getAsLong())
+                            ? removeExpired(nowMillis.getAsLong(), lease.addedElementCount())
                             : CompletableFuture.completedFuture(idleNanos);
                 })
                 .thenCompose(durationNanos -> continueDrops(sweeper.loop.getNanos() + idleNanos)
@@ -100,7 +92,7 @@ final class PartitionSweep {
     }
 
     /** Returns how long the round should take with its pause. */
-    private CompletableFuture<Long> removeExpired(long nowMillis) {
+    private CompletableFuture<Long> removeExpired(long nowMillis, long addedCount) {
         return RemovalTransactions.runOnce(sweeper.transactions, transaction -> {
             ExpiryRound round = new ExpiryRound(
                     sweeper,
@@ -116,7 +108,7 @@ final class PartitionSweep {
                             advanceCursor(round);
                         }
                     })
-                    .thenApply(_ -> computeDurationNanos(round));
+                    .thenApply(_ -> computeDurationNanos(round, addedCount));
         });
     }
 
@@ -137,15 +129,11 @@ final class PartitionSweep {
         return element == Element.VERTEX && cursor.length == 0;
     }
 
-    private long computeDurationNanos(ExpiryRound round) {
+    private long computeDurationNanos(ExpiryRound round, long addedCount) {
         ClusterMap map = sweeper.view.getMap();
-        double nodeSeconds = Math.max(
-                round.getRemovedCount() / MAX_REMOVAL_RATE,
-                (round.getExaminedCount() - EXAMINED_PER_REMOVAL * round.getRemovedCount()) / IDLE_SCAN_RATE);
-        long durationNanos = (long) (1e9
-                * nodeSeconds
+        long durationNanos = pacing.chargeRound(round.getRemovedCount(), round.getExaminedCount(), addedCount)
                 * map.getPartitionCount()
-                / map.getNodes(NodeRole.STORAGE).size());
+                / map.getNodes(NodeRole.STORAGE).size();
         return isAtPassStart()
                 ? Math.max(durationNanos, sweeper.options.pollInterval().toNanos())
                 : durationNanos;

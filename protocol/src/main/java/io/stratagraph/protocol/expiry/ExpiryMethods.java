@@ -38,11 +38,13 @@ public final class ExpiryMethods {
      * The response to a {@link LeaseRequest}.
      *
      * @param abandonedVertex a marked vertex whose drop has made no progress for the duration of a lease
+     * @param addedElementCount the vertices and edges that the partition gained since this node last granted its lease
      * @param redirect null in a leader's response
      */
     public record Lease(
             boolean isGranted,
             @Nullable ElementId abandonedVertex,
+            long addedElementCount,
             @Nullable Redirect redirect) {}
 
     /**

@@ -64,6 +64,7 @@ public final class GraphStore implements AutoCloseable {
     private final EdgeTable edges;
     private final ClaimTable claims;
     private final MarkedVertices marks;
+    private long addedElementCount;
     private final AdjacencyReader adjacency;
     private final EdgeOrderMigration migration;
     private final DroppedClaimSweep claimSweep;
@@ -137,9 +138,15 @@ public final class GraphStore implements AutoCloseable {
         for (int index = 0; index < mutations.size(); ) {
             int nextIndex = index + 1;
             switch (mutations.get(index)) {
-                case Mutation.AddEdge add -> edges.add(add.half(), add.edge(), timestamp);
+                case Mutation.AddEdge add -> {
+                    edges.add(add.half(), add.edge(), timestamp);
+                    addedElementCount += add.half() == Direction.OUT ? 1 : 0;
+                }
                 case Mutation.SetProperty _ -> nextIndex = vertices.setProperties(mutations, index, version, intents);
-                case Mutation.CreateVertex create -> vertices.create(create.vertex(), timestamp, intents);
+                case Mutation.CreateVertex create -> {
+                    vertices.create(create.vertex(), timestamp, intents);
+                    addedElementCount++;
+                }
                 case Mutation.PutClaim claim -> claims.put(claim, timestamp);
                 case Mutation.RemoveEdge _ -> nextIndex = edges.removeAll(mutations, index, timestamp);
                 case Mutation.DropVertex drop -> {
@@ -307,6 +314,11 @@ public final class GraphStore implements AutoCloseable {
         ExpiryScanner scanner = new ExpiryScanner(layout, names.getReadOnlyCopy(), scan);
         return store.scanAsync(
                 layout.getRange(scanner.getSpace()), timestamp, WorkClass.BACKGROUND, null, scanner::readPage);
+    }
+
+    /** Returns the number of vertices and outgoing edges added since this store was opened. */
+    public long getAddedElementCount() {
+        return addedElementCount;
     }
 
     public MarkedVertices getMarkedVertices() {

@@ -1,5 +1,6 @@
 package io.stratagraph.storage.partition;
 
+import io.stratagraph.storage.graph.GraphStore;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.stratagraph.protocol.cluster.PartitionRouter.Redirect;
@@ -18,7 +19,7 @@ import java.util.concurrent.CompletableFuture;
 
 /** Serves {@link ExpiryMethods}. */
 final class ExpiryServer {
-    private record Holder(long priority, long endNanos) {}
+    private record Holder(long priority, long endNanos, long addedElementCount) {}
 
     private final NodeRuntime runtime;
     private final PartitionHost host;
@@ -42,17 +43,20 @@ final class ExpiryServer {
         PartitionReplica replica = host.findReplica(request.partition());
         PartitionLeader leader = replica == null ? null : replica.getLeader();
         if (leader == null) {
-            return new Lease(false, null, new Redirect(host.getLeaderHint(request.partition())));
+            return new Lease(false, null, 0, new Redirect(host.getLeaderHint(request.partition())));
         }
         long nowNanos = runtime.getLoop().getNanos();
         Holder holder = holdersByPartition.get(request.partition());
         if (holder != null && holder.priority > request.priority() && holder.endNanos - nowNanos > 0) {
-            return new Lease(false, null, null);
+            return new Lease(false, null, 0, null);
         }
-        holdersByPartition.put(request.partition(), new Holder(request.priority(), nowNanos + request.durationNanos()));
+        GraphStore graph = leader.term.state.getGraph();
+        long addedCount = graph.getAddedElementCount();
+        holdersByPartition.put(request.partition(), new Holder(request.priority(), nowNanos + request.durationNanos(), addedCount));
         return new Lease(
                 true,
-                leader.term.state.getGraph().getMarkedVertices().findAbandonedVertex(request.durationNanos()),
+                graph.getMarkedVertices().findAbandonedVertex(request.durationNanos()),
+                holder == null ? 0 : Math.max(0, addedCount - holder.addedElementCount),
                 null);
     }
 

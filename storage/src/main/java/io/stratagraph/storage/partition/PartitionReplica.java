@@ -114,7 +114,7 @@ final class PartitionReplica implements StateMachine {
     CompletableFuture<LabelCounts> readLabelCounts() {
         GraphStore graph = Objects.requireNonNull(loaded).state.getGraph();
         return loaded.writer
-                .writeNow()
+                .writeThrottled()
                 .exceptionally(_ -> {
                     throw StratagraphException.retryable(
                             "The replica of partition=%d was closed".formatted(keys.partition()));

@@ -1,5 +1,6 @@
 package io.stratagraph.storage.partition.state;
 
+import java.util.concurrent.CancellationException;
 import io.stratagraph.runtime.Cancellable;
 import java.util.ArrayList;
 import java.util.List;
@@ -21,6 +22,8 @@ public final class StateWriter {
     /** History can be collected only once it is written. */
     private static final int MIN_WRITES_PER_HISTORY_WINDOW = 15;
 
+    private static final long MIN_THROTTLED_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
+
     static final long WRITE_THRESHOLD_BYTES = 2 << 20;
 
     private final PartitionContext context;
@@ -36,10 +39,16 @@ public final class StateWriter {
     private boolean isStopped;
     private long writtenIndex;
 
+    /** The write of {@link #writeThrottled} that has not been requested yet. */
+    private @Nullable CompletableFuture<Void> throttledWrite;
+
+    private long nextThrottledNanos;
+
     public StateWriter(PartitionContext context, PartitionState state) {
         this.context = context;
         this.state = state;
         this.writtenIndex = state.getAppliedIndex();
+        this.nextThrottledNanos = context.loop().getNanos();
     }
 
     /** Returns the applied index of the state in the store. */
@@ -73,6 +82,19 @@ public final class StateWriter {
         nextWriteListeners.add(written);
         requestWrite();
         return written;
+    }
+
+    /** Like {@link #writeNow}, for requests of clients: however many arrive, they force at most five batches a second. */
+    public CompletableFuture<Void> writeThrottled() {
+        if (throttledWrite == null) {
+            long delayNanos = Math.max(0, nextThrottledNanos - context.loop().getNanos());
+            throttledWrite = context.loop().delay(delayNanos).thenCompose(_ -> {
+                throttledWrite = null;
+                nextThrottledNanos = context.loop().getNanos() + MIN_THROTTLED_INTERVAL_NANOS;
+                return isStopped ? CompletableFuture.failedFuture(new CancellationException()) : writeNow();
+            });
+        }
+        return throttledWrite;
     }
 
     /** Starts no more batches, and completes when none is in flight. */
