@@ -19,7 +19,8 @@ import picocli.CommandLine.Spec;
 
 @Command(
         name = "check-rings",
-        description = "Check that the output of `components` has each generated ring in one component. Exits with 1 otherwise.")
+        description =
+                "Check that the output of `components` has each generated ring in one component. Exits with 1 otherwise.")
 @SuppressWarnings("NullAway.Init")
 final class CheckRingsCommand implements Callable<Integer> {
     @Parameters(paramLabel = "FILE", description = "The CSV output, for a graph with integer ids.")
@@ -39,9 +40,11 @@ final class CheckRingsCommand implements Callable<Integer> {
 
     @Override
     public Integer call() throws IOException {
-        OptionRanges.requireWithin(command, "--edges", edgeCount, DatasetSpec.MIN_EDGE_COUNT, DatasetSpec.MAX_EDGE_COUNT);
+        OptionRanges.requireWithin(
+                command, "--edges", edgeCount, DatasetSpec.MIN_EDGE_COUNT, DatasetSpec.MAX_EDGE_COUNT);
         try (Stream<String> lines = Files.lines(file)) {
-            RingChecker.Result result = RingChecker.checkRings(new Dataset(new DatasetSpec(edgeCount, seed, IdFormat.INTEGER)), lines);
+            RingChecker.Result result =
+                    RingChecker.checkRings(new Dataset(new DatasetSpec(edgeCount, seed, IdFormat.INTEGER)), lines);
             output.printResult(result, "Found %d of %d rings.".formatted(result.foundCount(), result.ringCount()));
             return result.foundCount() == result.ringCount() ? 0 : 1;
         }

@@ -98,6 +98,11 @@ public final class AdminClient {
         return new AdminClient(http, scheme, otherEndpoint, authorization, clusterId);
     }
 
+    /** Returns null unless this client is {@linkplain #bindToCluster bound}. */
+    public @Nullable ClusterId getClusterId() {
+        return clusterId;
+    }
+
     /**
      * Asks the server for its cluster id, and returns a client whose operator commands only that cluster accepts. If this
      * client is bound already, the call checks that the server belongs to its cluster.

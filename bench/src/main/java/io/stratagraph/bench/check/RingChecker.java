@@ -33,7 +33,10 @@ public final class RingChecker {
         for (int first = 0; first < accountCount; first += ACCOUNTS_PER_RING_BLOCK) {
             String component = componentsByAccount.get(first);
             int end = Math.min(accountCount, first + dataset.getLinks().getRingSize(first));
-            if (component != null && IntStream.range(first, end).mapToObj(componentsByAccount::get).allMatch(component::equals)) {
+            if (component != null
+                    && IntStream.range(first, end)
+                            .mapToObj(componentsByAccount::get)
+                            .allMatch(component::equals)) {
                 foundCount++;
             }
         }

@@ -75,7 +75,8 @@ public final class Benchmark implements AutoCloseable {
         WriteLog writes = history.replayWrites(new Schedule(
                 settings.seed(), history.getNextWrite(), 0, rate, operationCount, settings.generatorCount()));
         ResourceUsage usage = sendTraffic(writes, measurements, onMeasurementStart);
-        AnswerChecker checker = new AnswerChecker(generatedIndexes, history.collectOutcomes(writes), settings.expiredBeforeMillis());
+        AnswerChecker checker =
+                new AnswerChecker(generatedIndexes, history.collectOutcomes(writes), settings.expiredBeforeMillis());
         progress.accept("Checking %,d answers after the writes".formatted(settings.finalCheckCount()));
         int answeredCount = new FinalChecks(stockSender, checker)
                 .run(settings.finalCheckCount(), settings.generatorIndex(), measurements);

@@ -84,7 +84,11 @@ class AnswerCheckerTest {
     @Test
     void acceptsOnlyTheRemovalOfExpiredPayments() {
         expiredBeforeMillis = 1_703_000_000_000L;
-        graph.traversal().E().has("created_at", P.lt(expiredBeforeMillis)).drop().iterate();
+        graph.traversal()
+                .E()
+                .has("created_at", P.lt(expiredBeforeMillis))
+                .drop()
+                .iterate();
         assertThat(runTraffic((request, _) -> executeRequest(request))).isEmpty();
 
         expiredBeforeMillis = 1_701_000_000_000L;

@@ -119,10 +119,7 @@ final class CsvFile implements AutoCloseable {
         titleLineCount = 0;
         throw StratagraphException.invalidRequest(
                 "no header with the column %s, separated by commas, semicolons, tabs or bars, in the first %d lines (read as %s); --id-column names the id column of plain CSV"
-                        .formatted(
-                                columnNames.getName(CsvHeader.ID),
-                                MAX_TITLE_LINE_COUNT,
-                                charset));
+                        .formatted(columnNames.getName(CsvHeader.ID), MAX_TITLE_LINE_COUNT, charset));
     }
 
     CsvHeader getHeader() {

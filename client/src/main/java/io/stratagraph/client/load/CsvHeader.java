@@ -129,7 +129,8 @@ final class CsvHeader {
         }
         String idName = Objects.requireNonNull(header.fields().get(Objects.requireNonNull(systemPositions.get(ID))))
                 .strip();
-        String expectedName = idName.startsWith("~") ? ID : options.columnNames().getName(ID);
+        String expectedName =
+                idName.startsWith("~") ? ID : options.columnNames().getName(ID);
         if (!idName.equals(expectedName) && !propertyColumns.isEmpty()) {
             notices.add("%s is read as %s, but property names keep their letter case: %s"
                     .formatted(

@@ -346,7 +346,10 @@ class CsvLoaderTest {
     void reportsAPlainHeaderInAnotherLetterCase() throws Exception {
         useColumnNames(Map.of("~id", "key"));
         loadFiles("KEY,NAME\nv1,Ann\n".getBytes(UTF_8));
-        assertThat(notices).singleElement().asString().endsWith("KEY is read as key, but property names keep their letter case: [NAME]");
+        assertThat(notices)
+                .singleElement()
+                .asString()
+                .endsWith("KEY is read as key, but property names keep their letter case: [NAME]");
     }
 
     @Test

@@ -29,6 +29,7 @@ class ExpiryPacingTest {
 
     @Test
     void scansAtTheIdleRateIfNothingHasExpired() {
-        assertThat(pacing.chargeRound(0, (long) ExpiryPacing.IDLE_SCAN_RATE, 50_000)).isEqualTo(1_000_000_000);
+        assertThat(pacing.chargeRound(0, (long) ExpiryPacing.IDLE_SCAN_RATE, 50_000))
+                .isEqualTo(1_000_000_000);
     }
 }

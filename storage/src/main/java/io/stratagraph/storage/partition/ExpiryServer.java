@@ -1,6 +1,5 @@
 package io.stratagraph.storage.partition;
 
-import io.stratagraph.storage.graph.GraphStore;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.stratagraph.protocol.cluster.PartitionRouter.Redirect;
@@ -12,6 +11,7 @@ import io.stratagraph.protocol.expiry.ExpiryMethods.WallTime;
 import io.stratagraph.protocol.storage.ReadResult;
 import io.stratagraph.runtime.NodeRuntime;
 import io.stratagraph.runtime.Rpc;
+import io.stratagraph.storage.graph.GraphStore;
 import io.stratagraph.storage.partition.leader.PartitionLeader;
 import java.util.HashMap;
 import java.util.Map;
@@ -52,7 +52,8 @@ final class ExpiryServer {
         }
         GraphStore graph = leader.term.state.getGraph();
         long addedCount = graph.getAddedElementCount();
-        holdersByPartition.put(request.partition(), new Holder(request.priority(), nowNanos + request.durationNanos(), addedCount));
+        holdersByPartition.put(
+                request.partition(), new Holder(request.priority(), nowNanos + request.durationNanos(), addedCount));
         return new Lease(
                 true,
                 graph.getMarkedVertices().findAbandonedVertex(request.durationNanos()),

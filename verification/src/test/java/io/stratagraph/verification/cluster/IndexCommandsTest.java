@@ -2,10 +2,16 @@ package io.stratagraph.verification.cluster;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.stratagraph.client.AdminClient;
+import io.stratagraph.client.VerificationCheckpoint;
+import io.stratagraph.protocol.admin.AdminProtocol;
+import io.stratagraph.protocol.admin.VerificationReport;
+import io.stratagraph.protocol.cluster.ShardPlacement;
 import io.stratagraph.verification.cluster.TestCluster.CommandResult;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -49,6 +55,7 @@ class IndexCommandsTest {
             assertEdgeLabelIsRefused(cluster, directory);
 
             assertThat(cluster.runSuccessfully("index", "verify", "--json")).contains("\"clean\":true");
+            assertVerificationResumes(cluster, directory.resolve("checkpoint.json"));
             String indexNodeName = cluster.getCluster().getNodes().getLast().name();
             cluster.getCluster().killNode(indexNodeName);
             CommandResult incomplete = cluster.runCommand("index", "verify");
@@ -57,6 +64,18 @@ class IndexCommandsTest {
             cluster.getCluster().startNode(indexNodeName);
             assertThat(cluster.runSuccessfully("index", "repair")).contains("Clean: 2 replicas");
         }
+    }
+
+    private static void assertVerificationResumes(TestCluster cluster, Path file) throws IOException {
+        AdminClient client = new AdminClient(cluster.getEndpoint(0)).bindToCluster();
+        ShardPlacement shard = client.call(AdminProtocol.GET_STATUS).shards().getFirst();
+        new VerificationCheckpoint(file, String.valueOf(client.getClusterId()))
+                .addEntry(new VerificationCheckpoint.Entry(shard, 0, VerificationReport.of(12_345, List.of())));
+
+        CommandResult resumed = cluster.runCommand("index", "verify", "--checkpoint=" + file);
+        assertThat(resumed.errorOutput()).contains("Skipping shard=" + shard.id());
+        assertThat(resumed.output()).contains("12345 postings");
+        assertThat(file).doesNotExist();
     }
 
     private static void assertDropNeedsConsent(TestCluster cluster, Path directory) throws IOException {

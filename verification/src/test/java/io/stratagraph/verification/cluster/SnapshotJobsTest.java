@@ -1,9 +1,5 @@
 package io.stratagraph.verification.cluster;
 
-import java.time.OffsetDateTime;
-import java.time.Duration;
-import java.nio.ByteBuffer;
-import java.math.BigInteger;
 import static org.apache.tinkerpop.gremlin.process.traversal.dsl.graph.__.V;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -27,7 +23,11 @@ import io.stratagraph.model.ElementId;
 import io.stratagraph.protocol.load.PropertyBatch;
 import java.io.IOException;
 import java.math.BigDecimal;
+import java.math.BigInteger;
+import java.nio.ByteBuffer;
 import java.nio.file.Path;
+import java.time.Duration;
+import java.time.OffsetDateTime;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -56,10 +56,28 @@ class SnapshotJobsTest {
     private static final Dataset DATASET = new Dataset(new DatasetSpec(50_000, 1, IdFormat.INTEGER));
     private static final List<String> LINKS = List.of("uses_card", "uses_device", "ships_to");
     private static final List<Object> VALUES = List.of(
-            "=1+1", " a;b,\"c\"\n", "", true, (byte) -1, (short) 2, 3, Long.MIN_VALUE, 0.1f, -0.0, Double.NaN, 'c',
-            BigInteger.TEN.pow(30), new BigDecimal("1.10"), new UUID(1, 2), Duration.ofNanos(-1),
-            OffsetDateTime.parse("2024-01-31T08:30:15.123456789Z"), OffsetDateTime.parse("2024-01-31T08:30+05:45"),
-            ByteBuffer.wrap(new byte[] {0, -1}), List.of(1, List.of("a")), Set.of(1L), Map.of(1, "one"));
+            "=1+1",
+            " a;b,\"c\"\n",
+            "",
+            true,
+            (byte) -1,
+            (short) 2,
+            3,
+            Long.MIN_VALUE,
+            0.1f,
+            -0.0,
+            Double.NaN,
+            'c',
+            BigInteger.TEN.pow(30),
+            new BigDecimal("1.10"),
+            new UUID(1, 2),
+            Duration.ofNanos(-1),
+            OffsetDateTime.parse("2024-01-31T08:30:15.123456789Z"),
+            OffsetDateTime.parse("2024-01-31T08:30+05:45"),
+            ByteBuffer.wrap(new byte[] {0, -1}),
+            List.of(1, List.of("a")),
+            Set.of(1L),
+            Map.of(1, "one"));
 
     @TempDir
     private static Path directory;

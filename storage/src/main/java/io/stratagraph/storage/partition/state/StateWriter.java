@@ -1,9 +1,9 @@
 package io.stratagraph.storage.partition.state;
 
-import java.util.concurrent.CancellationException;
 import io.stratagraph.runtime.Cancellable;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
