@@ -3,11 +3,13 @@
 # Measures the daily jobs beside `bench run --rate RATE`, which should be half of the peak. Starts a local cluster in DIRECTORY, loads
 # EDGES unless it has them, prints one line per result, and stops the cluster. The data and the reports stay. Needs curl and jq.
 #   rings       `components` without traffic, checked against the generated rings. Run it before any traffic has added hubs
+#   peak        the traffic alone at twice the rate, which also warms the caches
 #   alone       the traffic alone; later steps divide their p99 by the last of these
 #   components  `components`, repeated beside the traffic
 #   path        shortest paths of two hops through the busiest seller and a shared device, beside the traffic
 #   export      `export`, repeated beside the traffic
 #   expiry      a rule for the oldest quarter of the payments, beside the traffic
+#   backup      `backup create` without traffic. It is not among the default steps
 #   verify      `index verify` and `graph verify`
 # Environment: SHAPE (options of `cluster start`), BASE_PORT, DURATION (seconds per step; a job should fit into it), STRATAGRAPH.
 set -euo pipefail
@@ -39,7 +41,7 @@ run_timed() {
 
 run_traffic() {
   "$stratagraph" bench run --json --endpoints "$endpoints" --rate "$rate" --warm-up "$warm_up_seconds" --duration "$duration" \
-    --final-checks 1000 --expired-before $((expired_before_seconds * 1000))
+    --windows --final-checks 1000 --expired-before $((expired_before_seconds * 1000))
 }
 
 # Runs the command in "${@:2}" once the warm-up is over. It must keep working while is_measuring succeeds.
@@ -107,12 +109,15 @@ measure_table_mebibytes() {
     awk '{ sum += $1 } END { print sum }'
 }
 
-run_expiry() {
-  local start_count start_millis sizes
+apply_expiry_rule() {
   run_client schema show >"$directory/schema.yaml"
   # The rule's cutoff advances with the clock, so it starts a day before the time that the checks accept.
   echo "expiry: [{element: edge, label: paid, property: created_at, after: $(($(date +%s) - expired_before_seconds + 86400))s}]" >"$directory/expiry.yaml"
   run_client schema apply --keep-existing "$directory/expiry.yaml" >>"$directory/jobs.log" 2>&1
+}
+
+observe_expiry() {
+  local start_count start_millis sizes
   start_count=$(count_removed_edges) start_millis=$(get_millis) sizes=$(measure_table_mebibytes)
   while is_measuring; do
     sleep $((duration / 10 + 1))
@@ -120,7 +125,6 @@ run_expiry() {
   done
   echo "expiry: removed_per_second=$((($(count_removed_edges) - start_count) * 1000 / ($(get_millis) - start_millis)))" \
     "added_per_second_at_twice_the_rate=$((2 * rate * 150 * 85 / 59000)) table_mebibytes=$sizes"
-  run_client schema apply --allow-drop "$directory/schema.yaml" >>"$directory/jobs.log" 2>&1
 }
 
 mkdir -p "$directory"
@@ -130,12 +134,13 @@ endpoints=$(list_nodes front port | sed 's/^/127.0.0.1:/' | paste -sd,)
 "$stratagraph" bench load --endpoints "$endpoints" --edges "$edge_count" >&2
 
 exit_status=0
-for step in ${steps:-rings alone alone components path export alone expiry verify}; do
+for step in ${steps:-rings peak alone components path export alone expiry verify}; do
   case $step in
     rings)
       run_timed "components without traffic" find_components
       "$stratagraph" bench check-rings --edges "$edge_count" "$directory/components.csv" || exit_status=1
       ;;
+    peak) rate=$((2 * rate)) run_beside_traffic peak true ;;
     alone) run_beside_traffic alone true ;;
     components) run_beside_traffic components repeat_job components find_components ;;
     path)
@@ -143,7 +148,15 @@ for step in ${steps:-rings alone alone components path export alone expiry verif
       run_beside_traffic path time_paths
       ;;
     export) run_beside_traffic export repeat_job export export_graph ;;
-    expiry) run_beside_traffic expiry run_expiry ;;
+    expiry)
+      apply_expiry_rule
+      run_beside_traffic expiry observe_expiry
+      run_client schema apply --allow-drop "$directory/schema.yaml" >>"$directory/jobs.log" 2>&1
+      ;;
+    backup)
+      run_timed "backup create" run_client backup create "$directory/backup"
+      rm -r "$directory/backup"
+      ;;
     verify)
       run_timed "index verify" run_client index verify
       run_timed "graph verify" run_client graph verify

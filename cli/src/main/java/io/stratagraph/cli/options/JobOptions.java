@@ -23,7 +23,7 @@ public final class JobOptions {
     @Option(
             names = "--parallelism",
             paramLabel = "N",
-            description = "The partitions to read at once (default: one per storage node, at least 4).")
+            description = "The partitions to read at once (default: one per storage node, at least 2).")
     void setParallelism(int parallelism) {
         if (parallelism < 1 || parallelism > MAX_PARALLELISM) {
             throw new CommandLine.ParameterException(

@@ -32,7 +32,7 @@ import org.jspecify.annotations.Nullable;
  * failed front server costs one page, and a failed storage node the partitions that were being read from it.
  */
 public final class ClusterSnapshot implements SnapshotSource, AutoCloseable {
-    private static final int MIN_DEFAULT_PARALLELISM = 4;
+    private static final int MIN_DEFAULT_PARALLELISM = 2;
 
     /** How long a page is retried before its partition starts again on another replica. */
     private static final Duration FAILOVER_TIMEOUT = Duration.ofSeconds(3);

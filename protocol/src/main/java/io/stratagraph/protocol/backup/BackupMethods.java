@@ -102,7 +102,7 @@ public final class BackupMethods {
             long backupId, int partition, String nodeName, Selection selection, byte @Nullable [] cursor) {}
 
     /**
-     * About a megabyte of elements.
+     * Some thousand elements, in about a megabyte at most.
      *
      * @param records in the encoding of the {@link Selection}
      * @param cursor null after the last page

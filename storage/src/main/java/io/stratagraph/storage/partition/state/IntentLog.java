@@ -144,8 +144,7 @@ public final class IntentLog {
                     if (page.lastSegment == null) {
                         throw stored.createMissingRecordError(end + 1, trimmedPosition);
                     }
-                    openSegment =
-                            page.lastSegment.hasRecordAfter(end) ? page.lastSegment : null;
+                    openSegment = page.lastSegment.hasRecordAfter(end) ? page.lastSegment : null;
                     if (isInMemory(end)) {
                         copyFromMemory(end, page.remainingBytes, page.records);
                     }

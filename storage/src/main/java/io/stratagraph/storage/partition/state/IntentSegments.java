@@ -1,7 +1,5 @@
 package io.stratagraph.storage.partition.state;
 
-import java.util.Collections;
-import java.util.ArrayList;
 import io.stratagraph.model.ElementId;
 import io.stratagraph.model.codec.Codec;
 import io.stratagraph.model.codec.typed.Codecs;
@@ -10,7 +8,9 @@ import io.stratagraph.runtime.KeyValueIterator;
 import io.stratagraph.runtime.KeyValueReader;
 import io.stratagraph.runtime.WriteBatch;
 import io.stratagraph.storage.partition.state.PartitionKeys.Section;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -64,7 +64,11 @@ record IntentSegments(PartitionKeys keys, KeyValueReader store) {
 
     /** Stores a segment without the content of its records through {@code erasedEnd}. */
     void putSegment(long start, byte[] encodedRecords, long erasedEnd, WriteBatch batch) {
-        batch.put(getKey(start), start < erasedEnd ? encodeErased(new Segment(start, CODEC.fromBytes(encodedRecords)), erasedEnd) : encodedRecords);
+        batch.put(
+                getKey(start),
+                start < erasedEnd
+                        ? encodeErased(new Segment(start, CODEC.fromBytes(encodedRecords)), erasedEnd)
+                        : encodedRecords);
     }
 
     /** Overwrites the stored records through {@code erasedEnd} in the chunk that continues after it. */

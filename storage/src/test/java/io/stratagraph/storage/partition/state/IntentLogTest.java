@@ -41,7 +41,9 @@ class IntentLogTest {
             }
             if (random.nextBoolean()) {
                 writeChanges();
-                assertThat(listStoredValues().stream().map(IntentSegments.CODEC::fromBytes).flatMap(List::stream))
+                assertThat(listStoredValues().stream()
+                                .map(IntentSegments.CODEC::fromBytes)
+                                .flatMap(List::stream))
                         .noneMatch(record -> record.timestamp() > 0 && record.timestamp() <= log.getTrimmedPosition());
                 log = random.nextInt(8) == 0 ? openLog(log.getTrimmedPosition(), log.getEnd()) : log;
             }
