@@ -31,3 +31,6 @@ before that. With its disk rolled back, no write succeeded. A restart of all thr
 The simulator's old and empty disks had always come with a power loss, which clears the record, so they would never have tested it.
 Half of them now follow a kill. Skipping the log check fails at seed 49 and skipping the update at seed 3, both as a node that
 never becomes ready.
+
+With the default warm-up, `bin/fault-run --front 2 --storage 3 --index 2 --no-proxies --node-option=--warm-up=40 --scenario second_restart`
+wrote all 100 keys 1.40 s after the port opened and 2.93 s after the launch, on 16 cores of a shared host. With the disk rolled back it wrote none.

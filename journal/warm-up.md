@@ -31,3 +31,26 @@ threads were busy for 15 of 21 s, while the requests took three more cores from 
 The default is 80,000 requests with the throttle. As the host's load fell, that cluster started in 27 s and had no failure or retry, with a p99 of
 170 ms in its first second and 27 in the next. `bench restart` then restarted all seven nodes at 15,000/s, each in 7 to 19 s, and no request failed.
 p99 was outside the limits for 9 s in a row while one of the two front servers carried all requests.
+
+## Restarts under load
+
+`bench restart` ran on 16 cores of a shared 32-core host, with 2 million edges; one run each.
+
+| Cluster and rate | Change | Failed | Longest time outside the limits |
+| --- | --- | --- | --- |
+| 2 + 3 + 2 nodes, 15,000/s | | 25,049 | 52 s |
+| 3 + 3 + 2 nodes, 11,000/s, half of the highest rate within the limits | Spread the leaderships; fill the cache | 0 | 6 s, at up to 69 ms |
+
+The first run had three causes. One of two front servers cannot carry half of a peak that the front servers set. A stopping node gave every
+leadership to the first follower with the longest log, so one node led five of six partitions. And that node had just restarted with an
+empty read cache. The changes were not measured separately.
+
+On 4-core machines at 120,000/s, a restarted storage node's catch-up left the warm-up 7,860 requests in its 40 s. It then got its
+leaderships, and 60% of all requests failed for 35 s. A longer limit would also delay every start on a busy host, so readiness keeps the
+limit, and only the transfers wait for the end of the warm-up.
+
+## After a full stop
+
+A closed port refuses 30 s of traffic, and a cold cluster failed about one second's worth. So a front server takes clients at once if no
+other one is ready, and a node ends its warm-up after 5,000 real requests. Skipping the warm-up in that case was rejected, because
+a new cluster has no clients yet and would stay cold.
