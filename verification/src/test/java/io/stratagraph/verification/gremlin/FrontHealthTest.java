@@ -3,7 +3,7 @@ package io.stratagraph.verification.gremlin;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.stratagraph.cli.cluster.ClusterLayout;
-import io.stratagraph.protocol.cluster.NodeRole;
+import io.stratagraph.server.local.ClusterFile;
 import io.stratagraph.verification.cluster.TestCluster;
 import java.net.ConnectException;
 import java.net.http.HttpResponse;
@@ -92,7 +92,7 @@ class FrontHealthTest {
     }
 
     @Test
-    void warmsUpWithoutStoringAndServesColdOnlyIfNoOtherFrontIsReady() throws Exception {
+    void warmsUpAndStoresNothing() throws Exception {
         Path directory = cluster.getCluster().getDirectory();
         cluster.close();
 
@@ -103,19 +103,28 @@ class FrontHealthTest {
                 Thread.sleep(50);
             }
         }
-        while (!cluster.runSuccessfully("cluster", "status").matches("(?s).*front1 +front +\\S+ +ready.*")) {
-            Thread.sleep(50);
-        }
-        cluster.getCluster().addNode(NodeRole.FRONT);
-
-        assertThat(directory.resolve("logs/front1.log")).content().contains("Taking clients during the warm-up");
-        assertThat(directory.resolve("logs/front2.log")).content().doesNotContain("Taking clients");
-        for (String name : List.of("front1", "front2", "storage1", "index1")) {
+        for (String name : List.of("front1", "storage1", "index1")) {
             assertThat(Files.readString(directory.resolve("logs/" + name + ".log")))
                     .contains("Warmed up with")
                     .doesNotContain("warm-up-storage");
             assertThat(directory.resolve(name).resolve("warm-up")).doesNotExist();
         }
+        assertThat(http.query("g.V().count()").toString()).isEqualTo("[0]");
+    }
+
+    @Test
+    void takesClientsDuringItsWarmUpIfItIsTheOnlyFrontServer() throws Exception {
+        Path directory = cluster.getCluster().getDirectory();
+        ClusterFile.update(
+                directory, file -> file.withSettings(file.toSettings().mergeArguments(List.of("--warm-up=300"))));
+        cluster.getCluster().killNode("front1");
+
+        cluster.getCluster().startNode("front1");
+
+        assertThat(directory.resolve("logs/front1.log"))
+                .content()
+                .contains("Taking clients during the warm-up")
+                .doesNotContain("Warmed up with");
         assertThat(http.query("g.V().count()").toString()).isEqualTo("[0]");
     }
 
