@@ -24,8 +24,8 @@ final class AdjacencyHead {
         private static final Limits UNSORTED_IN_HEAD = new Limits(32, 1024);
         private static final Limits SORTED_IN_HEAD = new Limits(0, 0);
 
-        static Limits of(GroupKind kind, Slice listKey) {
-            if (kind == GroupKind.LIST) {
+        static Limits of(UnitKind kind, Slice listKey) {
+            if (kind == UnitKind.LIST) {
                 return LIST;
             }
             return EdgeFormat.readOrderType(listKey.newReader()) == OrderType.NONE ? UNSORTED_IN_HEAD : SORTED_IN_HEAD;
@@ -64,8 +64,8 @@ final class AdjacencyHead {
         return new Slice(reader.getBuffer(), listOffset, reader.getPosition() - listOffset);
     }
 
-    byte[] createListPrefix(byte[] groupKey) {
-        return KeyLayout.concatenate(groupKey, reader.getBuffer(), keyOffset, keyLength);
+    byte[] createListPrefix(byte[] unitKey) {
+        return KeyLayout.concatenate(unitKey, reader.getBuffer(), keyOffset, keyLength);
     }
 
     /** Returns whether the list's label is one of the encoded {@code labels}, or those are empty. */
@@ -93,28 +93,28 @@ final class AdjacencyHead {
      * Returns the key of the {@code limit}th edge with one of the encoded {@code labels}, or null if {@code head} does not
      * reach it.
      */
-    static byte @Nullable [] findLimitKey(byte[] groupKey, Slice head, byte[][] labels, int limit) {
+    static byte @Nullable [] findLimitKey(byte[] unitKey, Slice head, byte[][] labels, int limit) {
         int remainingCount = limit;
         for (AdjacencyHead lists = new AdjacencyHead(head); remainingCount > 0 && lists.nextList(); ) {
             if (!lists.hasLabel(labels)) {
                 continue;
             }
             if (remainingCount <= lists.getEntryCount()) {
-                return lists.createEdgeKey(groupKey, remainingCount - 1);
+                return lists.createEdgeKey(unitKey, remainingCount - 1);
             }
             remainingCount = lists.isComplete() ? remainingCount - lists.getEntryCount() : 0;
         }
         return null;
     }
 
-    private byte[] createEdgeKey(byte[] groupKey, int entryIndex) {
+    private byte[] createEdgeKey(byte[] unitKey, int entryIndex) {
         ByteReader entries = getEntries().newReader();
         for (int index = 0; index < entryIndex; index++) {
             skipEntry(entries);
         }
         Slice entryKey = Slice.read(entries);
         return KeyLayout.concatenate(
-                createListPrefix(groupKey), entryKey.array(), entryKey.offset(), entryKey.length());
+                createListPrefix(unitKey), entryKey.array(), entryKey.offset(), entryKey.length());
     }
 
     private static void skipEntry(ByteReader entries) {
@@ -123,7 +123,7 @@ final class AdjacencyHead {
     }
 
     /** Returns true if deletions have left so little of an incomplete list that it should be loaded again. */
-    static boolean isDepleted(GroupKind kind, Slice head) {
+    static boolean isDepleted(UnitKind kind, Slice head) {
         for (AdjacencyHead lists = new AdjacencyHead(head); lists.nextList(); ) {
             Limits limits = Limits.of(kind, lists.getListKey());
             if (!lists.isComplete()
@@ -140,9 +140,9 @@ final class AdjacencyHead {
      * and writes nothing, if the key is not within the entries that the head holds.
      */
     static boolean applyChange(
-            ByteWriter output, GroupKind kind, Slice head, byte[] key, int groupLength, byte @Nullable [] value) {
-        int listEnd = EdgeFormat.getListEnd(key, groupLength);
-        Slice listKey = new Slice(key, groupLength, listEnd - groupLength);
+            ByteWriter output, UnitKind kind, Slice head, byte[] key, int unitLength, byte @Nullable [] value) {
+        int listEnd = EdgeFormat.getListEnd(key, unitLength);
+        Slice listKey = new Slice(key, unitLength, listEnd - unitLength);
         Slice entryKey = Slice.of(key).skip(listEnd);
         AdjacencyHead lists = new AdjacencyHead(head);
         int listComparison = 1;
@@ -185,7 +185,7 @@ final class AdjacencyHead {
 
     /** Writes a list of the {@code count} packed entries in {@code parts}, cut to its {@link Limits} if it far exceeds them. Returns whether the written list is complete. */
     static boolean writeList(
-            ByteWriter output, GroupKind kind, Slice listKey, int count, boolean complete, Slice... parts) {
+            ByteWriter output, UnitKind kind, Slice listKey, int count, boolean complete, Slice... parts) {
         if (count == 0 && complete) {
             return true;
         }

@@ -43,33 +43,33 @@ final class AdjacencyHeadLoader {
     }
 
     /**
-     * Consumes the next keys of {@code groupKey} and returns their head. A list that the head does not hold in full is added to
+     * Consumes the next keys of {@code unitKey} and returns their head. A list that the head does not hold in full is added to
      * {@code separateLists}, with its prefix, if {@code isRequested} accepts its list key.
      */
-    byte[] loadHead(byte[] groupKey, Predicate<Slice> isRequested, List<StoredEntry> separateLists) {
+    byte[] loadHead(byte[] unitKey, Predicate<Slice> isRequested, List<StoredEntry> separateLists) {
         head.truncate(0);
-        while (key != null && KeyLayout.startsWith(key, groupKey)) {
-            byte[] listPrefix = Arrays.copyOf(key, EdgeFormat.getListEnd(key, groupKey.length));
-            Slice listKey = Slice.of(listPrefix).skip(groupKey.length);
-            GroupKind kind = isRequested.test(listKey) ? GroupKind.LIST : GroupKind.HEAD;
+        while (key != null && KeyLayout.startsWith(key, unitKey)) {
+            byte[] listPrefix = Arrays.copyOf(key, EdgeFormat.getListEnd(key, unitKey.length));
+            Slice listKey = Slice.of(listPrefix).skip(unitKey.length);
+            UnitKind kind = isRequested.test(listKey) ? UnitKind.LIST : UnitKind.HEAD;
             readEntries(listPrefix, AdjacencyHead.Limits.of(kind, listKey));
-            if (!AdjacencyHead.writeList(head, GroupKind.HEAD, listKey, entryCount, isComplete, Slice.of(entries))
-                    && kind == GroupKind.LIST) {
+            if (!AdjacencyHead.writeList(head, UnitKind.HEAD, listKey, entryCount, isComplete, Slice.of(entries))
+                    && kind == UnitKind.LIST) {
                 separateLists.add(new StoredEntry(listPrefix, encodeList(listKey)));
             }
         }
         return head.toByteArray();
     }
 
-    /** Consumes the next keys of a list whose group key has {@code groupLength} bytes, and returns its cache entry. */
-    byte[] loadList(byte[] listPrefix, int groupLength) {
+    /** Consumes the next keys of a list whose unit key has {@code unitLength} bytes, and returns its cache entry. */
+    byte[] loadList(byte[] listPrefix, int unitLength) {
         readEntries(listPrefix, AdjacencyHead.Limits.LIST);
-        return encodeList(Slice.of(listPrefix).skip(groupLength));
+        return encodeList(Slice.of(listPrefix).skip(unitLength));
     }
 
     private byte[] encodeList(Slice listKey) {
         ByteWriter list = new ByteWriter();
-        AdjacencyHead.writeList(list, GroupKind.LIST, listKey, entryCount, isComplete, Slice.of(entries));
+        AdjacencyHead.writeList(list, UnitKind.LIST, listKey, entryCount, isComplete, Slice.of(entries));
         return list.toByteArray();
     }
 

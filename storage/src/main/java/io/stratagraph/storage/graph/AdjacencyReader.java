@@ -46,20 +46,20 @@ final class AdjacencyReader {
         if (!hasLimitKey(read)) {
             return null;
         }
-        byte[] groupKey = layout.getGroupKey(KeySpace.of(query.direction()), id);
-        Slice head = store.findGroup(GroupKind.HEAD, Slice.of(groupKey));
+        byte[] unitKey = layout.getUnitKey(KeySpace.of(query.direction()), id);
+        Slice head = store.findUnit(UnitKind.HEAD, Slice.of(unitKey));
         if (head == null) {
             return null;
         }
         byte[][] labels = names.encodeAll(query.labels());
-        byte[] limitKey = AdjacencyHead.findLimitKey(groupKey, head, labels, query.limit());
+        byte[] limitKey = AdjacencyHead.findLimitKey(unitKey, head, labels, query.limit());
         if (limitKey == null) {
-            Slice lists = expandHead(groupKey, head, labels, new ReadProgress());
-            limitKey = lists == null ? null : AdjacencyHead.findLimitKey(groupKey, lists, labels, query.limit());
-        } else if (store.getHistoryFilter().isHeadUnchanged(layout.getHeader(groupKey), head, labels, timestamp)) {
+            Slice lists = expandHead(unitKey, head, labels, new ReadProgress());
+            limitKey = lists == null ? null : AdjacencyHead.findLimitKey(unitKey, lists, labels, query.limit());
+        } else if (store.getHistoryFilter().isHeadUnchanged(layout.getHeader(unitKey), head, labels, timestamp)) {
             return limitKey;
         }
-        return limitKey == null || hasChangeThrough(groupKey, labels, limitKey, timestamp) ? null : limitKey;
+        return limitKey == null || hasChangeThrough(unitKey, labels, limitKey, timestamp) ? null : limitKey;
     }
 
     static boolean hasLimitKey(ReadOperation.Adjacency read) {
@@ -76,7 +76,7 @@ final class AdjacencyReader {
      * Returns the lists of {@code head} with the encoded {@code labels}, and the cache entries of the incomplete ones in their
      * place, until the next call. Returns null if such an entry is missing.
      */
-    private @Nullable Slice expandHead(byte[] groupKey, Slice head, byte[][] labels, ReadProgress progress) {
+    private @Nullable Slice expandHead(byte[] unitKey, Slice head, byte[][] labels, ReadProgress progress) {
         expandedHead.truncate(0);
         int expandedCount = 0;
         boolean isLoaded = true;
@@ -85,7 +85,7 @@ final class AdjacencyReader {
             if (lists.hasLabel(labels)) {
                 Slice list = lists.isComplete() || ++expandedCount > MAX_EXPANDED_LIST_COUNT
                         ? lists.getList()
-                        : progress.findGroup(store, GroupKind.LIST, lists.createListPrefix(groupKey));
+                        : progress.findUnit(store, UnitKind.LIST, lists.createListPrefix(unitKey));
                 isLoaded &= list != null;
                 if (list != null) {
                     list.writeTo(expandedHead);
@@ -96,17 +96,17 @@ final class AdjacencyReader {
     }
 
     /** Returns whether an edge up to {@code lastKey}, or any edge if that is null, may have changed after {@code timestamp}. */
-    private boolean hasChangeThrough(byte[] groupKey, byte[][] labels, byte @Nullable [] lastKey, long timestamp) {
+    private boolean hasChangeThrough(byte[] unitKey, byte[][] labels, byte @Nullable [] lastKey, long timestamp) {
         return store.hasChangeAfter(
-                groupKey, labels, timestamp, change -> lastKey == null || change.compareKey(lastKey) <= 0);
+                unitKey, labels, timestamp, change -> lastKey == null || change.compareKey(lastKey) <= 0);
     }
 
-    private AdjacencyCursor decodeCursor(byte[] groupKey, byte @Nullable [] cursor) {
+    private AdjacencyCursor decodeCursor(byte[] unitKey, byte @Nullable [] cursor) {
         if (cursor == null) {
             return AdjacencyCursor.START;
         }
         AdjacencyCursor decoded = AdjacencyCursor.CODEC.fromBytes(cursor);
-        edgeLayouts.checkEpoch(groupKey, decoded.epoch());
+        edgeLayouts.checkEpoch(unitKey, decoded.epoch());
         return decoded;
     }
 
@@ -128,40 +128,40 @@ final class AdjacencyReader {
         }
 
         @Override
-        Outcome writeResult(ProbedGroups groups, int key, long timestamp, ReadProgress progress, ByteWriter output) {
-            Slice head = groups.findGroup(GroupKind.HEAD, key, progress);
+        Outcome writeResult(ProbedUnits units, int key, long timestamp, ReadProgress progress, ByteWriter output) {
+            Slice head = units.findUnit(UnitKind.HEAD, key, progress);
             if (head == null) {
                 return Outcome.NEEDS_LOAD;
             }
-            boolean mayHaveChange = groups.mayHaveChangeAfter(key, timestamp);
+            boolean mayHaveChange = units.mayHaveChangeAfter(key, timestamp);
             if (isPlain
-                    && !hasUnappliedEdges(groups, key, progress)
+                    && !hasUnappliedEdges(units, key, progress)
                     && (!mayHaveChange
-                            || store.getHistoryFilter().isHeadUnchanged(groups.getHeader(key), head, labels, timestamp)
-                            || !hasChangedResult(groups.createGroupKey(key), head, timestamp))
+                            || store.getHistoryFilter().isHeadUnchanged(units.getHeader(key), head, labels, timestamp)
+                            || !hasChangedResult(units.createUnitKey(key), head, timestamp))
                     && tryWriteFromHead(head, output)) {
                 return Outcome.WRITTEN;
             }
-            Outcome outcome = writeFromLists(groups.createGroupKey(key), head, timestamp, progress, output);
-            return outcome == Outcome.NEEDS_SCAN && trySeekNeighbor(groups, key, timestamp, progress, output)
+            Outcome outcome = writeFromLists(units.createUnitKey(key), head, timestamp, progress, output);
+            return outcome == Outcome.NEEDS_SCAN && trySeekNeighbor(units, key, timestamp, progress, output)
                     ? Outcome.WRITTEN
                     : outcome;
         }
 
         @Override
-        Function<StoreView, byte[]> createScan(ProbedGroups groups, int key, ReadProgress progress) {
-            byte[] groupKey = groups.createGroupKey(key);
+        Function<StoreView, byte[]> createScan(ProbedUnits units, int key, ReadProgress progress) {
+            byte[] unitKey = units.createUnitKey(key);
             Slice lists = Slice.of(expandedHead.toByteArray());
-            AdjacencyCursor start = decodeCursor(groupKey, cursor);
-            long epoch = edgeLayouts.getEpoch(groupKey);
+            AdjacencyCursor start = decodeCursor(unitKey, cursor);
+            long epoch = edgeLayouts.getEpoch(unitKey);
             EdgeFormat sharedFormat = new EdgeFormat(layout, names.getReadOnlyCopy());
             KeyRange range =
-                    KeyRange.ofPrefix(labels.length == 1 ? KeyLayout.concatenate(groupKey, labels[0]) : groupKey);
+                    KeyRange.ofPrefix(labels.length == 1 ? KeyLayout.concatenate(unitKey, labels[0]) : unitKey);
             int budget = progress.getVertexBudget();
             progress.recordExaminedEntries(budget);
             return view -> {
                 AdjacencySnapshot snapshot =
-                        new AdjacencySnapshot(groupKey, lists, labels, view.createOverlay(range), view.disk());
+                        new AdjacencySnapshot(unitKey, lists, labels, view.createOverlay(range), view.disk());
                 ByteWriter output = new ByteWriter();
                 new AdjacencyScan(query, sharedFormat, snapshot, start, budget, output).writePage(epoch);
                 return output.toByteArray();
@@ -180,62 +180,62 @@ final class AdjacencyReader {
 
         /** The edges to one neighbor in a long list take one seek, usually in blocks that RocksDB has cached. */
         private boolean trySeekNeighbor(
-                ProbedGroups groups, int key, long timestamp, ReadProgress progress, ByteWriter output) {
+                ProbedUnits units, int key, long timestamp, ReadProgress progress, ByteWriter output) {
             if (query.neighbor() == null || cursor != null || progress.unapplied != null) {
                 return false;
             }
             progress.workUnits += SEEK_WORK_UNITS;
             byte[] page = store.tryScanEdgesInline(
-                    groups.getHeader(key),
+                    units.getHeader(key),
                     timestamp,
-                    view -> createScan(groups, key, progress).apply(view));
+                    view -> createScan(units, key, progress).apply(view));
             if (page != null) {
                 output.writeRaw(page);
             }
             return page != null;
         }
 
-        private static boolean hasUnappliedEdges(ProbedGroups groups, int key, ReadProgress progress) {
+        private static boolean hasUnappliedEdges(ProbedUnits units, int key, ReadProgress progress) {
             return progress.unapplied != null
                     && !progress.unapplied
-                            .getAddedEdges(groups.createGroupKey(key))
+                            .getAddedEdges(units.createUnitKey(key))
                             .isEmpty();
         }
 
-        private boolean hasChangedResult(byte[] groupKey, Slice head, long timestamp) {
-            return store.mayHaveChangeAfter(layout.getHeader(groupKey), timestamp)
+        private boolean hasChangedResult(byte[] unitKey, Slice head, long timestamp) {
+            return store.mayHaveChangeAfter(layout.getHeader(unitKey), timestamp)
                     && hasChangeThrough(
-                            groupKey,
+                            unitKey,
                             labels,
-                            AdjacencyHead.findLimitKey(groupKey, head, labels, query.limit()),
+                            AdjacencyHead.findLimitKey(unitKey, head, labels, query.limit()),
                             timestamp);
         }
 
         private Outcome writeFromLists(
-                byte[] groupKey, Slice head, long timestamp, ReadProgress progress, ByteWriter output) {
-            Slice lists = expandHead(groupKey, head, labels, progress);
+                byte[] unitKey, Slice head, long timestamp, ReadProgress progress, ByteWriter output) {
+            Slice lists = expandHead(unitKey, head, labels, progress);
             if (lists == null) {
                 return Outcome.NEEDS_LOAD;
             }
             Map<byte[], byte @Nullable []> addedEdges =
-                    progress.unapplied == null ? Map.of() : progress.unapplied.getAddedEdges(groupKey);
+                    progress.unapplied == null ? Map.of() : progress.unapplied.getAddedEdges(unitKey);
             if (isPlain
                     && addedEdges.isEmpty()
-                    && !hasChangedResult(groupKey, lists, timestamp)
+                    && !hasChangedResult(unitKey, lists, timestamp)
                     && tryWriteFromHead(lists, output)) {
                 return Outcome.WRITTEN;
             }
-            NavigableMap<byte[], byte @Nullable []> undone = store.undoGroup(groupKey, labels, lists, timestamp);
+            NavigableMap<byte[], byte @Nullable []> undone = store.undoUnit(unitKey, labels, lists, timestamp);
             if (undone == null) {
                 return Outcome.NEEDS_SCAN;
             }
             undone.putAll(addedEdges);
-            AdjacencySnapshot snapshot = new AdjacencySnapshot(groupKey, lists, labels, undone, null);
+            AdjacencySnapshot snapshot = new AdjacencySnapshot(unitKey, lists, labels, undone, null);
             int budget = progress.getVertexBudget();
             int pageOffset = output.getSize();
             AdjacencyScan scan =
-                    new AdjacencyScan(query, format, snapshot, decodeCursor(groupKey, cursor), budget, output);
-            scan.writePage(edgeLayouts.getEpoch(groupKey));
+                    new AdjacencyScan(query, format, snapshot, decodeCursor(unitKey, cursor), budget, output);
+            scan.writePage(edgeLayouts.getEpoch(unitKey));
             int examinedCount = budget - scan.getRemainingBudget();
             progress.workUnits += examinedCount + undone.size();
             if (snapshot.needsDisk()) {

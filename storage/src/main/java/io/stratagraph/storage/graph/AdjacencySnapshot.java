@@ -22,7 +22,7 @@ final class AdjacencySnapshot {
      * @param overlay what turns {@code head}, and {@code disk} if given, into the snapshot
      */
     AdjacencySnapshot(
-            byte[] groupKey,
+            byte[] unitKey,
             Slice head,
             byte[][] labels,
             NavigableMap<byte[], byte @Nullable []> overlay,
@@ -30,14 +30,14 @@ final class AdjacencySnapshot {
         this.overlay = overlay;
         this.disk = disk;
         for (AdjacencyHead lists = new AdjacencyHead(head); lists.nextList(); ) {
-            addList(groupKey, lists.getListKey(), labels, lists.getEntries(), lists.isComplete());
+            addList(unitKey, lists.getListKey(), labels, lists.getEntries(), lists.isComplete());
         }
         Slice previousListKey = Slice.EMPTY;
         for (byte[] key : overlay.keySet()) {
             Slice listKey =
-                    new Slice(key, groupKey.length, EdgeFormat.getListEnd(key, groupKey.length) - groupKey.length);
+                    new Slice(key, unitKey.length, EdgeFormat.getListEnd(key, unitKey.length) - unitKey.length);
             if (Slice.compare(listKey, previousListKey) != 0) {
-                addList(groupKey, listKey, labels, Slice.EMPTY, true);
+                addList(unitKey, listKey, labels, Slice.EMPTY, true);
                 previousListKey = listKey;
             }
         }
@@ -71,9 +71,9 @@ final class AdjacencySnapshot {
         return EdgeList.iterate(Collections.emptyIterator());
     }
 
-    private void addList(byte[] groupKey, Slice listKey, byte[][] labels, Slice entries, boolean complete) {
+    private void addList(byte[] unitKey, Slice listKey, byte[][] labels, Slice entries, boolean complete) {
         if (NameDictionary.isAcceptedAt(listKey.array(), listKey.offset(), labels)) {
-            byte[] prefix = KeyLayout.concatenate(groupKey, listKey.array(), listKey.offset(), listKey.length());
+            byte[] prefix = KeyLayout.concatenate(unitKey, listKey.array(), listKey.offset(), listKey.length());
             listsByPrefix.putIfAbsent(
                     prefix, new EdgeList(prefix, EdgeFormat.readOrderType(listKey.newReader()), entries, complete));
         }

@@ -35,7 +35,7 @@ import org.jspecify.annotations.Nullable;
 final class AuditReader {
     private static final int MAX_PAGE_ENTRIES = 8192;
 
-    private record LabelGroup(ElementId vertex, String label) {}
+    private record VertexLabel(ElementId vertex, String label) {}
 
     private final GraphSnapshot snapshot;
     private final GraphScanner scanner;
@@ -175,7 +175,7 @@ final class AuditReader {
     }
 
     private byte @Nullable [] getRow(ElementId id) {
-        return snapshot.getValue(layout.getGroupKey(KeySpace.VERTEX, id));
+        return snapshot.getValue(layout.getUnitKey(KeySpace.VERTEX, id));
     }
 
     /** The half is sorted by one of its own properties, or not at all. */
@@ -198,14 +198,14 @@ final class AuditReader {
     private Records getHalves(GraphAuditMethods.GetHalves lookup) {
         Direction half = lookup.half();
         Set<EdgeKey> requestedKeys = new HashSet<>(lookup.keys());
-        Map<LabelGroup, Set<ElementId>> neighborsByGroup = new LinkedHashMap<>();
+        Map<VertexLabel, Set<ElementId>> neighborsByVertexLabel = new LinkedHashMap<>();
         for (EdgeKey key : lookup.keys()) {
-            neighborsByGroup
-                    .computeIfAbsent(new LabelGroup(key.getVertex(half), key.label()), _ -> new LinkedHashSet<>())
+            neighborsByVertexLabel
+                    .computeIfAbsent(new VertexLabel(key.getVertex(half), key.label()), _ -> new LinkedHashSet<>())
                     .add(key.getVertex(half.getOpposite()));
         }
         List<EdgeRecord> edges = new ArrayList<>();
-        neighborsByGroup.forEach((group, neighbors) -> visitHalves(half, group, neighbors, (key, value) -> {
+        neighborsByVertexLabel.forEach((vertexLabel, neighbors) -> visitHalves(half, vertexLabel, neighbors, (key, value) -> {
             EdgeRecord edge = format.decode(key, value);
             if (requestedKeys.contains(edge.key())) {
                 edges.add(lookup.includesProperties() ? edge : new EdgeRecord(edge.key(), Map.of()));
@@ -214,10 +214,10 @@ final class AuditReader {
         return Records.ofEdges(edges, null);
     }
 
-    /** Visits at least the halves of {@code group} that lead to {@code neighbors}, each once. */
+    /** Visits at least the halves of {@code vertexLabel} that lead to {@code neighbors}, each once. */
     private void visitHalves(
-            Direction half, LabelGroup group, Set<ElementId> neighbors, BiConsumer<byte[], byte[]> visitor) {
-        for (byte[] listPrefix : findListPrefixes(half, group)) {
+            Direction half, VertexLabel vertexLabel, Set<ElementId> neighbors, BiConsumer<byte[], byte[]> visitor) {
+        for (byte[] listPrefix : findListPrefixes(half, vertexLabel)) {
             boolean isSorted = format.getOrderProperty(listPrefix) != null;
             if (isSorted && half == Direction.IN) {
                 visitPrefix(listPrefix, visitor);
@@ -236,9 +236,9 @@ final class AuditReader {
         }
     }
 
-    private List<byte[]> findListPrefixes(Direction half, LabelGroup group) {
-        byte[] groupKey = layout.getGroupKey(KeySpace.of(half), group.vertex());
-        KeyRange range = KeyRange.ofPrefix(KeyLayout.concatenate(groupKey, names.encode(group.label())));
+    private List<byte[]> findListPrefixes(Direction half, VertexLabel vertexLabel) {
+        byte[] unitKey = layout.getUnitKey(KeySpace.of(half), vertexLabel.vertex());
+        KeyRange range = KeyRange.ofPrefix(KeyLayout.concatenate(unitKey, names.encode(vertexLabel.label())));
         List<byte[]> prefixes = new ArrayList<>();
         while (true) {
             try (EntryCursor entries = snapshot.openCursor(range)) {
@@ -246,7 +246,7 @@ final class AuditReader {
                     return prefixes;
                 }
                 byte[] key = entries.getKey();
-                prefixes.add(Arrays.copyOf(key, EdgeFormat.getListEnd(key, groupKey.length)));
+                prefixes.add(Arrays.copyOf(key, EdgeFormat.getListEnd(key, unitKey.length)));
             }
             range = new KeyRange(KeyPrefixes.getPrefixEnd(prefixes.getLast()), range.toKey());
         }

@@ -19,7 +19,7 @@ public final class BatchReader {
     private final VersionedStore store;
     private final NameDictionary names;
     private final ReadBatchDecoder<KeyReader> batch;
-    private final ProbedGroups groups;
+    private final ProbedUnits units;
     private final ReadProgress progress = new ReadProgress();
 
     /** The size of the dictionary for which the decoder's templates were compiled. */
@@ -28,7 +28,7 @@ public final class BatchReader {
     BatchReader(
             EventLoop loop,
             VersionedStore store,
-            GroupCache cache,
+            UnitCache cache,
             KeyLayout layout,
             NameDictionary names,
             Function<ReadOperation, KeyReader> compiler) {
@@ -36,7 +36,7 @@ public final class BatchReader {
         this.store = store;
         this.names = names;
         this.batch = new ReadBatchDecoder<>(compiler);
-        this.groups = new ProbedGroups(store, cache, layout, 0);
+        this.units = new ProbedUnits(store, cache, layout, 0);
     }
 
     /** Makes {@code reads} the current batch, until the next commit or the end of the current task. */
@@ -46,14 +46,14 @@ public final class BatchReader {
             batch.forgetTemplates();
         }
         batch.decodeReads(reads);
-        groups.reset(batch.getBytes());
+        units.reset(batch.getBytes());
         for (int read = 0, key = 0; read < batch.getReadCount(); read++) {
             KeySpace space = batch.getCompiledTemplate(read).space;
             for (int endKey = batch.getFirstKey(read + 1); key < endKey; key++) {
-                groups.addKey(space, batch.getKeyHash(key), batch.getKeyOffset(key), batch.getKeyLength(key));
+                units.addKey(space, batch.getKeyHash(key), batch.getKeyOffset(key), batch.getKeyLength(key));
             }
         }
-        groups.probeKeys();
+        units.probeKeys();
         return batch;
     }
 
@@ -67,7 +67,7 @@ public final class BatchReader {
         progress.reset();
         return tryWriteResults(
                 batch.getCompiledTemplate(read),
-                groups,
+                units,
                 batch.getFirstKey(read),
                 batch.getFirstKey(read + 1),
                 timestamp,
@@ -75,10 +75,10 @@ public final class BatchReader {
                 output);
     }
 
-    /** Like {@link #tryWriteKeyResults}, for the keys of {@code groups} from {@code firstKey} to {@code endKey - 1}. */
+    /** Like {@link #tryWriteKeyResults}, for the keys of {@code units} from {@code firstKey} to {@code endKey - 1}. */
     boolean tryWriteResults(
             KeyReader reader,
-            ProbedGroups groups,
+            ProbedUnits units,
             int firstKey,
             int endKey,
             long timestamp,
@@ -89,7 +89,7 @@ public final class BatchReader {
         for (int key = firstKey; key < endKey; key++) {
             int offset = output.getSize();
             if (progress.workUnits + endKey - key > maxWorkUnits
-                    || reader.writeResult(groups, key, timestamp, progress, output) != KeyReader.Outcome.WRITTEN) {
+                    || reader.writeResult(units, key, timestamp, progress, output) != KeyReader.Outcome.WRITTEN) {
                 output.truncate(startOffset);
                 return false;
             }
@@ -108,7 +108,7 @@ public final class BatchReader {
 
     /** Like {@link GraphStore#readAsync}, for {@code read} of the current batch. */
     public CompletableFuture<ReadResult.KeyResults> readLater(int read, RequestContext context) {
-        ProbedGroups keys = groups.copyKeys(batch.getFirstKey(read), batch.getFirstKey(read + 1));
+        ProbedUnits keys = units.copyKeys(batch.getFirstKey(read), batch.getFirstKey(read + 1));
         return PendingRead.start(loop, store, batch.getCompiledTemplate(read), keys, batch.getTimestamp(read), context);
     }
 }

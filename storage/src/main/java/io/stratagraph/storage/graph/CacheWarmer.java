@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Fills the unused part of the cache from a sequential scan of a partition. Under skewed traffic, reads of rarely used
- * keys keep missing for hours, and a scan loads a group for a fraction of the cost of a miss.
+ * keys keep missing for hours, and a scan loads a unit for a fraction of the cost of a miss.
  *
  * <p>A pass covers one key space, one page at a time, and stops when the {@link WarmingBudget} has no room left. It starts once the
  * misses in that space have cost about as much as its previous pass, so warming at most doubles the cost of misses. All spaces are
@@ -35,9 +35,9 @@ import org.jspecify.annotations.Nullable;
 final class CacheWarmer {
     private static final long CHECK_PERIOD_NANOS = TimeUnit.SECONDS.toNanos(1);
     private static final long MIN_MISS_COUNT = 1000;
-    private static final long SCANNED_GROUPS_PER_MISS = 10;
+    private static final long SCANNED_UNITS_PER_MISS = 10;
     private static final int PAGE_BYTES = 128 << 10;
-    private static final int BYTES_PER_GROUP = 64;
+    private static final int BYTES_PER_UNIT = 64;
 
     /** A replica is idle while it writes less than this per check. */
     private static final long MAX_IDLE_BYTES = 32 << 10;
@@ -52,21 +52,21 @@ final class CacheWarmer {
     private static final List<KeySpace> SPACES =
             List.of(KeySpace.VERTEX, KeySpace.IN_EDGE, KeySpace.OUT_EDGE, KeySpace.CLAIM);
 
-    private record Group(GroupKind kind, byte[] key, byte[] value) {}
+    private record Unit(UnitKind kind, byte[] key, byte[] value) {}
 
     private record Pass(KeySpace space, Priority priority, boolean includesLists) {}
 
     /** Where an unfinished pass continues. */
-    private record Position(byte[] nextKey, long scannedGroupCount) {}
+    private record Position(byte[] nextKey, long scannedUnitCount) {}
 
-    private record Page(List<Group> groups, byte @Nullable [] nextKey) {}
+    private record Page(List<Unit> units, byte @Nullable [] nextKey) {}
 
     private final EventLoop loop;
     private final DiskReadQueue diskReads;
     private final KeyValueReader disk;
     private final KeyLayout layout;
     private final VersionedStore store;
-    private final GroupCache cache;
+    private final UnitCache cache;
     private final WarmingBudget budget;
     private final Cancellable timer;
     private boolean isLeader;
@@ -82,7 +82,7 @@ final class CacheWarmer {
     /** Per key space, the {@link VersionedStore#getFoundMissCount} above which the next pass is due. */
     private final long[] dueMissCounts = new long[KeySpace.COUNT];
 
-    /** The groups that all passes have scanned, which estimates the size of the replica from above. */
+    /** The units that all passes have scanned, which estimates the size of the replica from above. */
     private long totalScannedCount;
 
     /** The {@link VersionedStore#getAppendedBytes} at the last check, and when {@link #warmedSpaces} was last cleared. */
@@ -100,7 +100,7 @@ final class CacheWarmer {
             KeyValueReader disk,
             KeyLayout layout,
             VersionedStore store,
-            GroupCache cache,
+            UnitCache cache,
             WarmingBudget budget) {
         this.loop = loop;
         this.cache = cache;
@@ -144,7 +144,7 @@ final class CacheWarmer {
         idleCheckCount = appendedBytes - checkedBytes < MAX_IDLE_BYTES ? idleCheckCount + 1 : 0;
         checkedBytes = appendedBytes;
         boolean hasGrown =
-                appendedBytes - warmedBytes > Math.max(MIN_GROWTH_BYTES, totalScannedCount * BYTES_PER_GROUP);
+                appendedBytes - warmedBytes > Math.max(MIN_GROWTH_BYTES, totalScannedCount * BYTES_PER_UNIT);
         if (hasGrown && !isReadingPage && (!isPreloadDue || warmedSpaces.containsAll(SPACES))) {
             warmedBytes = appendedBytes;
             warmedSpaces.clear();
@@ -180,12 +180,12 @@ final class CacheWarmer {
 
     private void endPage(Pass pass, Position position, Page page, PageOffer offer) {
         isReadingPage = false;
-        totalScannedCount += page.groups.size();
-        long scannedGroupCount = position.scannedGroupCount + page.groups.size();
-        if (budget.endPage(pass.priority, page.groups.size(), offer.refusedCount) && page.nextKey != null) {
-            unfinishedPasses.replace(pass, new Position(page.nextKey, scannedGroupCount));
+        totalScannedCount += page.units.size();
+        long scannedUnitCount = position.scannedUnitCount + page.units.size();
+        if (budget.endPage(pass.priority, page.units.size(), offer.refusedCount) && page.nextKey != null) {
+            unfinishedPasses.replace(pass, new Position(page.nextKey, scannedUnitCount));
         } else {
-            endPass(pass, scannedGroupCount);
+            endPass(pass, scannedUnitCount);
         }
         loadNextPage();
     }
@@ -233,22 +233,22 @@ final class CacheWarmer {
         return layout.isEdgeKey(layout.getFirstKey(space));
     }
 
-    private void endPass(Pass pass, long scannedGroupCount) {
+    private void endPass(Pass pass, long scannedUnitCount) {
         unfinishedPasses.keySet().removeIf(other -> other.space == pass.space);
         dueMissCounts[pass.space.ordinal()] =
-                store.getFoundMissCount(pass.space) + scannedGroupCount / SCANNED_GROUPS_PER_MISS;
+                store.getFoundMissCount(pass.space) + scannedUnitCount / SCANNED_UNITS_PER_MISS;
         warmedSpaces.add(pass.space);
         if (pass.includesLists) {
             spacesWithoutLists.remove(pass.space);
         } else {
             spacesWithoutLists.add(pass.space);
         }
-        if (pass.priority.isLeaderPass && scannedGroupCount >= MIN_MISS_COUNT) {
+        if (pass.priority.isLeaderPass && scannedUnitCount >= MIN_MISS_COUNT) {
             budget.leaderWarmedSpaces.add(pass.space);
         }
     }
 
-    /** Reads whole groups from {@code fromKey}, which is a group key or the start of the pass's space. */
+    /** Reads whole units from {@code fromKey}, which is a unit key or the start of the pass's space. */
     private Page readPage(Pass pass, byte[] fromKey) {
         try (KeyValueIterator iterator = disk.scan(fromKey, layout.getEndKey(pass.space))) {
             return hasLists(pass.space)
@@ -258,67 +258,67 @@ final class CacheWarmer {
     }
 
     private static Page readValues(KeyValueIterator iterator, KeySpace space) {
-        List<Group> groups = new ArrayList<>();
+        List<Unit> units = new ArrayList<>();
         for (int byteCount = 0; iterator.next(); ) {
             if (byteCount >= PAGE_BYTES) {
-                return new Page(groups, iterator.getKey());
+                return new Page(units, iterator.getKey());
             }
             byte[] value = iterator.getValue();
-            groups.add(new Group(
-                    GroupKind.VALUE,
+            units.add(new Unit(
+                    UnitKind.VALUE,
                     iterator.getKey(),
                     space == KeySpace.VERTEX ? RowStub.toCachedForm(value) : value));
-            byteCount += value.length + BYTES_PER_GROUP;
+            byteCount += value.length + BYTES_PER_UNIT;
         }
-        return new Page(groups, null);
+        return new Page(units, null);
     }
 
     private Page readEdges(KeyValueIterator iterator, byte[] fromKey, boolean includesLists) {
-        List<Group> groups = new ArrayList<>();
+        List<Unit> units = new ArrayList<>();
         AdjacencyHeadLoader loader = new AdjacencyHeadLoader(iterator);
         loader.start(fromKey, Overlay.create());
         int byteCount = 0;
         for (byte[] key = loader.peekKey(); key != null; key = loader.peekKey()) {
-            byte[] groupKey = Arrays.copyOf(key, layout.getGroupLength(key));
+            byte[] unitKey = Arrays.copyOf(key, layout.getUnitLength(key));
             if (byteCount >= PAGE_BYTES) {
-                return new Page(groups, groupKey);
+                return new Page(units, unitKey);
             }
             List<StoredEntry> lists = new ArrayList<>();
-            groups.add(new Group(GroupKind.HEAD, groupKey, loader.loadHead(groupKey, _ -> includesLists, lists)));
-            byteCount += groups.getLast().value.length + BYTES_PER_GROUP;
+            units.add(new Unit(UnitKind.HEAD, unitKey, loader.loadHead(unitKey, _ -> includesLists, lists)));
+            byteCount += units.getLast().value.length + BYTES_PER_UNIT;
             for (StoredEntry list : lists) {
-                groups.add(new Group(GroupKind.LIST, list.key(), list.value()));
-                byteCount += list.value().length + BYTES_PER_GROUP;
+                units.add(new Unit(UnitKind.LIST, list.key(), list.value()));
+                byteCount += list.value().length + BYTES_PER_UNIT;
             }
         }
-        return new Page(groups, null);
+        return new Page(units, null);
     }
 
-    /** Adds the groups of a page to the cache. */
+    /** Adds the units of a page to the cache. */
     private final class PageOffer implements ResumableTask {
         /** An insertion takes about as long as this many cached reads. */
-        private static final int WORK_UNITS_PER_GROUP = 2;
+        private static final int WORK_UNITS_PER_INSERTION = 2;
 
-        private final Iterator<Group> groups;
+        private final Iterator<Unit> units;
         private final CacheTable.Insertion insertion;
         private final long loadAddress;
         int refusedCount;
 
         PageOffer(Pass pass, Page page, long loadAddress) {
-            this.groups = page.groups.iterator();
+            this.units = page.units.iterator();
             this.insertion = budget.getInsertion(pass.priority);
             this.loadAddress = loadAddress;
         }
 
         @Override
         public boolean runSlice(int workUnits) {
-            for (int units = 0; units < workUnits && groups.hasNext() && !isStopped; units += WORK_UNITS_PER_GROUP) {
-                Group group = groups.next();
-                if (!store.offerLoadedGroup(group.kind, group.key, group.value, loadAddress, insertion)) {
+            for (int cost = 0; cost < workUnits && units.hasNext() && !isStopped; cost += WORK_UNITS_PER_INSERTION) {
+                Unit unit = units.next();
+                if (!store.offerLoadedUnit(unit.kind, unit.key, unit.value, loadAddress, insertion)) {
                     refusedCount++;
                 }
             }
-            return isStopped || !groups.hasNext();
+            return isStopped || !units.hasNext();
         }
     }
 }

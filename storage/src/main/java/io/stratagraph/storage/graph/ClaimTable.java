@@ -66,14 +66,14 @@ final class ClaimTable {
         return new KeyReader(KeySpace.CLAIM) {
             @Override
             Outcome writeResult(
-                    ProbedGroups groups, int key, long timestamp, ReadProgress progress, ByteWriter output) {
-                checkMaintained(ClaimKey.CODEC.decode(groups.getOwner(key).newReader()));
-                Slice stored = groups.findGroup(GroupKind.VALUE, key, progress);
+                    ProbedUnits units, int key, long timestamp, ReadProgress progress, ByteWriter output) {
+                checkMaintained(ClaimKey.CODEC.decode(units.getOwner(key).newReader()));
+                Slice stored = units.findUnit(UnitKind.VALUE, key, progress);
                 if (stored == null) {
                     return Outcome.NEEDS_LOAD;
                 }
-                if (groups.mayHaveChangeAfter(key, timestamp)) {
-                    stored = store.undoValue(groups.createGroupKey(key), stored, timestamp);
+                if (units.mayHaveChangeAfter(key, timestamp)) {
+                    stored = store.undoValue(units.createUnitKey(key), stored, timestamp);
                 }
                 if (stored == null) {
                     return Outcome.NEEDS_SCAN;
@@ -83,8 +83,8 @@ final class ClaimTable {
             }
 
             @Override
-            Function<StoreView, byte[]> createScan(ProbedGroups groups, int key, ReadProgress progress) {
-                byte[] claimKey = groups.createGroupKey(key);
+            Function<StoreView, byte[]> createScan(ProbedUnits units, int key, ReadProgress progress) {
+                byte[] claimKey = units.createUnitKey(key);
                 return view -> {
                     ByteWriter output = new ByteWriter();
                     writeValue(Slice.of(view.getValue(claimKey)), output);

@@ -34,7 +34,7 @@ final class CommitLoader {
         keys.continueWith(() -> {
             if (!keys.findStubKeys().isEmpty()) {
                 for (ElementId id : costs.findInspectedVertices(mutations, maxVertexBytes)) {
-                    keys.addKey(GroupKind.WHOLE_ROW, vertices.getKey(id), WorkClass.COMMIT);
+                    keys.addKey(UnitKind.WHOLE_ROW, vertices.getKey(id), WorkClass.COMMIT);
                 }
             }
         });
@@ -52,10 +52,10 @@ final class CommitLoader {
         for (Mutation mutation : mutations) {
             byte[] claimKey = findReplacedClaim(mutation);
             if (claimKey != null) {
-                keys.addKey(GroupKind.VALUE, claimKey, WorkClass.COMMIT);
+                keys.addKey(UnitKind.VALUE, claimKey, WorkClass.COMMIT);
             } else if (mutation instanceof Mutation.RemoveEdge removal) {
                 edges.findTestedEntries(removal)
-                        .forEach(entry -> keys.addKey(GroupKind.EDGE, entry.key(), WorkClass.COMMIT));
+                        .forEach(entry -> keys.addKey(UnitKind.EDGE, entry.key(), WorkClass.COMMIT));
             }
         }
         return keys;
@@ -64,7 +64,7 @@ final class CommitLoader {
     /** See {@link GraphStore#loadLargeRows}. */
     LoadedKeys loadLargeRows(LoadedKeys loaded) {
         LoadedKeys rows = store.createLoadedKeys();
-        loaded.findStubKeys().forEach(key -> rows.addKey(GroupKind.WHOLE_ROW, key, WorkClass.COMMIT));
+        loaded.findStubKeys().forEach(key -> rows.addKey(UnitKind.WHOLE_ROW, key, WorkClass.COMMIT));
         return rows;
     }
 
@@ -75,7 +75,7 @@ final class CommitLoader {
             if (id != null && !id.equals(previousId)) {
                 previousId = id;
                 if (includesCreated || !(mutation instanceof Mutation.CreateVertex)) {
-                    keys.addKey(GroupKind.VALUE, vertices.getKey(id), WorkClass.COMMIT);
+                    keys.addKey(UnitKind.VALUE, vertices.getKey(id), WorkClass.COMMIT);
                 }
             }
         }

@@ -44,7 +44,7 @@ final class DiskReadQueue {
     private record Scan<T>(@Nullable RequestContext context, Callable<T> work, CompletableFuture<T> result) {}
 
     private static final class Lane {
-        final Deque<GroupLoad> loads = new ArrayDeque<>();
+        final Deque<UnitLoad> loads = new ArrayDeque<>();
         final Deque<Scan<?>> scans = new ArrayDeque<>();
         final int threadCount;
         int freeThreadCount;
@@ -92,8 +92,8 @@ final class DiskReadQueue {
         }
     }
 
-    /** Queues {@code load}, also if it waits in a less urgent class. It ends with {@link GroupLoads#finish}. */
-    void addLoad(GroupLoad load, WorkClass workClass) {
+    /** Queues {@code load}, also if it waits in a less urgent class. It ends with {@link UnitLoads#finish}. */
+    void addLoad(UnitLoad load, WorkClass workClass) {
         if (!load.isStarted && (load.workClass == null || workClass.compareTo(load.workClass) < 0)) {
             load.workClass = workClass;
             getLane(workClass).loads.add(load);
@@ -146,7 +146,7 @@ final class DiskReadQueue {
             return;
         }
         for (; count > 0; count--) {
-            GroupLoad load = lane.loads.element();
+            UnitLoad load = lane.loads.element();
             if (!load.isStarted && !tryFinishInline(load)) {
                 return;
             }
@@ -154,10 +154,10 @@ final class DiskReadQueue {
         }
     }
 
-    private boolean tryFinishInline(GroupLoad load) {
-        byte[][] values = load.kind == GroupKind.WHOLE_ROW || load.unwritten != null
+    private boolean tryFinishInline(UnitLoad load) {
+        byte[][] values = load.kind == UnitKind.WHOLE_ROW || load.unwritten != null
                 ? null
-                : inlineReads.tryRead(reader -> GroupLoad.readAll(reader, List.of(load)));
+                : inlineReads.tryRead(reader -> UnitLoad.readAll(reader, List.of(load)));
         if (values == null) {
             load.sortedLists.clear();
             return false;
@@ -189,10 +189,10 @@ final class DiskReadQueue {
 
     private void startLoads(Lane lane) {
         record Result(byte[][] values, long elapsedNanos) {}
-        List<GroupLoad> loads = new ArrayList<>();
+        List<UnitLoad> loads = new ArrayList<>();
         long maxCount = computeTaskSize(lane);
         while (loads.size() < maxCount && !lane.loads.isEmpty()) {
-            GroupLoad load = lane.loads.remove();
+            UnitLoad load = lane.loads.remove();
             if (!load.isStarted) {
                 load.isStarted = true;
                 loads.add(load);
@@ -203,14 +203,14 @@ final class DiskReadQueue {
         }
         startTask(lane, () -> {
                     long startNanos = loop.getNanos();
-                    return new Result(GroupLoad.readAll(disk, loads), loop.getNanos() - startNanos);
+                    return new Result(UnitLoad.readAll(disk, loads), loop.getNanos() - startNanos);
                 })
                 .whenComplete((result, failure) -> {
                     if (result != null) {
                         recordLoadTime(result.elapsedNanos / loads.size());
                     }
                     for (int index = 0; index < loads.size(); index++) {
-                        GroupLoad load = loads.get(index);
+                        UnitLoad load = loads.get(index);
                         load.owner.finish(load, result == null ? null : result.values[index], failure);
                     }
                 });

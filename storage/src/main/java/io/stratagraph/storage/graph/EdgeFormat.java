@@ -18,10 +18,10 @@ import org.jspecify.annotations.Nullable;
  * The stored form of edge halves.
  *
  * <pre>
- * key          = group key | list key | order value | neighbor | local id | a 1 byte if the id was supplied
+ * key          = unit key | list key | order value | neighbor | local id | a 1 byte if the id was supplied
  * list key     = label | order type | order property, unless the type is NONE
  * value        = (name | value) of every property but the order property
- * look-up key  = group key | label | neighbor | order type | order property | order value
+ * look-up key  = unit key | label | neighbor | order type | order property | order value
  * </pre>
  *
  * The keys that share a list key form a <b>list</b>. The edges of one label at one vertex can be in several lists: one
@@ -45,7 +45,7 @@ final class EdgeFormat {
         Object orderValue = orderProperty == null ? null : edge.properties().get(orderProperty);
         OrderType orderType = OrderType.of(orderValue);
         ByteWriter writer = new ByteWriter();
-        layout.writeGroupKey(writer, KeySpace.of(half), edgeKey.getVertex(half));
+        layout.writeUnitKey(writer, KeySpace.of(half), edgeKey.getVertex(half));
         writer.writeRaw(names.intern(edgeKey.label()));
         writer.writeByte(orderType.ordinal());
         if (orderType != OrderType.NONE) {
@@ -175,8 +175,8 @@ final class EdgeFormat {
     }
 
     /** Returns the offset in {@code key} after its list key. */
-    static int getListEnd(byte[] key, int groupLength) {
-        ByteReader reader = new ByteReader(key, groupLength, key.length - groupLength);
+    static int getListEnd(byte[] key, int unitLength) {
+        ByteReader reader = new ByteReader(key, unitLength, key.length - unitLength);
         readOrderType(reader);
         return reader.getPosition();
     }

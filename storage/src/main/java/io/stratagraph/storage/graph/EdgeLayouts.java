@@ -85,7 +85,7 @@ final class EdgeLayouts {
         moveCountsByBucket.clear();
     }
 
-    /** Returns the epoch for a cursor within the group of {@code key}. */
+    /** Returns the epoch for a cursor within the unit of {@code key}. */
     long getEpoch(byte[] key) {
         return isMigrating()
                 ? instanceEpoch + (state.changeCount << 40) + moveCountsByBucket.getOrDefault(layout.getBucket(key), 0L)

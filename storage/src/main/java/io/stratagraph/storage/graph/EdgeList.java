@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * One list of a vertex at its newest state: its cached first entries.
  *
- * @param prefix the group key and the list key
+ * @param prefix the unit key and the list key
  * @param entries the packed entries of the {@link AdjacencyHead}
  */
 record EdgeList(byte[] prefix, OrderType orderType, Slice entries, boolean complete) {

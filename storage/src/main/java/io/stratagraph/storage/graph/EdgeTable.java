@@ -106,15 +106,15 @@ final class EdgeTable {
      */
     boolean hasChangedSince(
             ReadCondition.Adjacency condition, long timestamp, Map<ByteBuffer, Set<ElementId>> changedNeighbors) {
-        byte[] groupKey = getGroupKey(condition);
+        byte[] unitKey = getUnitKey(condition);
         byte[][] labels = encodeLabel(condition);
         ElementId neighbor = condition.neighbor();
-        if (neighbor == null || !store.mayHaveChangeAfter(layout.getHeader(groupKey), timestamp)) {
-            return store.hasChangeAfter(groupKey, labels, timestamp, change -> true);
+        if (neighbor == null || !store.mayHaveChangeAfter(layout.getHeader(unitKey), timestamp)) {
+            return store.hasChangeAfter(unitKey, labels, timestamp, change -> true);
         }
-        byte[] keyPrefix = labels.length == 0 ? groupKey : KeyLayout.concatenate(groupKey, labels[0]);
+        byte[] keyPrefix = labels.length == 0 ? unitKey : KeyLayout.concatenate(unitKey, labels[0]);
         Set<ElementId> neighbors = changedNeighbors.computeIfAbsent(
-                ByteBuffer.wrap(keyPrefix), _ -> collectChanges(groupKey, labels, timestamp, format::getNeighbor));
+                ByteBuffer.wrap(keyPrefix), _ -> collectChanges(unitKey, labels, timestamp, format::getNeighbor));
         return neighbors == null || neighbors.contains(neighbor);
     }
 
@@ -125,7 +125,7 @@ final class EdgeTable {
         Set<EdgeKey> changed = changedEdges.computeIfAbsent(
                 new ReadCondition.Adjacency(edge.getVertex(condition.half()), condition.half(), edge.label(), null),
                 list -> collectChanges(
-                        getGroupKey(list),
+                        getUnitKey(list),
                         encodeLabel(list),
                         timestamp,
                         key -> format.decode(key, Slice.EMPTY.array()).key()));
@@ -134,7 +134,7 @@ final class EdgeTable {
 
     /** See {@link GraphStore#hasEdgeChangedSince}. */
     boolean hasEdgeChangedSince(ReadCondition.Adjacency condition, long timestamp, Predicate<EdgeRecord> isRelevant) {
-        return store.hasChangeAfter(getGroupKey(condition), encodeLabel(condition), timestamp, change -> {
+        return store.hasChangeAfter(getUnitKey(condition), encodeLabel(condition), timestamp, change -> {
             byte[] after = change.copyAfter();
             EdgeRecord edge = format.decode(
                     change.copyKey(), after != null ? after : Objects.requireNonNull(change.copyBefore()));
@@ -142,8 +142,8 @@ final class EdgeTable {
         });
     }
 
-    private byte[] getGroupKey(ReadCondition.Adjacency condition) {
-        return layout.getGroupKey(KeySpace.of(condition.direction()), condition.vertex());
+    private byte[] getUnitKey(ReadCondition.Adjacency condition) {
+        return layout.getUnitKey(KeySpace.of(condition.direction()), condition.vertex());
     }
 
     private byte[][] encodeLabel(ReadCondition.Adjacency condition) {
@@ -152,9 +152,9 @@ final class EdgeTable {
 
     /** Returns null if the history after {@code timestamp} was collected. */
     private <T> @Nullable Set<T> collectChanges(
-            byte[] groupKey, byte[][] labels, long timestamp, Function<byte[], T> keyDecoder) {
+            byte[] unitKey, byte[][] labels, long timestamp, Function<byte[], T> keyDecoder) {
         Set<T> changes = new HashSet<>();
-        boolean isCollected = store.hasChangeAfter(groupKey, labels, timestamp, change -> {
+        boolean isCollected = store.hasChangeAfter(unitKey, labels, timestamp, change -> {
             changes.add(keyDecoder.apply(change.copyKey()));
             return false;
         });

@@ -37,7 +37,7 @@ record ExpiryScanner(KeyLayout layout, NameDictionary names, ExpiryScan scan) {
                 getSpace(), KeyLayout.concatenate(spacePrefix, scan.cursor()), MAX_PAGE_ENTRIES, (key, value) -> {
                     ExpiryRule rule = readsVertices
                             ? findRule(labels, value, 0)
-                            : findRule(labels, key, layout.getGroupLength(key));
+                            : findRule(labels, key, layout.getUnitLength(key));
                     if (rule != null && readsVertices) {
                         VertexRecord vertex = scanner.decodeVertex(key, value, List.of(rule.property()));
                         if (ExpiryPredicates.isExpiredVertex(rule, vertex, scan.nowMillis())) {

@@ -50,7 +50,7 @@ public final class GraphEngine {
         registerMetrics(runtime.getMeterRegistry(), Tags.of("loop", String.valueOf(runtime.getLoopIndex())));
     }
 
-    /** Returns the key prefix length for which the state store should keep Bloom filters: one prefix per group. */
+    /** Returns the key prefix length for which the state store should keep Bloom filters: one prefix per unit. */
     public static int getBloomPrefixLength(int graphPrefixLength) {
         return graphPrefixLength + KeyLayout.HEADER_LENGTH;
     }
@@ -58,7 +58,7 @@ public final class GraphEngine {
     /** Opens the graph whose keys start with {@code graphPrefix}. No other key may have that prefix. */
     public GraphStore open(byte[] graphPrefix) {
         KeyLayout layout = new KeyLayout(graphPrefix);
-        GraphStore store = new GraphStore(this, layout, new GroupCache(cache, layout, nextInstanceId++));
+        GraphStore store = new GraphStore(this, layout, new UnitCache(cache, layout, nextInstanceId++));
         openStores.add(store);
         return store;
     }

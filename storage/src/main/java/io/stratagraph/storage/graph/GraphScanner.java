@@ -61,7 +61,7 @@ final class GraphScanner {
         byte[][] labels = names.encodeAll(scan.labels());
         List<EdgeRecord> edges = new ArrayList<>();
         Page page = scanPage(KeySpace.OUT_EDGE, cursor, scan.maxExamined(), (key, value) -> {
-            if (NameDictionary.isAcceptedAt(key, layout.getGroupLength(key), labels)) {
+            if (NameDictionary.isAcceptedAt(key, layout.getUnitLength(key), labels)) {
                 EdgeRecord edge = format.decode(key, value);
                 if (scan.filters().stream().allMatch(filter -> filter.test(edge))) {
                     edges.add(edge);

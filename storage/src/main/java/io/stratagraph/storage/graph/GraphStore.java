@@ -69,7 +69,7 @@ public final class GraphStore implements AutoCloseable {
     private final EdgeOrderMigration migration;
     private final DroppedClaimSweep claimSweep;
     private final BatchReader batchReader;
-    private final GroupCache cache;
+    private final UnitCache cache;
     private final ClaimExpiryQueue claimExpiry;
     private final WriteCosts writeCosts;
     private final CommitLoader commitLoader;
@@ -78,7 +78,7 @@ public final class GraphStore implements AutoCloseable {
     /** As of the last write-back; see {@link LabelWriter}. */
     private byte[] firstUncountedKey;
 
-    GraphStore(GraphEngine engine, KeyLayout layout, GroupCache cache) {
+    GraphStore(GraphEngine engine, KeyLayout layout, UnitCache cache) {
         this.engine = engine;
         this.layout = layout;
         this.cache = cache;
@@ -297,9 +297,9 @@ public final class GraphStore implements AutoCloseable {
         try {
             store.checkReadable(timestamp);
             KeyReader reader = compileTemplate(operation);
-            ProbedGroups groups = createGroups(reader, operation);
+            ProbedUnits units = createUnits(reader, operation);
             ByteWriter output = new ByteWriter();
-            return batchReader.tryWriteResults(reader, groups, 0, groups.getKeyCount(), timestamp, progress, output)
+            return batchReader.tryWriteResults(reader, units, 0, units.getKeyCount(), timestamp, progress, output)
                     ? new ReadResult.KeyResults(output.getBuffer(), 0, output.getSize())
                     : null;
         } catch (StratagraphException reportedByReadAsync) {
@@ -471,15 +471,15 @@ public final class GraphStore implements AutoCloseable {
 
     private CompletableFuture<ReadResult> readKeys(ReadOperation operation, long timestamp, RequestContext context) {
         KeyReader reader = compileTemplate(operation);
-        return PendingRead.start(engine.getLoop(), store, reader, createGroups(reader, operation), timestamp, context)
+        return PendingRead.start(engine.getLoop(), store, reader, createUnits(reader, operation), timestamp, context)
                 .thenApply(results -> results);
     }
 
-    private ProbedGroups createGroups(KeyReader reader, ReadOperation operation) {
-        ProbedGroups groups =
-                new ProbedGroups(store, cache, layout, operation.getKeys().size());
-        groups.setKeys(reader.space, operation.getKeys());
-        return groups;
+    private ProbedUnits createUnits(KeyReader reader, ReadOperation operation) {
+        ProbedUnits units =
+                new ProbedUnits(store, cache, layout, operation.getKeys().size());
+        units.setKeys(reader.space, operation.getKeys());
+        return units;
     }
 
     private <T> CompletableFuture<T> scanPage(

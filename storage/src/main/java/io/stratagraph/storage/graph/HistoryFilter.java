@@ -27,7 +27,7 @@ final class HistoryFilter {
         headTimestamps[labelSlot] = Math.max(headTimestamps[labelSlot], timestamp);
     }
 
-    /** A loaded {@code head} may have any edge that was added past an earlier head of the group with {@code header}. */
+    /** A loaded {@code head} may have any edge that was added past an earlier head of the unit with {@code header}. */
     void recordHeadLoad(long header, Slice head) {
         for (AdjacencyHead lists = new AdjacencyHead(head); lists.nextList(); ) {
             int labelSlot = lists.getLabelSlot(header);

@@ -12,8 +12,8 @@ import java.util.Arrays;
 /**
  * Builds and inspects the keys of one partition: {@code prefix | space | hash of owner (4 bytes) | owner | suffix}.
  *
- * <p>The owner is a vertex id or a claim key in a prefix-free encoding. A key without its suffix is a <b>group key</b>.
- * The hash is the low half of the hash whose top bits are the slot. It gives every group a fixed-length prefix for Bloom
+ * <p>The owner is a vertex id or a claim key in a prefix-free encoding. A key without its suffix is a <b>unit key</b>.
+ * The hash is the low half of the hash whose top bits are the slot. It gives every unit a fixed-length prefix for Bloom
  * filters, and makes key order agree with the order of the {@link ChangeLog} buckets, so that a range scan consults only
  * the buckets that it passes.
  */
@@ -33,21 +33,21 @@ final class KeyLayout {
         this.prefix = prefix.clone();
     }
 
-    /** Replaces the contents of {@code writer} with the group key of {@code vertex}. */
-    void writeGroupKey(ByteWriter writer, KeySpace space, ElementId vertex) {
+    /** Replaces the contents of {@code writer} with the unit key of {@code vertex}. */
+    void writeUnitKey(ByteWriter writer, KeySpace space, ElementId vertex) {
         startKey(writer, space);
         vertex.writeTo(writer);
         writer.setInt(prefix.length + 1, (int) vertex.getHash());
     }
 
-    byte[] getGroupKey(KeySpace space, ElementId vertex) {
+    byte[] getUnitKey(KeySpace space, ElementId vertex) {
         ByteWriter writer = new ByteWriter();
-        writeGroupKey(writer, space, vertex);
+        writeUnitKey(writer, space, vertex);
         return writer.toByteArray();
     }
 
-    /** Returns the group key with a {@link #getHeader} and an encoded {@code owner}. */
-    byte[] getGroupKey(long header, Slice owner) {
+    /** Returns the unit key with a {@link #getHeader} and an encoded {@code owner}. */
+    byte[] getUnitKey(long header, Slice owner) {
         byte[] key = Arrays.copyOf(prefix, getOwnerOffset() + owner.length());
         key[prefix.length] = (byte) (header >>> Integer.SIZE);
         INT.set(key, prefix.length + 1, (int) header);
@@ -116,8 +116,8 @@ final class KeyLayout {
         return space == KeySpace.OUT_EDGE.ordinal() || space == KeySpace.IN_EDGE.ordinal();
     }
 
-    /** Returns the length of the group key within a key whose owner is a vertex. */
-    int getGroupLength(byte[] key) {
+    /** Returns the length of the unit key within a key whose owner is a vertex. */
+    int getUnitLength(byte[] key) {
         ByteReader reader = readOwner(key);
         ElementId.skip(reader);
         return reader.getPosition();
@@ -156,13 +156,13 @@ final class KeyLayout {
 
     /**
      * Hashes a vertex, a direction and the encoded label at {@code labelOffset} of {@code bytes}. The first 127 labels of one
-     * group never collide.
+     * unit never collide.
      */
     static int getLabelSlot(long header, byte[] bytes, int labelOffset) {
-        int groupHash = (int) ((header * 0x9E3779B97F4A7C15L) >>> 40);
+        int unitHash = (int) ((header * 0x9E3779B97F4A7C15L) >>> 40);
         int labelHash =
                 bytes[labelOffset] > 0 ? bytes[labelOffset] : bytes[labelOffset] + (bytes[labelOffset + 1] << 8);
-        return (groupHash + labelHash) & (LABEL_SLOT_COUNT - 1);
+        return (unitHash + labelHash) & (LABEL_SLOT_COUNT - 1);
     }
 
     /** Returns the lowest key above {@code key}. */

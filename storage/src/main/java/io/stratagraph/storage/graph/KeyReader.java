@@ -10,7 +10,7 @@ import java.util.function.Function;
 public abstract class KeyReader {
     enum Outcome {
         WRITTEN,
-        /** The groups in {@link ReadProgress#missingGroups} must be loaded first. */
+        /** The units in {@link ReadProgress#missingUnits} must be loaded first. */
         NEEDS_LOAD,
         /** Only {@link #createScan} can compute the result. */
         NEEDS_SCAN
@@ -22,15 +22,15 @@ public abstract class KeyReader {
         this.space = space;
     }
 
-    /** Appends the result for {@code key} of {@code groups} from memory, or appends nothing. */
+    /** Appends the result for {@code key} of {@code units} from memory, or appends nothing. */
     abstract Outcome writeResult(
-            ProbedGroups groups, int key, long timestamp, ReadProgress progress, ByteWriter output);
+            ProbedUnits units, int key, long timestamp, ReadProgress progress, ByteWriter output);
 
-    /** Returns what computes the result on another thread, from a view of the key's group. Directly follows {@link Outcome#NEEDS_SCAN}. */
-    abstract Function<StoreView, byte[]> createScan(ProbedGroups groups, int key, ReadProgress progress);
+    /** Returns what computes the result on another thread, from a view of the key's unit. Directly follows {@link Outcome#NEEDS_SCAN}. */
+    abstract Function<StoreView, byte[]> createScan(ProbedUnits units, int key, ReadProgress progress);
 
     /** Returns the memory that {@link #createScan} needs beyond a page of results. Directly follows {@link Outcome#NEEDS_SCAN}. */
-    long estimateScanBytes(ProbedGroups groups, int key, ReadProgress progress) {
+    long estimateScanBytes(ProbedUnits units, int key, ReadProgress progress) {
         return 0;
     }
 

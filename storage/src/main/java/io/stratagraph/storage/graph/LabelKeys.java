@@ -88,7 +88,7 @@ final class LabelKeys {
 
     private byte[] getLabelPrefix(byte[] label) {
         long header = KeyLayout.getHeader(KeySpace.VERTEX_BY_LABEL.ordinal(), (int) Slots.hash(label, 0, label.length));
-        return layout.getGroupKey(header, Slice.of(label));
+        return layout.getUnitKey(header, Slice.of(label));
     }
 
     private int getHashOffset() {

@@ -121,7 +121,7 @@ final class LabelWriter {
     }
 
     private void countEdge(byte[] key, long delta) {
-        edgeDeltas.merge(copyLabel(key, layout.getGroupLength(key)), delta, Long::sum);
+        edgeDeltas.merge(copyLabel(key, layout.getUnitLength(key)), delta, Long::sum);
     }
 
     private void writeCounts(WriteBatch batch, KeySpace space, Map<byte[], Long> deltas) {

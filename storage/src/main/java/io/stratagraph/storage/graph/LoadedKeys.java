@@ -8,15 +8,15 @@ import org.jspecify.annotations.Nullable;
 
 /** Loads keys of a {@link GraphStore} off the loop, and keeps their newest values in memory until it is closed. */
 public final class LoadedKeys implements AutoCloseable {
-    private final GroupLoads loads;
-    private final List<GroupLoad> heldLoads = new ArrayList<>();
+    private final UnitLoads loads;
+    private final List<UnitLoad> heldLoads = new ArrayList<>();
     private CompletableFuture<Void> future = CompletableFuture.completedFuture(null);
     private int pendingCount;
 
     /** May add keys once the earlier ones are loaded. */
     private @Nullable Runnable nextStage;
 
-    LoadedKeys(GroupLoads loads) {
+    LoadedKeys(UnitLoads loads) {
         this.loads = loads;
     }
 
@@ -37,13 +37,13 @@ public final class LoadedKeys implements AutoCloseable {
         heldLoads.clear();
     }
 
-    void addKey(GroupKind kind, byte[] key, WorkClass workClass) {
+    void addKey(UnitKind kind, byte[] key, WorkClass workClass) {
         addKey(kind, key, VersionedStore.ALL_LABELS, workClass);
     }
 
     /** {@code labels} are the encoded labels that will be read from a head. */
-    void addKey(GroupKind kind, byte[] key, byte[][] labels, WorkClass workClass) {
-        GroupLoad load = loads.acquire(kind, key, labels, workClass);
+    void addKey(UnitKind kind, byte[] key, byte[][] labels, WorkClass workClass) {
+        UnitLoad load = loads.acquire(kind, key, labels, workClass);
         heldLoads.add(load);
         if (load.value == null) {
             load.waiters.add(this);
@@ -66,7 +66,7 @@ public final class LoadedKeys implements AutoCloseable {
     /** Returns the keys of the loaded rows that are only {@link RowStub}s. */
     List<byte[]> findStubKeys() {
         List<byte[]> keys = new ArrayList<>();
-        for (GroupLoad load : heldLoads) {
+        for (UnitLoad load : heldLoads) {
             if (load.value != null && load.layout.isVertexKey(load.key) && RowStub.isMarked(Slice.of(load.value))) {
                 keys.add(load.key);
             }

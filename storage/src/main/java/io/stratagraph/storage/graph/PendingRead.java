@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
  * their loads and scans together, and evaluates the keys without a result again when those have finished. It ends early once its output is {@linkplain ReadResult.KeyResults#FULL_BYTES full}.
  */
 final class PendingRead {
-    /** Bounds the memory of the loaded groups, which are at most tens of kilobytes each. */
+    /** Bounds the memory of the loaded units, which are at most tens of kilobytes each. */
     private static final int WINDOW_KEY_COUNT = 256;
 
     /** Rows are scanned one at a time instead, since one of them can fill the output. */
@@ -25,7 +25,7 @@ final class PendingRead {
     private final EventLoop loop;
     private final VersionedStore store;
     private final KeyReader reader;
-    private final ProbedGroups groups;
+    private final ProbedUnits units;
     private final long timestamp;
     private final RequestContext context;
 
@@ -57,29 +57,29 @@ final class PendingRead {
             EventLoop loop,
             VersionedStore store,
             KeyReader reader,
-            ProbedGroups groups,
+            ProbedUnits units,
             long timestamp,
             RequestContext context) {
         this.loop = loop;
         this.store = store;
         this.reader = reader;
-        this.groups = groups;
+        this.units = units;
         this.timestamp = timestamp;
         this.context = context;
         this.memory = context.createSibling();
         this.loadedKeys = store.createLoadedKeys();
-        this.earlyResults = new byte[Math.min(WINDOW_KEY_COUNT, groups.getKeyCount())][];
+        this.earlyResults = new byte[Math.min(WINDOW_KEY_COUNT, units.getKeyCount())][];
     }
 
-    /** Reads all keys of {@code groups}, which must not be probed. The first slice runs within this call. */
+    /** Reads all keys of {@code units}, which must not be probed. The first slice runs within this call. */
     static CompletableFuture<ReadResult.KeyResults> start(
             EventLoop loop,
             VersionedStore store,
             KeyReader reader,
-            ProbedGroups groups,
+            ProbedUnits units,
             long timestamp,
             RequestContext context) {
-        PendingRead read = new PendingRead(loop, store, reader, groups, timestamp, context);
+        PendingRead read = new PendingRead(loop, store, reader, units, timestamp, context);
         // An evicted read frees its results at once, and not when its next slice has its turn.
         read.memory.addCancelListener(() -> read.fail(Objects.requireNonNull(read.memory.getCancellation())));
         read.runSlice();
@@ -114,13 +114,13 @@ final class PendingRead {
     }
 
     private boolean isFinished() {
-        return nextKey == groups.getKeyCount() || output.getSize() >= ReadResult.KeyResults.FULL_BYTES;
+        return nextKey == units.getKeyCount() || output.getSize() >= ReadResult.KeyResults.FULL_BYTES;
     }
 
     private void evaluateWindow() {
         if (nextKey == windowEnd) {
             loadedKeys.close();
-            windowEnd = Math.min(groups.getKeyCount(), nextKey + earlyResults.length);
+            windowEnd = Math.min(units.getKeyCount(), nextKey + earlyResults.length);
         }
         progress.workUnits = 0;
         scanCount = 0;
@@ -143,7 +143,7 @@ final class PendingRead {
 
     private void evaluateKey(int key) {
         int offset = output.getSize();
-        KeyReader.Outcome outcome = reader.writeResult(groups, key, timestamp, progress, output);
+        KeyReader.Outcome outcome = reader.writeResult(units, key, timestamp, progress, output);
         progress.recordKey(output.getSize() - offset);
         unreservedBytes += output.getSize() - offset;
         if (outcome == KeyReader.Outcome.NEEDS_SCAN) {
@@ -161,11 +161,11 @@ final class PendingRead {
         WorkClass workClass = reader.isContinuation() ? WorkClass.BACKGROUND : context.getWorkClass();
         store.checkDiskCapacity(workClass);
         // The limit keeps a row of any size readable.
-        long scanBytes = Math.min(reader.estimateScanBytes(groups, key, progress), memory.getMaxMemoryBytes() / 2);
+        long scanBytes = Math.min(reader.estimateScanBytes(units, key, progress), memory.getMaxMemoryBytes() / 2);
         memory.reserveMemory(scanBytes);
         scanCount++;
-        KeyRange range = KeyRange.ofKey(groups.createGroupKey(key));
-        await(store.scanAsync(range, timestamp, workClass, context, reader.createScan(groups, key, progress))
+        KeyRange range = KeyRange.ofKey(units.createUnitKey(key));
+        await(store.scanAsync(range, timestamp, workClass, context, reader.createScan(units, key, progress))
                 .whenComplete((_, _) -> memory.getMemory().release(scanBytes))
                 .thenAccept(result -> {
                     memory.reserveMemory(result.length);
@@ -174,14 +174,14 @@ final class PendingRead {
     }
 
     private void startLoads() {
-        if (progress.missingGroups.isEmpty()) {
+        if (progress.missingUnits.isEmpty()) {
             return;
         }
         store.checkDiskCapacity(context.getWorkClass());
-        for (ReadProgress.MissingGroup group : progress.missingGroups) {
-            loadedKeys.addKey(group.kind(), group.key(), reader.getEdgeLabels(), context.getWorkClass());
+        for (ReadProgress.MissingUnit unit : progress.missingUnits) {
+            loadedKeys.addKey(unit.kind(), unit.key(), reader.getEdgeLabels(), context.getWorkClass());
         }
-        progress.missingGroups.clear();
+        progress.missingUnits.clear();
         if (!loadedKeys.getFuture().isDone()) {
             await(loadedKeys.getFuture());
         }

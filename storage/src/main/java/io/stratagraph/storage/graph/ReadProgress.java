@@ -16,9 +16,9 @@ final class ReadProgress {
     /** See {@link ResumableTask#runSlice}. */
     private static final int BYTES_PER_WORK_UNIT = 256;
 
-    record MissingGroup(GroupKind kind, byte[] key) {}
+    record MissingUnit(UnitKind kind, byte[] key) {}
 
-    final List<MissingGroup> missingGroups = new ArrayList<>();
+    final List<MissingUnit> missingUnits = new ArrayList<>();
 
     /** The work of the current task on the loop. */
     int workUnits;
@@ -30,19 +30,19 @@ final class ReadProgress {
     private int examinedCount;
 
     void reset() {
-        missingGroups.clear();
+        missingUnits.clear();
         workUnits = 0;
         examinedCount = 0;
     }
 
-    /** Like {@link VersionedStore#findGroup}, and records a missing group. */
+    /** Like {@link VersionedStore#findUnit}, and records a missing unit. */
     @Nullable
-    Slice findGroup(VersionedStore store, GroupKind kind, byte[] key) {
-        Slice group = store.findGroup(kind, Slice.of(key));
-        if (group == null) {
-            missingGroups.add(new MissingGroup(kind, key));
+    Slice findUnit(VersionedStore store, UnitKind kind, byte[] key) {
+        Slice unit = store.findUnit(kind, Slice.of(key));
+        if (unit == null) {
+            missingUnits.add(new MissingUnit(kind, key));
         }
-        return group;
+        return unit;
     }
 
     /** Returns how many entries the scan of the next vertex may examine. */

@@ -43,7 +43,7 @@ record SelectionReader(GraphScanner scanner, KeyLayout layout, NameDictionary na
         ByteWriter endpoints = new ByteWriter();
         int[] edgeCount = {0};
         GraphScanner.Page page = scanner.scanPage(KeySpace.OUT_EDGE, cursor, MAX_PAGE_ENTRIES, (key, _) -> {
-            int labelOffset = layout.getGroupLength(key);
+            int labelOffset = layout.getUnitLength(key);
             if (NameDictionary.isAcceptedAt(key, labelOffset, encodedLabels)) {
                 endpoints.writeRaw(key, layout.getOwnerOffset(), labelOffset - layout.getOwnerOffset());
                 format.getNeighbor(key).writeTo(endpoints);

@@ -52,9 +52,9 @@ final class UnappliedChanges {
         return result;
     }
 
-    /** Returns the edge halves that are added to {@code groupKey}. */
-    Map<byte[], byte @Nullable []> getAddedEdges(byte[] groupKey) {
-        KeyRange range = KeyRange.ofPrefix(groupKey);
+    /** Returns the edge halves that are added to {@code unitKey}. */
+    Map<byte[], byte @Nullable []> getAddedEdges(byte[] unitKey) {
+        KeyRange range = KeyRange.ofPrefix(unitKey);
         return addedEdges.subMap(range.fromKey(), range.toKey());
     }
 }

@@ -18,14 +18,14 @@ import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The keys and values of one partition at any recent timestamp, from three layers: the {@link GroupCache}, the {@link
+ * The keys and values of one partition at any recent timestamp, from three layers: the {@link UnitCache}, the {@link
  * ChangeLog} and the state store, which holds only newest values.
  *
  * <p>Invariants: the state store has every change below {@link #writtenAddress}, and perhaps later ones; replaying the
- * log from that address on top of it gives the newest state, since replay is idempotent. A cached group is always the
+ * log from that address on top of it gives the newest state, since replay is idempotent. A cached unit is always the
  * newest state. A snapshot is the newest state with the later changes undone.
  *
- * <p>The loop reads only memory. Groups are loaded through {@link #createLoadedKeys}, and ranges through {@link #scanAsync}.
+ * <p>The loop reads only memory. Units are loaded through {@link #createLoadedKeys}, and ranges through {@link #scanAsync}.
  */
 final class VersionedStore {
     /** The timestamp of a change that all snapshots see and that conflicts with no read. */
@@ -38,14 +38,14 @@ final class VersionedStore {
 
     private final KeyValueStore disk;
     private final DiskReadQueue diskReads;
-    private final GroupLoads loads;
+    private final UnitLoads loads;
     private final UnwrittenRows unwrittenRows = new UnwrittenRows();
 
     /** Lets the look-ups between two writes of an edge share one traversal of their bucket. */
     private final Map<Integer, NavigableMap<byte[], byte @Nullable []>> unwrittenEdgesByBucket = new HashMap<>();
 
     private final KeyLayout layout;
-    private final GroupCache cache;
+    private final UnitCache cache;
     private final ChangeLog log = new ChangeLog();
     private final HistoryFilter historyFilter = new HistoryFilter(log);
 
@@ -64,12 +64,12 @@ final class VersionedStore {
     private long floorTimestamp;
 
     VersionedStore(
-            KeyValueStore disk, DiskReadQueue diskReads, KeyLayout layout, GroupCache cache, long initialTimestamp) {
+            KeyValueStore disk, DiskReadQueue diskReads, KeyLayout layout, UnitCache cache, long initialTimestamp) {
         this.disk = disk;
         this.diskReads = diskReads;
         this.layout = layout;
         this.cache = cache;
-        this.loads = new GroupLoads(this, layout, diskReads);
+        this.loads = new UnitLoads(this, layout, diskReads);
         this.initialTimestamp = initialTimestamp;
         this.floorTimestamp = initialTimestamp;
     }
@@ -84,7 +84,7 @@ final class VersionedStore {
             log.append(layout.getBucket(key), ChangeLog.NO_LABEL_SLOT, timestamp, key, before, after, null);
             if (layout.getSpaceOrdinal(key) == KeySpace.CLAIM.ordinal()) {
                 cache.updateValue(key, Slice.emptyIfNull(after));
-                loads.applyWrite(GroupKind.VALUE, Slice.of(key), key, after);
+                loads.applyWrite(UnitKind.VALUE, Slice.of(key), key, after);
             }
         }
     }
@@ -107,52 +107,52 @@ final class VersionedStore {
             historyFilter.recordStructuralChange(bucket, timestamp);
         }
         cache.updateValue(key, RowStub.toCachedForm(Slice.emptyIfNull(after)));
-        loads.applyWrite(GroupKind.VALUE, Slice.of(key), key, after);
-        loads.applyWrite(GroupKind.WHOLE_ROW, Slice.of(key), key, after);
+        loads.applyWrite(UnitKind.VALUE, Slice.of(key), key, after);
+        loads.applyWrite(UnitKind.WHOLE_ROW, Slice.of(key), key, after);
     }
 
     private void writeEdge(byte[] key, long timestamp, byte @Nullable [] before, byte @Nullable [] after) {
         unwrittenEdgesByBucket.clear();
         long header = layout.getHeader(key);
-        int groupLength = layout.getGroupLength(key);
-        int labelSlot = KeyLayout.getLabelSlot(header, key, groupLength);
+        int unitLength = layout.getUnitLength(key);
+        int labelSlot = KeyLayout.getLabelSlot(header, key, unitLength);
         log.append(KeyLayout.getBucket(header), labelSlot, timestamp, key, before, after, null);
         if (after == null) {
             historyFilter.recordStructuralChange(KeyLayout.getBucket(header), timestamp);
         }
-        Slice groupKey = new Slice(key, 0, groupLength);
-        Slice listPrefix = new Slice(key, 0, EdgeFormat.getListEnd(key, groupLength));
-        if (cache.updateLists(GroupKind.HEAD, groupKey, key, groupLength, after)) {
+        Slice unitKey = new Slice(key, 0, unitLength);
+        Slice listPrefix = new Slice(key, 0, EdgeFormat.getListEnd(key, unitLength));
+        if (cache.updateLists(UnitKind.HEAD, unitKey, key, unitLength, after)) {
             historyFilter.recordHeadChange(labelSlot, timestamp);
         }
-        cache.updateLists(GroupKind.LIST, listPrefix, key, groupLength, after);
-        loads.applyWrite(GroupKind.HEAD, groupKey, key, after);
-        loads.applyWrite(GroupKind.LIST, listPrefix, key, after);
-        loads.applyWrite(GroupKind.EDGE, Slice.of(key), key, after);
+        cache.updateLists(UnitKind.LIST, listPrefix, key, unitLength, after);
+        loads.applyWrite(UnitKind.HEAD, unitKey, key, after);
+        loads.applyWrite(UnitKind.LIST, listPrefix, key, after);
+        loads.applyWrite(UnitKind.EDGE, Slice.of(key), key, after);
     }
 
     void writeUnversioned(byte[] key, byte @Nullable [] value) {
         write(key, UNVERSIONED, null, value, null);
     }
 
-    /** Returns the newest value of a group for a client's read, or null if it must be loaded first. */
+    /** Returns the newest value of a unit for a client's read, or null if it must be loaded first. */
     @Nullable
-    Slice findGroup(GroupKind kind, Slice key) {
+    Slice findUnit(UnitKind kind, Slice key) {
         countLookup();
-        // The cache has counted the load of a held group as this use.
+        // The cache has counted the load of a held unit as this use.
         byte[] held = loads.findValue(kind, key);
-        if (held != null && kind == GroupKind.HEAD) {
+        if (held != null && kind == UnitKind.HEAD) {
             historyFilter.recordHeadLoad(layout.getHeader(key.array()), Slice.of(held));
         }
         return held == null ? cache.getAndRecordUse(key) : Slice.of(held);
     }
 
-    /** Like {@link #findGroup}, for a row or claim of a commit, which looks it up several times. */
+    /** Like {@link #findUnit}, for a row or claim of a commit, which looks it up several times. */
     @Nullable
     Slice findValue(Slice key) {
         countLookup();
         Slice cached = cache.get(key);
-        byte[] held = cached == null ? loads.findValue(GroupKind.VALUE, key) : null;
+        byte[] held = cached == null ? loads.findValue(UnitKind.VALUE, key) : null;
         return held == null ? cached : Slice.of(held);
     }
 
@@ -167,18 +167,18 @@ final class VersionedStore {
     }
 
     /** Gives a new {@code load} its value if that is in memory, or else the changes that the state store lacks. */
-    void beginLoad(GroupLoad load) {
+    void beginLoad(UnitLoad load) {
         Slice cached = load.kind.isCacheable() ? cache.get(Slice.of(load.key)) : null;
         if (cached != null) {
             load.value = cached.toByteArray();
-        } else if (load.kind == GroupKind.EDGE) {
+        } else if (load.kind == UnitKind.EDGE) {
             NavigableMap<byte[], byte @Nullable []> unwritten = getUnwrittenEdges(load.key);
             load.value = unwritten.containsKey(load.key) ? load.toLoadedForm(unwritten.get(load.key)) : null;
         } else if (!load.kind.hasLists()) {
             byte[] unwritten = findUnwrittenValue(load.key);
             if (unwritten != null) {
                 load.value = load.toLoadedForm(unwritten);
-                cacheGroup(load.kind, load.key, load.value);
+                cacheUnit(load.kind, load.key, load.value);
             }
         } else if (log.hasChangeFrom(layout.getBucket(load.key), writtenAddress)) {
             load.unwritten = openView(disk, KeyRange.ofKey(load.key), Long.MAX_VALUE);
@@ -187,7 +187,7 @@ final class VersionedStore {
 
     /** Returns whether the edge half {@code key} exists now. May block as {@link #getNewestValue} does. */
     boolean containsEdge(byte[] key) {
-        byte[] held = loads.findValue(GroupKind.EDGE, Slice.of(key));
+        byte[] held = loads.findValue(UnitKind.EDGE, Slice.of(key));
         if (held != null) {
             return held.length > 0;
         }
@@ -209,7 +209,7 @@ final class VersionedStore {
     }
 
     /** Takes the newest {@code value} of a load that read the state store, or null if it failed. */
-    void endLoad(GroupLoad load, byte @Nullable [] value) {
+    void endLoad(UnitLoad load, byte @Nullable [] value) {
         if (load.unwritten != null) {
             load.unwritten = null;
             log.releaseCopy();
@@ -217,8 +217,8 @@ final class VersionedStore {
         missCount++;
         if (value != null) {
             foundMissCounts[layout.getSpaceOrdinal(load.key)] += value.length > 0 ? 1 : 0;
-            cacheGroup(load.kind, load.key, value);
-            load.sortedLists.forEach(list -> cacheGroup(GroupKind.LIST, list.key(), list.value()));
+            cacheUnit(load.kind, load.key, value);
+            load.sortedLists.forEach(list -> cacheUnit(UnitKind.LIST, list.key(), list.value()));
         }
     }
 
@@ -226,18 +226,18 @@ final class VersionedStore {
      * Caches {@code value}, which was read when {@link #getWrittenAddress} was {@code loadAddress} or higher, if it is current.
      * Returns false instead if {@code insertion} refuses it.
      */
-    boolean offerLoadedGroup(
-            GroupKind kind, byte[] key, byte[] value, long loadAddress, CacheTable.Insertion insertion) {
+    boolean offerLoadedUnit(
+            UnitKind kind, byte[] key, byte[] value, long loadAddress, CacheTable.Insertion insertion) {
         if (!log.isRetained(loadAddress) || hasChangeFrom(loadAddress, KeyRange.ofPrefix(key))) {
             return true;
         }
-        if (kind == GroupKind.HEAD) {
+        if (kind == UnitKind.HEAD) {
             historyFilter.recordHeadLoad(layout.getHeader(key), Slice.of(value));
         }
         return cache.offerIfFree(kind, Slice.of(key), Slice.of(value), insertion);
     }
 
-    /** Returns whether a key of {@code range}, which is within one group, changed at or after the retained {@code address}. */
+    /** Returns whether a key of {@code range}, which is within one unit, changed at or after the retained {@code address}. */
     boolean hasChangeFrom(long address, KeyRange range) {
         return log.findNewestChangeFrom(layout.getBucket(range.fromKey()), address, range) != null;
     }
@@ -259,7 +259,7 @@ final class VersionedStore {
         if (value != null && !isStub(key, value)) {
             return value;
         }
-        byte[] whole = loads.findValue(GroupKind.WHOLE_ROW, key);
+        byte[] whole = loads.findValue(UnitKind.WHOLE_ROW, key);
         if (whole == null) {
             whole = findUnwrittenValue(key.toByteArray());
         }
@@ -283,10 +283,10 @@ final class VersionedStore {
                 timestamp);
     }
 
-    /** Returns the row or claim {@code key} at {@code timestamp}, given its whole {@code newest} value. See {@link #undoGroup} for null. */
+    /** Returns the row or claim {@code key} at {@code timestamp}, given its whole {@code newest} value. See {@link #undoUnit} for null. */
     @Nullable
     Slice undoValue(byte[] key, Slice newest, long timestamp) {
-        NavigableMap<byte[], byte @Nullable []> undone = undoGroup(key, ALL_LABELS, newest, timestamp);
+        NavigableMap<byte[], byte @Nullable []> undone = undoUnit(key, ALL_LABELS, newest, timestamp);
         if (undone == null) {
             return null;
         }
@@ -295,7 +295,7 @@ final class VersionedStore {
                 : Slice.of(Slice.emptyIfNull(undone.firstEntry().getValue()));
     }
 
-    /** {@code header} is the {@link KeyLayout#getHeader} of a group. */
+    /** {@code header} is the {@link KeyLayout#getHeader} of a unit. */
     boolean mayHaveChangeAfter(long header, long timestamp) {
         return log.hasChangeAfter(KeyLayout.getBucket(header), timestamp);
     }
@@ -305,14 +305,14 @@ final class VersionedStore {
     }
 
     /**
-     * Returns the values at {@code timestamp} of the keys of a group, with the encoded {@code labels}, that changed after it.
+     * Returns the values at {@code timestamp} of the keys of a unit, with the encoded {@code labels}, that changed after it.
      * Returns null if there are too many changes for one task on the loop.
      */
     @Nullable
-    NavigableMap<byte[], byte @Nullable []> undoGroup(byte[] groupKey, byte[][] labels, Slice newest, long timestamp) {
+    NavigableMap<byte[], byte @Nullable []> undoUnit(byte[] unitKey, byte[][] labels, Slice newest, long timestamp) {
         List<Change> changes = new ArrayList<>();
         return visitChangesAfter(
-                        groupKey,
+                        unitKey,
                         labels,
                         timestamp,
                         change -> changes.add(change) && changes.size() <= MAX_UNDONE_COUNT_ON_LOOP)
@@ -320,12 +320,12 @@ final class VersionedStore {
                 : null;
     }
 
-    /** Tests the changes after {@code timestamp} to a group's keys with the encoded {@code labels}. Returns true if any was collected. */
-    boolean hasChangeAfter(byte[] groupKey, byte[][] labels, long timestamp, Predicate<Change> isRelevant) {
+    /** Tests the changes after {@code timestamp} to a unit's keys with the encoded {@code labels}. Returns true if any was collected. */
+    boolean hasChangeAfter(byte[] unitKey, byte[][] labels, long timestamp, Predicate<Change> isRelevant) {
         try {
             return timestamp < floorTimestamp
                     || !visitChangesAfter(
-                            groupKey,
+                            unitKey,
                             labels,
                             timestamp,
                             change -> change.getTimestamp() <= timestamp || !isRelevant.test(change));
@@ -353,7 +353,7 @@ final class VersionedStore {
         });
     }
 
-    /** Like {@link #scanAsync}, on the loop, for a short scan of the edge group with {@code header}. Returns null if it is too costly. */
+    /** Like {@link #scanAsync}, on the loop, for a short scan of the edge unit with {@code header}. Returns null if it is too costly. */
     <T> @Nullable T tryScanEdgesInline(long header, long timestamp, Function<StoreView, T> reader) {
         if (!log.isShortChain(KeyLayout.getBucket(header), writtenAddress, timestamp, MAX_UNDONE_COUNT_ON_LOOP)) {
             return null;
@@ -421,7 +421,7 @@ final class VersionedStore {
         return blockingReadCount;
     }
 
-    /** Returns how many misses in {@code space} found their group in the state store. */
+    /** Returns how many misses in {@code space} found their unit in the state store. */
     long getFoundMissCount(KeySpace space) {
         return foundMissCounts[space.ordinal()];
     }
@@ -459,20 +459,20 @@ final class VersionedStore {
     }
 
     /** See {@link ChangeChains#visitChangesAfter}. Only the changes of one key are in order. */
-    private boolean visitChangesAfter(byte[] groupKey, byte[][] labels, long timestamp, Predicate<Change> visitor) {
-        int bucket = layout.getBucket(groupKey);
+    private boolean visitChangesAfter(byte[] unitKey, byte[][] labels, long timestamp, Predicate<Change> visitor) {
+        int bucket = layout.getBucket(unitKey);
         if (!log.hasChangeAfter(bucket, timestamp)) {
             return true;
         }
         for (byte[] label : labels) {
-            int labelSlot = KeyLayout.getLabelSlot(layout.getHeader(groupKey), label, 0);
+            int labelSlot = KeyLayout.getLabelSlot(layout.getHeader(unitKey), label, 0);
             if (log.getLabelMaxTimestamp(labelSlot) > timestamp
                     && !log.visitLabelChangesAfter(
-                            labelSlot, timestamp, KeyRange.ofPrefix(KeyLayout.concatenate(groupKey, label)), visitor)) {
+                            labelSlot, timestamp, KeyRange.ofPrefix(KeyLayout.concatenate(unitKey, label)), visitor)) {
                 return false;
             }
         }
-        return labels.length > 0 || log.visitChangesAfter(bucket, timestamp, KeyRange.ofPrefix(groupKey), visitor);
+        return labels.length > 0 || log.visitChangesAfter(bucket, timestamp, KeyRange.ofPrefix(unitKey), visitor);
     }
 
     /** The caller must call {@link ChangeLog#releaseCopy}. */
@@ -494,11 +494,11 @@ final class VersionedStore {
         return layout.isVertexKey(key.array()) && RowStub.isMarked(value);
     }
 
-    private void cacheGroup(GroupKind kind, byte[] key, byte[] value) {
+    private void cacheUnit(UnitKind kind, byte[] key, byte[] value) {
         if (kind.isCacheable()) {
             cache.offer(kind, Slice.of(key), Slice.of(value));
         }
-        if (kind == GroupKind.HEAD) {
+        if (kind == UnitKind.HEAD) {
             historyFilter.recordHeadLoad(layout.getHeader(key), Slice.of(value));
         }
     }

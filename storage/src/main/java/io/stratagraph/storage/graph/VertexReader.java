@@ -34,34 +34,34 @@ final class VertexReader extends KeyReader {
     }
 
     @Override
-    Outcome writeResult(ProbedGroups groups, int key, long timestamp, ReadProgress progress, ByteWriter output) {
-        Slice row = groups.findGroup(GroupKind.VALUE, key, progress);
+    Outcome writeResult(ProbedUnits units, int key, long timestamp, ReadProgress progress, ByteWriter output) {
+        Slice row = units.findUnit(UnitKind.VALUE, key, progress);
         if (row == null) {
             return Outcome.NEEDS_LOAD;
         }
         if (RowStub.isMarked(row)) {
             boolean usesOnlyLabel = usedKeys != null && usedKeys.length == 0;
             row = usesOnlyLabel
-                            && !store.getHistoryFilter().mayHaveStructuralChangeAfter(groups.getHeader(key), timestamp)
+                            && !store.getHistoryFilter().mayHaveStructuralChangeAfter(units.getHeader(key), timestamp)
                     ? RowStub.getLabelRow(row)
                     : null;
-        } else if (groups.mayHaveChangeAfter(key, timestamp)
-                && !store.getHistoryFilter().isRowUnchanged(groups.getHeader(key), row, usedKeys, timestamp)) {
-            row = store.undoValue(groups.createGroupKey(key), row, timestamp);
+        } else if (units.mayHaveChangeAfter(key, timestamp)
+                && !store.getHistoryFilter().isRowUnchanged(units.getHeader(key), row, usedKeys, timestamp)) {
+            row = store.undoValue(units.createUnitKey(key), row, timestamp);
         }
         if (row == null) {
             return Outcome.NEEDS_SCAN;
         }
         if (progress.unapplied != null) {
-            row = progress.unapplied.applyToRow(groups.createGroupKey(key), row);
+            row = progress.unapplied.applyToRow(units.createUnitKey(key), row);
         }
         writeRow(row, names, output);
         return Outcome.WRITTEN;
     }
 
     @Override
-    Function<StoreView, byte[]> createScan(ProbedGroups groups, int key, ReadProgress progress) {
-        byte[] rowKey = groups.createGroupKey(key);
+    Function<StoreView, byte[]> createScan(ProbedUnits units, int key, ReadProgress progress) {
+        byte[] rowKey = units.createUnitKey(key);
         NameDictionary sharedNames = names.getReadOnlyCopy();
         return view -> {
             ByteWriter output = new ByteWriter();
@@ -72,8 +72,8 @@ final class VertexReader extends KeyReader {
 
     /** The row and the result exist together. */
     @Override
-    long estimateScanBytes(ProbedGroups groups, int key, ReadProgress progress) {
-        Slice row = groups.findGroup(GroupKind.VALUE, key, progress);
+    long estimateScanBytes(ProbedUnits units, int key, ReadProgress progress) {
+        Slice row = units.findUnit(UnitKind.VALUE, key, progress);
         return row == null ? 0 : 2L * RowStub.getRowLength(row);
     }
 

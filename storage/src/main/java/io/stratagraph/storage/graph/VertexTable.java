@@ -121,7 +121,7 @@ final class VertexTable {
     }
 
     boolean isCached(ElementId id) {
-        layout.writeGroupKey(keyWriter, KeySpace.VERTEX, id);
+        layout.writeUnitKey(keyWriter, KeySpace.VERTEX, id);
         return store.isCached(Slice.of(keyWriter));
     }
 
@@ -205,18 +205,18 @@ final class VertexTable {
     }
 
     private @Nullable Slice findCachedRow(ElementId id) {
-        layout.writeGroupKey(keyWriter, KeySpace.VERTEX, id);
+        layout.writeUnitKey(keyWriter, KeySpace.VERTEX, id);
         return store.findValue(Slice.of(keyWriter));
     }
 
     /** See {@link VersionedStore#getNewestValue}. */
     Slice getNewestRow(ElementId id) {
-        layout.writeGroupKey(keyWriter, KeySpace.VERTEX, id);
+        layout.writeUnitKey(keyWriter, KeySpace.VERTEX, id);
         return store.getNewestValue(Slice.of(keyWriter));
     }
 
     byte[] getKey(ElementId id) {
-        layout.writeGroupKey(keyWriter, KeySpace.VERTEX, id);
+        layout.writeUnitKey(keyWriter, KeySpace.VERTEX, id);
         return keyWriter.toByteArray();
     }
 }

@@ -34,7 +34,7 @@ final class WarmingBudget {
     final Set<KeySpace> leaderWarmedSpaces = EnumSet.noneOf(KeySpace.class);
 
     private final CacheTable table;
-    private final List<GroupCache> leaderCaches = new ArrayList<>();
+    private final List<UnitCache> leaderCaches = new ArrayList<>();
     private final Insertion leaderInsertion = new Insertion(false, this::isReplaceable);
     /** One element per page that is being read. */
     private final List<Priority> runningPriorities = new ArrayList<>();
@@ -45,7 +45,7 @@ final class WarmingBudget {
         this.table = table;
     }
 
-    void setLeader(GroupCache cache, boolean isLeader) {
+    void setLeader(UnitCache cache, boolean isLeader) {
         mayHaveReplaceableEntries |= leaderCaches.remove(cache) && !isLeader;
         if (isLeader) {
             leaderCaches.add(cache);
@@ -70,7 +70,7 @@ final class WarmingBudget {
         return priority.isLeaderPass ? leaderInsertion : Insertion.IF_FREE;
     }
 
-    /** Returns whether the pass has room to continue. Buckets fill unevenly, so some groups are refused long before it has none. */
+    /** Returns whether the pass has room to continue. Buckets fill unevenly, so some units are refused long before it has none. */
     boolean endPage(Priority priority, int offeredCount, int refusedCount) {
         runningPriorities.remove(priority);
         boolean isFull = refusedCount > offeredCount * 3L / 4;
@@ -85,7 +85,7 @@ final class WarmingBudget {
 
     /** The owner of a chunk is unknown. */
     private boolean isReplaceable(int namespace) {
-        for (GroupCache cache : leaderCaches) {
+        for (UnitCache cache : leaderCaches) {
             if (cache.ownsNamespace(namespace)) {
                 return false;
             }

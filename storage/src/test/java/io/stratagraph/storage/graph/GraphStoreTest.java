@@ -204,13 +204,13 @@ class GraphStoreTest {
         fixture.commit(1, createCard(CARD));
         fixture.reopen();
         VersionedStore store = fixture.graph.getVersionedStore();
-        byte[] key = new KeyLayout(StoreFixture.PREFIX).getGroupKey(KeySpace.VERTEX, CARD);
+        byte[] key = new KeyLayout(StoreFixture.PREFIX).getUnitKey(KeySpace.VERTEX, CARD);
         long loadAddress = store.getWrittenAddress();
         byte[] staleRow = fixture.disk.get(key);
         store.write(key, 2, staleRow, null, null);
         fixture.writeBack();
 
-        store.offerLoadedGroup(GroupKind.VALUE, key, staleRow, loadAddress, CacheTable.Insertion.IF_FREE);
+        store.offerLoadedUnit(UnitKind.VALUE, key, staleRow, loadAddress, CacheTable.Insertion.IF_FREE);
 
         assertThat(fixture.graph.containsVertex(CARD)).isFalse();
     }

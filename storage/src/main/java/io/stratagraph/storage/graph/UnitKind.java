@@ -1,7 +1,7 @@
 package io.stratagraph.storage.graph;
 
 /** The units in which keys are loaded and cached. The key of each is a prefix of the stored keys that it covers. */
-enum GroupKind {
+enum UnitKind {
     /** A vertex row or its {@link RowStub}, or a claim. Empty means absent. */
     VALUE,
     /** Whether one edge half exists, which is never cached. Empty means absent. */

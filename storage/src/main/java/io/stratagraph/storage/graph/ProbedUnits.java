@@ -8,12 +8,12 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The groups that the keys of one batch of reads refer to. They are looked up together, so that the memory latencies of
+ * The units that the keys of one batch of reads refer to. They are looked up together, so that the memory latencies of
  * their cache entries overlap, and by their bytes in the request. Keys are numbered in the order of {@link #addKey}.
  */
-final class ProbedGroups {
+final class ProbedUnits {
     private final VersionedStore store;
-    private final GroupCache cache;
+    private final UnitCache cache;
     private final KeyLayout layout;
     private byte[] bytes = Slice.EMPTY.array();
     private int keyCount;
@@ -23,10 +23,10 @@ final class ProbedGroups {
     /** Per key, its {@link KeyLayout#getHeader}. */
     private long[] headers;
 
-    /** Per key, the result of {@link GroupCache#probe}. */
+    /** Per key, the result of {@link UnitCache#probe}. */
     private long[] addresses;
 
-    ProbedGroups(VersionedStore store, GroupCache cache, KeyLayout layout, int capacity) {
+    ProbedUnits(VersionedStore store, UnitCache cache, KeyLayout layout, int capacity) {
         this.store = store;
         this.cache = cache;
         this.layout = layout;
@@ -81,8 +81,8 @@ final class ProbedGroups {
     }
 
     /** Returns the keys from {@code firstKey} to {@code endKey - 1}, not probed. */
-    ProbedGroups copyKeys(int firstKey, int endKey) {
-        ProbedGroups copy = new ProbedGroups(store, cache, layout, endKey - firstKey);
+    ProbedUnits copyKeys(int firstKey, int endKey) {
+        ProbedUnits copy = new ProbedUnits(store, cache, layout, endKey - firstKey);
         ByteWriter writer = new ByteWriter();
         for (int key = firstKey; key < endKey; key++) {
             copy.keyOffsets[copy.keyCount] = writer.getSize();
@@ -106,15 +106,15 @@ final class ProbedGroups {
         return store.mayHaveChangeAfter(headers[key], timestamp);
     }
 
-    /** Like {@link VersionedStore#findGroup}, and adds a missing group to {@code progress}. */
+    /** Like {@link VersionedStore#findUnit}, and adds a missing unit to {@code progress}. */
     @Nullable
-    Slice findGroup(GroupKind kind, int key, ReadProgress progress) {
+    Slice findUnit(UnitKind kind, int key, ReadProgress progress) {
         Slice cached = cache.useValueAt(addresses[key], headers[key], bytes, keyOffsets[key], keyLengths[key]);
         if (cached != null) {
             store.countLookup();
             return cached;
         }
-        return progress.findGroup(store, kind, createGroupKey(key));
+        return progress.findUnit(store, kind, createUnitKey(key));
     }
 
     /** Returns the encoded id or claim key. */
@@ -122,7 +122,7 @@ final class ProbedGroups {
         return new Slice(bytes, keyOffsets[key], keyLengths[key]);
     }
 
-    byte[] createGroupKey(int key) {
-        return layout.getGroupKey(headers[key], getOwner(key));
+    byte[] createUnitKey(int key) {
+        return layout.getUnitKey(headers[key], getOwner(key));
     }
 }

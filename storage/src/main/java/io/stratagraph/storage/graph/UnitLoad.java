@@ -11,20 +11,20 @@ import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One group that is being read from the state store, or that {@link LoadedKeys} keep in memory whatever the cache evicts. All
- * who need the group meanwhile share it.
+ * One unit that is being read from the state store, or that {@link LoadedKeys} keep in memory whatever the cache evicts. All
+ * who need the unit meanwhile share it.
  *
  * <p>Invariant: {@link #value}, once set, is the newest state.
  */
-final class GroupLoad {
-    /** The value of a {@link GroupKind#EDGE} that exists. */
+final class UnitLoad {
+    /** The value of a {@link UnitKind#EDGE} that exists. */
     private static final byte[] PRESENT = {1};
 
     private record Write(byte[] key, byte @Nullable [] value) {}
 
-    final GroupLoads owner;
+    final UnitLoads owner;
     final KeyLayout layout;
-    final GroupKind kind;
+    final UnitKind kind;
     final byte[] key;
 
     /** The encoded labels that the first reader of a head needs. Their sorted lists are read with the same seek. */
@@ -50,7 +50,7 @@ final class GroupLoad {
     /** The writes since the load was requested, which the state store may or may not have. */
     private final List<Write> concurrentWrites = new ArrayList<>();
 
-    GroupLoad(GroupLoads owner, KeyLayout layout, GroupKind kind, byte[] key, byte[][] labels) {
+    UnitLoad(UnitLoads owner, KeyLayout layout, UnitKind kind, byte[] key, byte[][] labels) {
         this.owner = owner;
         this.layout = layout;
         this.kind = kind;
@@ -59,9 +59,9 @@ final class GroupLoad {
     }
 
     /** Reads {@code loads} on any thread, with one look-up call and one iterator. */
-    static byte[][] readAll(KeyValueReader disk, List<GroupLoad> loads) {
+    static byte[][] readAll(KeyValueReader disk, List<UnitLoad> loads) {
         List<byte[]> valueKeys = new ArrayList<>(loads.size());
-        for (GroupLoad load : loads) {
+        for (UnitLoad load : loads) {
             if (!load.kind.hasLists()) {
                 valueKeys.add(load.key);
             }
@@ -71,7 +71,7 @@ final class GroupLoad {
         try (KeyValueIterator iterator = valueKeys.size() == loads.size() ? null : disk.scanPrefixes()) {
             AdjacencyHeadLoader heads = iterator == null ? null : new AdjacencyHeadLoader(iterator);
             for (int index = 0; index < values.length; index++) {
-                GroupLoad load = loads.get(index);
+                UnitLoad load = loads.get(index);
                 values[index] = load.kind.hasLists()
                         ? load.readLists(Objects.requireNonNull(heads))
                         : load.toLoadedForm(storedValues.next());
@@ -80,12 +80,12 @@ final class GroupLoad {
         return values;
     }
 
-    /** Converts the stored value of a group without lists. */
+    /** Converts the stored value of a unit without lists. */
     byte[] toLoadedForm(byte @Nullable [] stored) {
-        if (stored == null || kind == GroupKind.WHOLE_ROW) {
+        if (stored == null || kind == UnitKind.WHOLE_ROW) {
             return Slice.emptyIfNull(stored);
         }
-        if (kind == GroupKind.EDGE) {
+        if (kind == UnitKind.EDGE) {
             return PRESENT;
         }
         return layout.isVertexKey(key) ? RowStub.toCachedForm(stored) : stored;
@@ -113,7 +113,7 @@ final class GroupLoad {
         } else {
             ByteWriter updated = new ByteWriter();
             if (AdjacencyHead.applyChange(
-                    updated, kind, Slice.of(value), writtenKey, layout.getGroupLength(key), after)) {
+                    updated, kind, Slice.of(value), writtenKey, layout.getUnitLength(key), after)) {
                 value = updated.toByteArray();
             }
         }
@@ -121,8 +121,8 @@ final class GroupLoad {
 
     private byte[] readLists(AdjacencyHeadLoader heads) {
         heads.start(key, unwritten == null ? Overlay.create() : unwritten.createOverlay(KeyRange.ofPrefix(key)));
-        return kind == GroupKind.LIST
-                ? heads.loadList(key, layout.getGroupLength(key))
+        return kind == UnitKind.LIST
+                ? heads.loadList(key, layout.getUnitLength(key))
                 : heads.loadHead(
                         key,
                         listKey -> NameDictionary.isAcceptedAt(listKey.array(), listKey.offset(), labels)

@@ -3,8 +3,8 @@ package io.stratagraph.storage.graph;
 import io.stratagraph.model.codec.ByteWriter;
 import org.jspecify.annotations.Nullable;
 
-/** One partition's part of a loop's {@link ReadCache}. It maps the key of a group to its newest value; see {@link GroupKind}. */
-final class GroupCache {
+/** One partition's part of a loop's {@link ReadCache}. It maps the key of a unit to its newest value; see {@link UnitKind}. */
+final class UnitCache {
     private final ReadCache cache;
     private final CacheTable mainTable;
     private final KeyLayout layout;
@@ -18,7 +18,7 @@ final class GroupCache {
     private boolean isStandby;
 
     /** {@code instanceId} is never reused on a loop, so the entries of a closed replica are unreachable. */
-    GroupCache(ReadCache cache, KeyLayout layout, int instanceId) {
+    UnitCache(ReadCache cache, KeyLayout layout, int instanceId) {
         this.cache = cache;
         this.mainTable = cache.getMainTable();
         this.layout = layout;
@@ -36,7 +36,7 @@ final class GroupCache {
         return cache.getAndRecordUse(getNamespace(key), getOwner(key));
     }
 
-    /** Returns the input of {@link #probe} for the group with a {@link KeyLayout#getHeader} and an encoded owner. */
+    /** Returns the input of {@link #probe} for the unit with a {@link KeyLayout#getHeader} and an encoded owner. */
     long computeHash(long header, byte[] owner, int ownerOffset, int ownerLength) {
         return CacheTable.computeHash(getNamespace(header), owner, ownerOffset, ownerLength);
     }
@@ -52,14 +52,14 @@ final class GroupCache {
         return mainTable.useValueAt(address, getNamespace(header), owner, ownerOffset, ownerLength);
     }
 
-    /** Adds a group that was read from the state store, unless it is cached. */
-    void offer(GroupKind kind, Slice key, Slice value) {
+    /** Adds a unit that was read from the state store, unless it is cached. */
+    void offer(UnitKind kind, Slice key, Slice value) {
         mayHaveLists |= kind.hasLists();
         cache.offer(getNamespace(key), getOwner(key), value);
     }
 
     /** See {@link ReadCache#offerIfFree}. */
-    boolean offerIfFree(GroupKind kind, Slice key, Slice value, CacheTable.Insertion insertion) {
+    boolean offerIfFree(UnitKind kind, Slice key, Slice value, CacheTable.Insertion insertion) {
         mayHaveLists |= kind.hasLists();
         return cache.offerIfFree(getNamespace(key), getOwner(key), value, insertion);
     }
@@ -72,20 +72,20 @@ final class GroupCache {
         isStandby = standby;
     }
 
-    /** Keeps a row or claim current if it is cached. Writes never add a group, so a bulk load evicts nothing. */
+    /** Keeps a row or claim current if it is cached. Writes never add a unit, so a bulk load evicts nothing. */
     void updateValue(byte[] key, byte[] cachedForm) {
         replace(Slice.of(key), Slice.of(cachedForm));
     }
 
     /** Applies the change of {@code edgeKey} to the head or list {@code key}, and returns whether that changed a cached value. */
-    boolean updateLists(GroupKind kind, Slice key, byte[] edgeKey, int groupLength, byte @Nullable [] value) {
+    boolean updateLists(UnitKind kind, Slice key, byte[] edgeKey, int unitLength, byte @Nullable [] value) {
         Slice head = mayHaveLists ? cache.get(getNamespace(key), getOwner(key), false) : null;
-        if (head != null && isStandby && kind == GroupKind.LIST && head.length() > CacheTable.MAX_VALUE_BYTES) {
+        if (head != null && isStandby && kind == UnitKind.LIST && head.length() > CacheTable.MAX_VALUE_BYTES) {
             replace(key, null);
             return true;
         }
         headWriter.truncate(0);
-        if (head == null || !AdjacencyHead.applyChange(headWriter, kind, head, edgeKey, groupLength, value)) {
+        if (head == null || !AdjacencyHead.applyChange(headWriter, kind, head, edgeKey, unitLength, value)) {
             return false;
         }
         Slice updated = Slice.of(headWriter);
