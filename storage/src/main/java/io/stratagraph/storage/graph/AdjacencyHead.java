@@ -113,8 +113,7 @@ final class AdjacencyHead {
             skipEntry(entries);
         }
         Slice entryKey = Slice.read(entries);
-        return KeyLayout.concatenate(
-                createListPrefix(unitKey), entryKey.array(), entryKey.offset(), entryKey.length());
+        return KeyLayout.concatenate(createListPrefix(unitKey), entryKey.array(), entryKey.offset(), entryKey.length());
     }
 
     private static void skipEntry(ByteReader entries) {

@@ -34,8 +34,7 @@ final class AdjacencySnapshot {
         }
         Slice previousListKey = Slice.EMPTY;
         for (byte[] key : overlay.keySet()) {
-            Slice listKey =
-                    new Slice(key, unitKey.length, EdgeFormat.getListEnd(key, unitKey.length) - unitKey.length);
+            Slice listKey = new Slice(key, unitKey.length, EdgeFormat.getListEnd(key, unitKey.length) - unitKey.length);
             if (Slice.compare(listKey, previousListKey) != 0) {
                 addList(unitKey, listKey, labels, Slice.EMPTY, true);
                 previousListKey = listKey;

@@ -205,12 +205,13 @@ final class AuditReader {
                     .add(key.getVertex(half.getOpposite()));
         }
         List<EdgeRecord> edges = new ArrayList<>();
-        neighborsByVertexLabel.forEach((vertexLabel, neighbors) -> visitHalves(half, vertexLabel, neighbors, (key, value) -> {
-            EdgeRecord edge = format.decode(key, value);
-            if (requestedKeys.contains(edge.key())) {
-                edges.add(lookup.includesProperties() ? edge : new EdgeRecord(edge.key(), Map.of()));
-            }
-        }));
+        neighborsByVertexLabel.forEach((vertexLabel, neighbors) ->
+                visitHalves(half, vertexLabel, neighbors, (key, value) -> {
+                    EdgeRecord edge = format.decode(key, value);
+                    if (requestedKeys.contains(edge.key())) {
+                        edges.add(lookup.includesProperties() ? edge : new EdgeRecord(edge.key(), Map.of()));
+                    }
+                }));
         return Records.ofEdges(edges, null);
     }
 

@@ -143,8 +143,7 @@ final class CacheWarmer {
         long appendedBytes = store.getAppendedBytes();
         idleCheckCount = appendedBytes - checkedBytes < MAX_IDLE_BYTES ? idleCheckCount + 1 : 0;
         checkedBytes = appendedBytes;
-        boolean hasGrown =
-                appendedBytes - warmedBytes > Math.max(MIN_GROWTH_BYTES, totalScannedCount * BYTES_PER_UNIT);
+        boolean hasGrown = appendedBytes - warmedBytes > Math.max(MIN_GROWTH_BYTES, totalScannedCount * BYTES_PER_UNIT);
         if (hasGrown && !isReadingPage && (!isPreloadDue || warmedSpaces.containsAll(SPACES))) {
             warmedBytes = appendedBytes;
             warmedSpaces.clear();
@@ -265,9 +264,7 @@ final class CacheWarmer {
             }
             byte[] value = iterator.getValue();
             units.add(new Unit(
-                    UnitKind.VALUE,
-                    iterator.getKey(),
-                    space == KeySpace.VERTEX ? RowStub.toCachedForm(value) : value));
+                    UnitKind.VALUE, iterator.getKey(), space == KeySpace.VERTEX ? RowStub.toCachedForm(value) : value));
             byteCount += value.length + BYTES_PER_UNIT;
         }
         return new Page(units, null);

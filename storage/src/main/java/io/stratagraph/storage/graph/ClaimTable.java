@@ -65,8 +65,7 @@ final class ClaimTable {
     KeyReader createReader() {
         return new KeyReader(KeySpace.CLAIM) {
             @Override
-            Outcome writeResult(
-                    ProbedUnits units, int key, long timestamp, ReadProgress progress, ByteWriter output) {
+            Outcome writeResult(ProbedUnits units, int key, long timestamp, ReadProgress progress, ByteWriter output) {
                 checkMaintained(ClaimKey.CODEC.decode(units.getOwner(key).newReader()));
                 Slice stored = units.findUnit(UnitKind.VALUE, key, progress);
                 if (stored == null) {

@@ -23,8 +23,7 @@ public abstract class KeyReader {
     }
 
     /** Appends the result for {@code key} of {@code units} from memory, or appends nothing. */
-    abstract Outcome writeResult(
-            ProbedUnits units, int key, long timestamp, ReadProgress progress, ByteWriter output);
+    abstract Outcome writeResult(ProbedUnits units, int key, long timestamp, ReadProgress progress, ByteWriter output);
 
     /** Returns what computes the result on another thread, from a view of the key's unit. Directly follows {@link Outcome#NEEDS_SCAN}. */
     abstract Function<StoreView, byte[]> createScan(ProbedUnits units, int key, ReadProgress progress);

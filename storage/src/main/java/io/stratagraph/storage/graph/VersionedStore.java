@@ -226,8 +226,7 @@ final class VersionedStore {
      * Caches {@code value}, which was read when {@link #getWrittenAddress} was {@code loadAddress} or higher, if it is current.
      * Returns false instead if {@code insertion} refuses it.
      */
-    boolean offerLoadedUnit(
-            UnitKind kind, byte[] key, byte[] value, long loadAddress, CacheTable.Insertion insertion) {
+    boolean offerLoadedUnit(UnitKind kind, byte[] key, byte[] value, long loadAddress, CacheTable.Insertion insertion) {
         if (!log.isRetained(loadAddress) || hasChangeFrom(loadAddress, KeyRange.ofPrefix(key))) {
             return true;
         }

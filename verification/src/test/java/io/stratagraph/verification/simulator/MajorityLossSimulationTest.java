@@ -3,9 +3,11 @@ package io.stratagraph.verification.simulator;
 import static org.assertj.core.api.Assertions.assertThatNoException;
 
 import java.util.stream.LongStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /** A failed seed replays with {@code bin/simulate --lose-majority --seed N --trace}. */
+@Tag("slow")
 class MajorityLossSimulationTest {
     private static final int SEED_COUNT = 100;
 

@@ -34,12 +34,14 @@ import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Slow nodes, broken links and lost zones on six storage nodes in three zones, while a client keeps writing. */
+@Tag("slow")
 class PartialFailureTest {
     private static final long TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(2);
     private static final SimulatedLayout LAYOUT = new SimulatedLayout(
