@@ -44,6 +44,14 @@ final class ValueOwnerCache {
 
     private record Entry(Key key, List<String> labels, Page<VertexRecord> owners) {}
 
+    /** Not a sublist, whose members {@link RetainedSize} would count once for each. */
+    private record Position(List<Object> column, int index) {
+        /** Returns the value at the position and those that follow it. */
+        List<Object> listValues() {
+            return column.subList(index, Math.min(column.size(), index + READ_AHEAD_VALUE_COUNT));
+        }
+    }
+
     private static final int READ_AHEAD_VALUE_COUNT = 256;
 
     /** A read-ahead that finds more vertices is discarded, since the values are not selective. */
@@ -51,16 +59,15 @@ final class ValueOwnerCache {
 
     private final Map<String, Map<Key, Entry>> entriesByProperty = new HashMap<>();
 
-    /** Maps a literal of the query to itself and the literals that follow it in its column. */
-    private final Map<Object, List<Object>> upcomingValues = new HashMap<>();
+    /** The first position of each literal of the query. */
+    private final Map<Object, Position> upcomingValues = new HashMap<>();
 
     private final Set<Key> readAheadKeys = new HashSet<>();
 
     /** Makes a search for one of {@code column}, which are strings or integers, also read the owners of the next ones. */
     void expectValues(List<Object> column) {
         for (int index = 0; index < column.size() - 1; index++) {
-            upcomingValues.putIfAbsent(
-                    column.get(index), column.subList(index, Math.min(column.size(), index + READ_AHEAD_VALUE_COUNT)));
+            upcomingValues.putIfAbsent(column.get(index), new Position(column, index));
         }
     }
 
@@ -68,8 +75,8 @@ final class ValueOwnerCache {
     void readAhead(TransactionBridge bridge, VertexQuery query) {
         for (PropertyFilter filter : upcomingValues.isEmpty() ? List.<PropertyFilter>of() : query.filters()) {
             Key key = Key.tryCreate(filter);
-            List<Object> values =
-                    upcomingValues.get(filter.predicates().getFirst().operand());
+            Position position = upcomingValues.get(filter.predicates().getFirst().operand());
+            List<Object> values = position == null ? null : position.listValues();
             if (key != null && values != null && !readAheadKeys.contains(key) && findCandidates(query) == null) {
                 values.forEach(value -> readAheadKeys.add(Key.tryCreate(filter.key(), value)));
                 bridge.read(reader -> readColumn(reader, query, filter.key(), values))

@@ -1,5 +1,6 @@
 package io.stratagraph.front.fallback.structure;
 
+import java.util.stream.IntStream;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
@@ -37,6 +38,13 @@ class MemoryMeterTest {
         meter.recordAllocation(100_000, () -> {});
         meter.recordAllocation(100_000, () -> {});
         assertThat(reservations).singleElement().matches(byteCount -> byteCount > MemoryMeter.INITIAL_BYTES + 200_000);
+    }
+
+    @Test
+    void countsTheLiteralsOfAnUpsertOnce() {
+        ValueOwnerCache cache = new ValueOwnerCache();
+        cache.expectValues(IntStream.range(0, 2_000).<Object>mapToObj(Integer::toString).toList());
+        assertThat(RetainedSize.measureBytes(cache, () -> {})).isLessThan(1L << 20);
     }
 
     @Test
