@@ -91,6 +91,12 @@ final class ElementCache {
 
     /** Loads {@code missed}, and the members of its cohort that are not loaded. */
     void loadWithCohort(StoredVertex missed) {
+        // A batch loads the current objects, while a barrier may still hold ones from before the cache was cleared.
+        StoredVertex current = vertices.get(missed.getId());
+        if (current != null && current.isLoaded() && bridge.isReadOnly()) {
+            missed.copyRecord(current);
+            return;
+        }
         List<ElementId> ids = missed.selectBatch(batchSize.get(), id -> {
             StoredVertex member = vertices.get(id);
             return member == null || !member.isLoaded();

@@ -91,6 +91,11 @@ public final class StoredVertex implements Vertex, TieBreaker.SortableVertex {
         }
     }
 
+    /** Takes the state of another loaded object for the same vertex. */
+    void copyRecord(StoredVertex other) {
+        setLoaded(other.record);
+    }
+
     /** Takes a search hit, unless the vertex was written blindly after the page with the hit may have been read. */
     void setLoadedFromSearch(VertexRecord hit) {
         if (settledKeys.isEmpty()) {

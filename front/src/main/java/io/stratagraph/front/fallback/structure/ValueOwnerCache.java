@@ -75,7 +75,8 @@ final class ValueOwnerCache {
     void readAhead(TransactionBridge bridge, VertexQuery query) {
         for (PropertyFilter filter : upcomingValues.isEmpty() ? List.<PropertyFilter>of() : query.filters()) {
             Key key = Key.tryCreate(filter);
-            Position position = upcomingValues.get(filter.predicates().getFirst().operand());
+            Position position =
+                    upcomingValues.get(filter.predicates().getFirst().operand());
             List<Object> values = position == null ? null : position.listValues();
             if (key != null && values != null && !readAheadKeys.contains(key) && findCandidates(query) == null) {
                 values.forEach(value -> readAheadKeys.add(Key.tryCreate(filter.key(), value)));

@@ -1,11 +1,11 @@
 package io.stratagraph.front.fallback.structure;
 
-import java.util.stream.IntStream;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.apache.tinkerpop.gremlin.process.traversal.step.util.BulkSet;
 import org.junit.jupiter.api.Test;
 
@@ -43,7 +43,8 @@ class MemoryMeterTest {
     @Test
     void countsTheLiteralsOfAnUpsertOnce() {
         ValueOwnerCache cache = new ValueOwnerCache();
-        cache.expectValues(IntStream.range(0, 2_000).<Object>mapToObj(Integer::toString).toList());
+        cache.expectValues(
+                IntStream.range(0, 2_000).<Object>mapToObj(Integer::toString).toList());
         assertThat(RetainedSize.measureBytes(cache, () -> {})).isLessThan(1L << 20);
     }
 
