@@ -5,6 +5,7 @@ import java.util.Iterator;
 import java.util.NoSuchElementException;
 import java.util.function.BiConsumer;
 import java.util.function.IntPredicate;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,6 +27,7 @@ final class CachedPage<T> {
     private final Cohort cohort;
     private final int firstIndex;
     private final int membersPerItem;
+    private final long byteCount;
     private @Nullable CachedPage<T> successor;
 
     /**
@@ -46,7 +48,7 @@ final class CachedPage<T> {
         this.cohort = cohort;
         this.firstIndex = cohort.size();
         graph.getBudget().charge(page.items().size());
-        graph.getBudget().chargeRecords(page.items());
+        this.byteCount = graph.getBudget().chargeRecords(page.items());
         page.items().forEach(item -> addMembers.accept(cohort, item));
         this.membersPerItem =
                 (cohort.size() - firstIndex) / Math.max(1, page.items().size());
@@ -58,7 +60,12 @@ final class CachedPage<T> {
     }
 
     <R> Iterator<R> iterate(ItemMapper<T, R> mapper) {
-        return new PageIterator<>(this, mapper);
+        return iterate(mapper, _ -> {});
+    }
+
+    /** Like the other overload, and passes the estimated bytes of each page to {@code onPage} before its first item. */
+    <R> Iterator<R> iterate(ItemMapper<T, R> mapper, LongConsumer onPage) {
+        return new PageIterator<>(this, mapper, onPage);
     }
 
     private CachedPage<T> getSuccessor() {
@@ -74,10 +81,12 @@ final class CachedPage<T> {
 
     private static final class PageIterator<T, R> implements Iterator<R> {
         private final ItemMapper<T, R> mapper;
+        private final LongConsumer onPage;
         private CachedPage<T> current;
         private int index;
 
-        PageIterator(CachedPage<T> first, ItemMapper<T, R> mapper) {
+        PageIterator(CachedPage<T> first, ItemMapper<T, R> mapper, LongConsumer onPage) {
+            this.onPage = onPage;
             this.current = first;
             this.mapper = mapper;
         }
@@ -95,6 +104,9 @@ final class CachedPage<T> {
         public R next() {
             if (!hasNext()) {
                 throw new NoSuchElementException();
+            }
+            if (index == 0) {
+                onPage.accept(current.byteCount);
             }
             T item = current.page.items().get(index);
             return mapper.map(item, current.cohort, current.firstIndex + current.membersPerItem * index++);

@@ -1,6 +1,5 @@
 package io.stratagraph.front.fallback.structure;
 
-import io.stratagraph.front.plan.value.Values;
 import io.stratagraph.model.ElementId;
 import io.stratagraph.model.graph.EdgeKey;
 import io.stratagraph.model.graph.EdgeRecord;
@@ -73,15 +72,14 @@ final class ElementCache {
         return edge;
     }
 
-    /** Returns the object for a vertex that a search returned. */
+    /** Returns the object for a vertex that a search returned, in a page that was passed to {@link #recordLoad}. */
     StoredVertex addHit(VertexRecord hit) {
-        recordLoad(Values.estimateVertexBytes(hit));
         StoredVertex vertex = getVertex(hit.id());
         vertex.setLoadedFromSearch(hit);
         return vertex;
     }
 
-    private void recordLoad(long byteCount) {
+    void recordLoad(long byteCount) {
         if (loadedBytes > MAX_READ_ONLY_BYTES && bridge.isReadOnly()) {
             vertices.clear();
             loadedBytes = 0;

@@ -178,7 +178,7 @@ public final class ElementSearch {
                     StoredVertex vertex = elements.addHit(record).joinCohort(cohort, index);
                     vertex.registerExistence();
                     return vertex;
-                });
+                }, elements::recordLoad);
         return IteratorUtils.map(IteratorUtils.filter(vertices, vertex -> !vertex.isRemoved()), vertex -> vertex);
     }
 
