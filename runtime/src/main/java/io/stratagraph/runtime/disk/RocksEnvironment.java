@@ -34,6 +34,9 @@ public final class RocksEnvironment implements AutoCloseable {
     private static final int BLOOM_BITS_PER_KEY = 10;
     private static final long BLOCK_BYTES = 4 << 10;
     private static final long METADATA_BLOCK_BYTES = 16 << 10;
+    /** Halves the memory of table indexes; see journal/data-larger-than-memory.md. */
+    private static final int INDEX_RESTART_INTERVAL = 16;
+
     private static final double MEMTABLE_BLOOM_RATIO = 0.02;
 
     private static final long AUTOMATIC_ENTRY_CHARGE = 0;
@@ -74,6 +77,7 @@ public final class RocksEnvironment implements AutoCloseable {
                         .setBlockCache(blockCache)
                         .setBlockSize(BLOCK_BYTES)
                         .setIndexType(IndexType.kTwoLevelIndexSearch)
+                        .setIndexBlockRestartInterval(INDEX_RESTART_INTERVAL)
                         .setPartitionFilters(true)
                         .setMetadataBlockSize(METADATA_BLOCK_BYTES)
                         .setCacheIndexAndFilterBlocks(true)
