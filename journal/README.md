@@ -55,6 +55,8 @@ fallback, and the "fast path" is what the executor replaced.
 | [expiry](expiry.md) | Finding and removing expired elements, and dropping hubs |
 | [erasure](erasure.md) | When a deleted value leaves every file |
 | [miss-path](miss-path.md) | Cache misses off the event loop |
+| [data-larger-than-memory](data-larger-than-memory.md) | Runs with a cache smaller than the graph |
+| [packed-cache](packed-cache.md) | The layout of the read cache, and the order of warming |
 | [rocksdb-tuning](rocksdb-tuning.md) | RocksDB's options |
 | [read-batching](read-batching.md) | Sharing calls among reads |
 | [packed-answers](packed-answers.md) | Serving reads without creating objects |

@@ -53,6 +53,32 @@ CPU us per key on one thread: one base file, 7 files in level 0, a block cache o
 Whole filters save about a fifth, but once they exceed the block cache, each miss reads megabytes. In the slice, seeks are 31% of the node's
 CPU, their filters 9% and `pread` 3%: the cost is in visiting about ten sorted runs, so fewer files in level 0 are the next thing to try.
 
+## Size on disk
+
+Table files are a quarter larger than in 0.1.0, which used Zstandard and 8 KiB blocks. This is one file of 2.6 million keys from the loaded
+store, with 8 MiB of block cache; seeks are medians of 11 alternating rounds.
+
+| Format | MB | Index, KB | Writing, ns per key | Seek, us |
+| --- | --- | --- | --- | --- |
+| LZ4, 4 KiB | 44.0 | 494 | 287 | 13.2 |
+| **The same, 16 index keys per restart point** | 43.9 | 219 | 266 | 13.9 |
+| Also 32 data keys per restart point | 43.1 | 214 | 284 | 13.9 |
+| LZ4HC | 41.0 | 493 | 771 | 13.2 |
+| Zstandard, 4 KiB | 36.2 | 493 | 518 | 19.0 |
+| Zstandard, 8 KiB | 34.6 | 245 | 492 | 22.6 |
+
+LZ4 stays: cores decide a machine's size long before its disk does, and 0.1.0's format costs 9 us more per block read.
+
+## Faults of the benchmark
+
+A node with less memory has smaller levels, so the small case spent a third of its CPU on rewriting the loaded store. The large case
+was still filling its cache while it was measured, which flattered the ratio. The command now waits for both.
+
+## A damaged block read as absent
+
+RocksDB's Java `multiGetAsList` returns null for a key that it could not read, as for an absent one. A cache miss on a damaged block would have
+answered that the vertex does not exist. Each null is now confirmed by a `get`, which throws. That also lets a batch stop at 256 KiB, where it had copied up to 64 rows of any size.
+
 ## A slow disk
 
 The slice with 3 GiB of heap, uniform keys, no retries, and a preloaded library that adds 1 ms to each `pread`.
