@@ -102,5 +102,8 @@ page in that order.
 and stayed there. A search scans the postings retired since its snapshot, so I concluded that waiting makes it dearer. A search now
 fails after 100 ms in the queue.
 
+**Wrong guess.** The collapse came back with that limit, down to 630 searches a second, but only on a store that an earlier run had used. The benchmark's
+clock began at 0, below the stored watermark, so every search scanned all retired postings. That probably caused the first collapse too.
+
 Copies are now segments of 512 KiB, of which one write-back merges at most 32 MiB, so they need no reserve for a second copy. The three
 searched indexes of a node take 3.6 GB of a 7.2 GiB heap, and load in 90 s, during which p99 is up to 131 ms.

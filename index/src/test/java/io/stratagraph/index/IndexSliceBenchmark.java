@@ -72,6 +72,9 @@ final class IndexSliceBenchmark {
     private final boolean isUniform;
     private final List<Long> latencyNanos = new ArrayList<>();
     private final long startNanos = System.nanoTime();
+    /** Timestamps must exceed the watermark that an earlier run has stored. */
+    private final long startMillis = System.currentTimeMillis();
+
     private long sentMillis;
     private long refusedCount;
     private long incompleteCount;
@@ -143,7 +146,7 @@ final class IndexSliceBenchmark {
     /** An update adds one posting and retires another, neither of which is one of the initial postings. */
     private void sendDueWork() {
         for (; sentMillis < TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNanos); sentMillis++) {
-            long timestamp = Timestamps.fromMillis(sentMillis);
+            long timestamp = Timestamps.fromMillis(startMillis + sentMillis);
             for (SliceIndex index : SliceIndex.values()) {
                 IndexPostings postings = shard.findIndex(index.ordinal());
                 for (int update = 0; update < index.updateRate; update++) {

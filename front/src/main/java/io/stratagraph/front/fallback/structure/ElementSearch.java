@@ -174,11 +174,13 @@ public final class ElementSearch {
 
     private Iterator<Vertex> iterateVertices(Page<VertexRecord> first) {
         Iterator<StoredVertex> vertices = CachedPage.create(graph, first, (cohort, hit) -> cohort.add(hit.id()))
-                .iterate((record, cohort, index) -> {
-                    StoredVertex vertex = elements.addHit(record).joinCohort(cohort, index);
-                    vertex.registerExistence();
-                    return vertex;
-                }, elements::recordLoad);
+                .iterate(
+                        (record, cohort, index) -> {
+                            StoredVertex vertex = elements.addHit(record).joinCohort(cohort, index);
+                            vertex.registerExistence();
+                            return vertex;
+                        },
+                        elements::recordLoad);
         return IteratorUtils.map(IteratorUtils.filter(vertices, vertex -> !vertex.isRemoved()), vertex -> vertex);
     }
 
