@@ -2,14 +2,17 @@ package io.stratagraph.front.fallback.process;
 
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashSet;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Set;
 import org.apache.tinkerpop.gremlin.process.computer.MemoryComputeKey;
 import org.apache.tinkerpop.gremlin.process.traversal.Traversal;
 import org.apache.tinkerpop.gremlin.process.traversal.Traverser;
 import org.apache.tinkerpop.gremlin.process.traversal.step.FilteringBarrier;
 import org.apache.tinkerpop.gremlin.process.traversal.step.util.AbstractStep;
 import org.apache.tinkerpop.gremlin.process.traversal.util.FastNoSuchElementException;
+import org.apache.tinkerpop.gremlin.structure.Element;
 
 /**
  * Collects the traversers of one key of {@code group()} in their order, and passes them on once the group is complete.
@@ -18,14 +21,34 @@ import org.apache.tinkerpop.gremlin.process.traversal.util.FastNoSuchElementExce
  * merges of {@code tail}, {@code range} and {@code dedup} lose the order, so this step becomes the first barrier instead.
  */
 final class GroupBufferStep<S> extends AbstractStep<S, S> implements FilteringBarrier<List<Traverser.Admin<S>>> {
+    private static final int FIRST_COMPACTION_SIZE = 16;
+
+    /** The traversers of one key. */
+    private static final class Buffer<S> extends ArrayList<Traverser.Admin<S>> {
+        private int compactionSize = FIRST_COMPACTION_SIZE;
+
+        /** Keeps the first traverser at each element, whenever the size has doubled. */
+        void removeRepeatedElements() {
+            if (size() >= compactionSize) {
+                Set<Object> elements = new HashSet<>();
+                removeIf(traverser -> traverser.get() instanceof Element element && !elements.add(element));
+                compactionSize = Math.max(FIRST_COMPACTION_SIZE, 2 * size());
+            }
+        }
+    }
+
+    /** Whether the next step is a plain {@code dedup}. */
+    private final boolean isDistinct;
+
     /** The later steps use at most this many traversers. */
     private final int limit;
 
     private Iterator<Traverser.Admin<S>> completeGroup = Collections.emptyIterator();
 
-    GroupBufferStep(Traversal.Admin<?, ?> traversal, int limit) {
+    GroupBufferStep(Traversal.Admin<?, ?> traversal, int limit, boolean isDistinct) {
         super(traversal);
         this.limit = limit;
+        this.isDistinct = isDistinct;
     }
 
     @Override
@@ -55,7 +78,7 @@ final class GroupBufferStep<S> extends AbstractStep<S, S> implements FilteringBa
 
     @Override
     public List<Traverser.Admin<S>> getEmptyBarrier() {
-        return new ArrayList<>();
+        return new Buffer<>();
     }
 
     @Override
@@ -72,6 +95,9 @@ final class GroupBufferStep<S> extends AbstractStep<S, S> implements FilteringBa
             List<Traverser.Admin<S>> earlier, List<Traverser.Admin<S>> later) {
         if (earlier.size() < limit) {
             earlier.addAll(later);
+        }
+        if (isDistinct && earlier instanceof Buffer<S> buffer) {
+            buffer.removeRepeatedElements();
         }
         return earlier;
     }

@@ -11,6 +11,7 @@ import org.apache.tinkerpop.gremlin.process.traversal.Traverser;
 import org.apache.tinkerpop.gremlin.process.traversal.step.FilteringBarrier;
 import org.apache.tinkerpop.gremlin.process.traversal.step.Grouping;
 import org.apache.tinkerpop.gremlin.process.traversal.step.SideEffectCapable;
+import org.apache.tinkerpop.gremlin.process.traversal.step.filter.DedupGlobalStep;
 import org.apache.tinkerpop.gremlin.process.traversal.step.map.GroupStep;
 import org.apache.tinkerpop.gremlin.process.traversal.step.sideEffect.GroupSideEffectStep;
 import org.apache.tinkerpop.gremlin.process.traversal.step.sideEffect.ProfileSideEffectStep;
@@ -65,7 +66,10 @@ final class GroupRewriter {
             return false;
         }
         if (barrier instanceof FilteringBarrier && !(barrier instanceof CollectingBarrierStep)) {
-            GroupBufferStep<?> buffer = new GroupBufferStep<>(values, StepPatterns.getLimit(barrier));
+            boolean isDistinct = barrier instanceof DedupGlobalStep<?> dedup
+                    && dedup.getLocalChildren().isEmpty()
+                    && dedup.getScopeKeys().isEmpty();
+            GroupBufferStep<?> buffer = new GroupBufferStep<>(values, StepPatterns.getLimit(barrier), isDistinct);
             values.addStep(TraversalHelper.stepIndex(barrier, values), buffer);
             if (group instanceof GroupSideEffectStep<?, ?, ?> named) {
                 TraversalHelper.getRootTraversal(values)
