@@ -27,9 +27,26 @@ Only the chosen options were built. The others were rejected by reasoning, witho
 | Other values | More column types | Still lacks meta-properties and arbitrary keys. One JSON column holds all of them |
 | Loading generated edge ids | The benchmark's look-up of a batch's first and last edge | Skips edges if a repeated load forms other batches, so each is looked up |
 
+## Latency beside an export
+
+`bench/scripts/daily-jobs.sh` on 16 cores of a shared host, with 20 million edges and 10,000 operations/s. One run per row.
+
+| Entries per page | Partitions at once | Export since the nodes started | Seconds | Traversal p99 in ms, with and without |
+| --- | --- | --- | --- | --- |
+| 16,000 | 4 | First, after `components` | 34 | 157, 11.6 |
+| 16,000 | 4 | First | 36 | 165, 13.1 |
+| 4,096 | 4 | Second | 38 | 21.9, 13.1 |
+| 4,096 | 3 | First | 47 | 82.9, 21.5 |
+
+I first blamed the sync of the export's files. A probe of the disk saw no slow sync in the slow seconds, and the collectors' pauses were at most 27 ms. I
+then blamed the size of the pages, but rows 2 and 3 differ in two ways. Row 4 shows that small pages do not remove the slow start, so their own gain is not established.
+The slow seconds are the first 7 to 10 of a node's first export. The likely cause is recompilation of code that requests share; it is not confirmed.
+The next thing to try is a scan of pages in the [warm-up](warm-up.md).
+
 ## Known limits
 
 The benchmark's random links form one giant component: 1,292,989 of 1,328,901 vertices at 10 million edges with `--max-degree 100`. Each
-planted ring lies within one component, but that says little, so a property test compares the result with a breadth-first search.
+planted ring lies within one component, but that says little, so a property test compares the result with a breadth-first search. On a random
+graph of 20,000 vertices in a real cluster, the result also equalled that of NetworkX 3.6.1 for three limits of the degree.
 
 `graph verify` still sends 8 bytes per edge half to one front lane, and starts again from the beginning after a failure.
