@@ -108,6 +108,6 @@ on leaders and followers, and leaderships that return only to a warm node. None 
 The collapse after the restart had three causes. The optimizing compiler of a loaded machine was still busy 100 s after the start, the node got its leaderships
 back at 40 s, and the slow-node detector wanted 16 consecutive slow samples, which took 35 s. One slow partition is enough, because most traversals read it.
 
-In the last row, the retries triple the offered requests, and they wait in the sockets, where admission control does not see them.
+In the last row, the retries triple the offered requests. We did not establish whether the queue was in the front servers' sockets or in the ten sending threads.
 
 Half of the front servers had a third lane in the second run. At 147,500/s they took 1.85 cores against 1.47 and served no more requests, so the default stays at two.
