@@ -193,16 +193,14 @@ final class SendLoop {
             call.retryCount++;
             call.endpointIndex++;
             measurements.recordRetry();
-            loop.schedule(() -> runGuarded(() -> retryCall(call)), delayMicros, TimeUnit.MICROSECONDS);
+            // The next burst flushes it. A packet per retry would overload the network of a cluster that refuses requests.
+            loop.schedule(() -> runGuarded(() -> sendAttempt(call)), delayMicros, TimeUnit.MICROSECONDS);
         } else {
             failCall(call, String.valueOf(error.getMessage()), code != ErrorCode.UNKNOWN_OUTCOME);
         }
     }
 
-    private void retryCall(Call call) {
-        sendAttempt(call);
-        sender.flush();
-    }
+    
 
     private void handleAnswer(Call call, long sendMicros, List<Object> results) {
         long receiveMicros = EpochClock.getMicros();
