@@ -111,3 +111,28 @@ back at 40 s, and the slow-node detector wanted 16 consecutive slow samples, whi
 In the last row, the retries triple the offered requests. We did not establish whether the queue was in the front servers' sockets or in the ten sending threads.
 
 Half of the front servers had a third lane in the second run. At 147,500/s they took 1.85 cores against 1.47 and served no more requests, so the default stays at two.
+
+## The second run on 120 machines
+
+With all of the above, and three client retries, on a set in which one storage machine lost 1.5 cores to its host. Single runs.
+
+| Offered per second | Result |
+| --- | --- |
+| 300,000, 20 s after the load | 9,591 requests failed in the first 7 s. Then p99 was 190 to 230 ms |
+| 590,000 for 60 s | **265,387 completed**, half of the first run's figure without retries |
+| 450,000 for 58 s, with the metadata leader, another storage node and a front server killed, and an index node paused | 418,373 completed. Requests failed in every second, also before the first fault |
+
+I expected the lanes to be the limit again, but at 590,000/s they were only 72% busy. Two things fed the collapse.
+
+1. **The leader of the busiest partition.** It is also a metadata voter. Its reads queued for 1.7 s, the slow-node detector moved its partitions, and the next leader,
+   also a voter, became slow 5 s later. Each of the two then sent 15 to 29 MB/s, against 5 to 7 before, while it served a quarter of its keys and recovered
+   600 to 1,400 transactions a second. The bytes were not attributed. Every index pull lists all pending postings, so its size grows with the delay, and read barriers
+   list pending writes too. Admission also prefers writes, so the front servers shed the load that this partition does not have.
+2. **The generator flushed every retry.** A front machine received 55,000 segments a second, against 28,000 at 300,000/s. Retries now wait for the next burst. A stock driver would
+   still send them singly.
+
+Next steps, in this order: attribute those bytes on a small cluster with one delayed partition, limit the prepares in flight per partition, and give the metadata voters
+fewer partitions, as the plan had said.
+
+In a front server's profile at 450,000/s, splitting and sending reads took 17%, sorting and decoding their results 9%, system calls 13%, operators 13% and building plans 4%.
+A read has 1.3 keys per partition there, so a call per node in place of one per partition, or one read for the keys of several requests, would save most.

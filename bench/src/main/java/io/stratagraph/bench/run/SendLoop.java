@@ -193,14 +193,13 @@ final class SendLoop {
             call.retryCount++;
             call.endpointIndex++;
             measurements.recordRetry();
-            // The next burst flushes it. A packet per retry would overload the network of a cluster that refuses requests.
+            // The next burst flushes it. A packet per retry would overload the network of a cluster that refuses
+            // requests.
             loop.schedule(() -> runGuarded(() -> sendAttempt(call)), delayMicros, TimeUnit.MICROSECONDS);
         } else {
             failCall(call, String.valueOf(error.getMessage()), code != ErrorCode.UNKNOWN_OUTCOME);
         }
     }
-
-    
 
     private void handleAnswer(Call call, long sendMicros, List<Object> results) {
         long receiveMicros = EpochClock.getMicros();
