@@ -107,7 +107,8 @@ fallback, and the "fast path" is what the executor replaced.
 | [storage-loops](storage-loops.md) | Several event loops per storage node |
 | [front-server-costs](front-server-costs.md) | The CPU of the Gremlin port |
 | [front-admission](front-admission.md) | Deadlines, memory, admission, draining and warm-up |
-| [fallback-memory](fallback-memory.md) | Counting the memory of the fallback |
+| [fallback-memory](fallback-memory.md) | Counting the memory of the fallback, and what `bench stress` found |
+| [isolation](isolation.md) | Why heavy work raised the p99 of payments, and pacing it |
 | [saturation](saturation.md) | Pacing and shedding on saturated lanes, and a slow leader |
 | [tail-latency](tail-latency.md) | The causes of p99 on one host |
 

@@ -25,7 +25,34 @@ cost were not measured. Five small writes still failed, at a load average of 70 
 The front servers still had 17 and 19 full collections in that run, with only 221 and 132 MB live. I blamed G1's regions of 1 MiB, in which a
 value of 1 MB is a humongous object. With regions of 4 MiB they had 20 and 10 in 40 s, so that option was not kept. The cause is open.
 
-## Not solved
+## The second round
 
 That last run also had the bounds on scans and on a write's cache. After 4.5 of its 30 minutes, one front server ran out of memory while it
 copied a frame from a storage node. Each storage node had 87 to 125 full collections by then.
+
+Heap dumps then showed that most holders were not in the fallback's walk at all:
+
+| Holder | In one dump | Fix |
+| --- | --- | --- |
+| TinkerPop's `tail(n)` allocates `n` slots when it is built, before any charge; eight were pipelined | About 300 MB | A step that grows with its input. Barriers and map steps are now charged unless they are listed as harmless |
+| The intent log kept five chunks of 256 records, of 40 KB each, per replica | 116 MB | Segments of 128 KiB |
+| Rows of 8 MB that storage had read, and would charge when their read next ran | 173 MB | A reservation before the read |
+| One search's candidates, each with its indexed value of 1 MB | 263 MB | Batches of 512 KiB |
+
+Two more were found by reading, after 470 to 500 MB had survived full collections: a failed query stayed reachable from the future of
+a client that did not read, and its results went on being encoded. No dump shows that either caused those peaks; the searches may have.
+
+Mistakes on the way:
+
+- The reservation for a row was first made in the call's account. The reads of several requests share a call, so a small write failed as
+  invalid. Each pending read now has its own account.
+- Charging every barrier put a step between `profile()` and its `cap`, which TinkerPop refuses.
+- The walk counts the members of a sublist again, so the overlapping read-ahead windows of a `mergeV` of 2,000 rows were charged 125 MB.
+- I blamed the walk for a `group()` that took 5 s at 35,000 neighbors and 112 s at 140,000. The cause was the vertex cache: once it had been
+  cleared, each object that a barrier still held read a whole batch again. It now takes 2 and 7 s, at a load average of about 100.
+
+## Not solved
+
+- Responses that wait in a lane's queue are charged only when they are decoded: 50 MB in one dump.
+- `sample(n)` on the fallback collects its whole input, and is refused for memory at a million edges. The executor's does not.
+- Changing a meta-property of one value of a list, or dropping one, copies the list on the fallback.
