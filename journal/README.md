@@ -77,7 +77,7 @@ fallback, and the "fast path" is what the executor replaced.
 | Entry | Subject |
 | --- | --- |
 | [batched-executor](batched-executor.md) | The logical plan and its executor |
-| [executor-against-neo4j](executor-against-neo4j.md) | Where the fraud queries spend their CPU, expressions without operators, and shortest paths past supernodes |
+| [executor-against-neo4j](executor-against-neo4j.md) | Where the fraud queries spend their CPU, expressions without operators, path pruning, streamed edge pages, and shortest paths past supernodes |
 | [fast-path](fast-path.md) | The executor's predecessor |
 | [general-path-batching](general-path-batching.md) | Batching reads under TinkerPop's steps |
 | [script-parser](script-parser.md) | Parsing scripts and decoding requests |

@@ -41,3 +41,16 @@ avoid the wait, but a client would no longer see its own last payment.
 
 The queue cut the p99 but hardly raised the rate. Each request of a batch made its own round trips while the batch held the
 turn, so a batch now prefetches the vertices of the earlier attempts and reads the seller's list once. That change has not been timed.
+
+## On a quiet machine
+
+`bench checked-payments --duration 5`, three rounds on a virtual machine with 8 cores, after reads stopped waiting for the logging of decided commits. No run had an unknown outcome.
+
+| Payments in 5 s | Runs | Share of the unchecked rate |
+| --- | --- | --- |
+| 16 plain clients | 17,392; 18,309; 19,135 | |
+| 16 check the newest ten, snapshot isolation | 15,228; 13,642; 14,907 | 88, 75 and 78% |
+| The same, serializable | 4,856; 4,605; 4,458 | 28, 25 and 23% |
+| One checks a past window, and each of four plain clients beside it | 924 and 1,219; 994 and 1,240; 878 and 1,221 | 76, 80 and 72% |
+
+The goal of 80% for snapshot isolation is still missed in two runs of three. The check adds about 1 ms to a payment of 4.3 ms.

@@ -34,14 +34,63 @@ Wide CR8 with 16 clients fell from 148 to 77 ms of CPU (one run each, not altern
 and 2,339 to 2,232 ms. Their profiles are flat, with 14 to 22% garbage collection and the rest in property look-ups, hashing and path walks. They enumerate
 paths, where the Cypher texts keep one best value per vertex and level.
 
+## Paths before a dedup
+
+| Option | Verdict |
+| --- | --- |
+| Merge rows that agree in the step labels still to be read | Not enough: the previous edge is such a label, so a vertex still costs its in-degree times its out-degree |
+| Drop a row whose bound is dominated | Chosen where storage evaluates the bound (`DropDominated`). It needs a monotonic comparison, and cannot see into CR8's `math` |
+| Keep, per vertex and remaining history, the edges that no row has passed, and test later rows only against those | Chosen (`ExpandDistinct`). It takes any condition and keeps the first occurrences, so the `dedup` passes the same rows. With k rows in random order, an edge is tested about ln k times |
+
+`ExpandDistinct` only prefilters: the conditions stay in the plan, so an operand that needs a read or fails is left to them. A condition that would fail with an error
+for a pruned pair is no longer evaluated. CR5 returns its paths, so nothing prunes it.
+
+## Edge pages
+
+A sorted read decoded each edge into a record with a linked map, kept it in a tree, and encoded it again. If the budget of 128 entries per vertex ran out, the page was
+empty and its cursor carried the candidates to the front server and back. Lists that are sorted by the query's key are now merged and copied as bytes, and a page names
+its vertex, label and keys once per run. Above 256 entries a list is still scanned in RocksDB, which is 45% of storage's CPU in wide CR3.
+
+The pruning and the pages were built together, and the runs before and after did not alternate. The second column is from 16 cores of a shared 32-core host, in one pass.
+
+| CPU ms of all tiers | Before | After | Neo4j |
+| --- | --- | --- | --- |
+| Wide CR1, 16 clients | 18 | 7.5 | 7.7 |
+| Wide CR5, 16 clients | 24 | 17.9 | 14.6 |
+| Wide CR8, 16 clients | 77 | 37 | 30 |
+| CR8 at hubs, one client | 2,232 | 962 | 657 |
+| CR8 at hubs, 16 clients | | 2,107 | 635 |
+
+The last row is probably garbage collection: each query holds all its distinct edges until it has grouped them. It was not profiled.
+
+`V(id).project(...)` now starts its first edge reads with the test for existence, and small requests create fewer operators, sets and iterators. Neither was timed by itself.
+
+## The mixes
+
+| Ratio of operations per core, three alternating runs | Narrow, 32 clients | Narrow, 128 clients | Wide, 32 clients |
+| --- | --- | --- | --- |
+| 16 cores of a shared host, 8 s each, with pacing from 10,000 work units | 1.61, 1.65, 1.76 | 1.86, 1.80, 1.18 | 0.59, 0.66, 0.66 |
+| A virtual machine with 8 cores, 10 s each, with pacing from a million | 1.34, 1.42, 1.29 | 2.38, 1.88, 1.34 | 0.84, 0.75, 0.83 |
+
+Both rows include the cheaper commits of the same period, and the earlier figures came from a busy host, so the executor's share of the gain is unknown.
+
+- **Compilation** took 0 to 3% of the cluster's CPU in the second row, and 0 to 2% of Neo4j's. In the first 50 s it took 14% and 5%, and on a busy host it lasted
+  minutes, so the earlier runs of 6 s probably measured it. `run.py mix` now prints this share.
+- **Idle,** the cluster uses 0.065 cores and Neo4j 0.015: 3% and 0.3% of a run.
+- **Compactions** of the freshly loaded store took one or two cores for 20 to 30 s at a time. They fell into the third run with 128 clients and the second wide run. The
+  part that fell into Neo4j's runs is counted for neither.
+- **Pacing** of heavy queries first applied from 10,000 work units. Complex reads of the wide mix then had a p99 of 4.3 to 6.2 s, and of 2.5 s at 500 operations/s.
+  From a million units, those are 0.4 s and 64 ms.
+
+The wide goal is far away. Its complex reads cost about what Neo4j's do, and twice its operations per core would need half of that.
+
 ## Not built
 
 | Option | Estimate |
 | --- | --- |
-| Drop a row whose correlated bound is dominated by another row at its vertex, if only distinct results are used | The only change that would give CR1, CR2 and CR8 the work of the Cypher texts |
-| A cache of plans by script text, with parameter slots | At most 7% of the narrow mix |
-| Edge pages that send the vertex, the label and the keys once | Decoding is 13% of the front server in CR3, and 5% in CR1 |
-| Groups in storage | SR4 and SR5 at hubs, which take about twice Neo4j's CPU |
+| A cache of plans by script text, with parameter slots | Parsing and planning are 21% of the front server and 8% of all tiers in the narrow mix. Values are inside predicates, closures and storage queries, and a limit changes the plan's structure |
+| Groups in storage | At the ten largest hubs, a count in storage takes 4.6 ms of CPU and a sum 4.9; `groupCount()` on the front server takes 6.3 and a sum per neighbor 7.6. Scanning dominates, so it would save at most 40%. SR4 and SR5 at hubs now take 1.1 and 1.0 times Neo4j's CPU |
+| Packed ids in batches | Id objects are 8% of the front server's allocation in the main benchmark, whose profile has no executor method above 2% |
 
 ## Shortest paths
 
@@ -54,3 +103,8 @@ may be one hop too long, so it is returned only when either level ends. `call('s
 
 An expression kept the step labels after a `choose` whose option had a reduction, which discards them. Two of 101,100 generated queries showed it, and none of
 the first 4,550. Such a step is now an expression only at the end of its plan.
+
+On the fallback, `group().by(...).by(....dedup()...)` buffered every traverser of a key. One of 101,100 generated queries needed 101 MB on 24 vertices and was refused.
+The buffer now keeps one traverser per element.
+
+No test ran `bench shapes` or `bench features`, and both had stopped working: one sent the server's own predicate class, and one entry of the other reused a key with new values.
