@@ -69,6 +69,22 @@ store, with 8 MiB of block cache; seeks are medians of 11 alternating rounds.
 
 LZ4 stays: cores decide a machine's size long before its disk does, and 0.1.0's format costs 9 us more per block read.
 
+## Slices
+
+One node's cores at 9,833 operations/s, and its misses per operation. The last two columns are with the [packed cache](packed-cache.md), and 125
+million edges on half the memory.
+
+| Keys, page cache | The ring, 250 million edges | Right after the load | Compacted |
+| --- | --- | --- | --- |
+| Zipf, yes | 5.0; 3.0 | 6.9; 2.1 | 3.1; 1.0 |
+| Zipf, no | 6.6; 3.0 | 8.9; 1.9 | 3.4; 1.0 |
+| Uniform, yes | 7.4; 5.3 | 8.5; 3.1 | 3.3; 1.5 |
+| Uniform, no | 8.2; 5.4 | 9.8, with 5% refused; 3.1 | 3.7; 1.6 |
+
+The load left 5 GB in 33 files of level 0. One thread did not finish their compaction in 200 s, and a restart began it again. A miss then took
+2.3 reads, so with 1 ms per read the node managed only 44,000 misses a second. I compacted the store offline with 6 subcompactions, in 3 minutes.
+Subcompactions in the product are the next thing to try. The build also differs between the last two columns, and I did not find out why the misses halved.
+
 ## Faults of the benchmark
 
 A node with less memory has smaller levels, so the small case spent a third of its CPU on rewriting the loaded store. The large case
@@ -81,7 +97,7 @@ answered that the vertex does not exist. Each null is now confirmed by a `get`, 
 
 ## A slow disk
 
-The slice with 3 GiB of heap, uniform keys, no retries, and a preloaded library that adds 1 ms to each `pread`.
+With the ring: the slice with 3 GiB of heap, uniform keys, no retries, and a preloaded library that adds 1 ms to each `pread`.
 
 | Offered/s | Completed/s | Misses/s | Storage cores | Traversal p99, ms |
 | --- | --- | --- | --- | --- |

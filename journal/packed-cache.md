@@ -34,6 +34,17 @@ Caffeine was not measured: its objects take about 100 bytes per entry, three tim
 
 The two changes were not measured apart. The ring's first interval also included the end of a compaction.
 
+The whole command, once, after the changes to warming below: `per_core_ratio` 0.90, and 0.71 without the page cache.
+
+| Case | Per core at 10,000/s | Further rates: offered, completed, per core |
+| --- | --- | --- |
+| All cached | 2,634 | 45,000, 38,274, 6,289; 70,000, 34,782, 5,020 |
+| A third | 2,517 | 25,000, 25,000, 4,540; 70,000, 42,770, 5,683 |
+| No page cache | 2,043 | 40,000, 39,000, 4,460 |
+
+The large cache completed less than the small one, which raises the ratio, and I don't know why. It may be the host, or that followers
+then hold lists that each payment rewrites. The ring had given 6,354 per core with all cached, on another day and build; no alternating runs were made.
+
 ## A hit costs more
 
 Nanoseconds of CPU per hit in batches of 128, half Zipf and half uniform, on a host with a load average of 130. Medians of 9 rounds.
