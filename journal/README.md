@@ -120,7 +120,7 @@ fallback, and the "fast path" is what the executor replaced.
 | [janusgraph-comparison](janusgraph-comparison.md) | Tuning JanusGraph for the comparison |
 | [many-machines](many-machines.md) | Runs on 12 to 120 machines |
 | [feature-costs](feature-costs.md) | The cost of each Gremlin feature by input size |
-| [query-shapes-0.1.0](query-shapes-0.1.0.md) | The latency of 41 query shapes on release 0.1.0 |
+| [query-shapes-0.1.0](query-shapes-0.1.0.md) | The latency of 41 query shapes on release 0.1.0, and beside the executor |
 | [performance-0.1.0](performance-0.1.0.md) | Every benchmark run of release 0.1.0 |
 | [boundedness](boundedness.md) | What grows during an hour of load |
 

@@ -50,3 +50,31 @@ from a plain HTTP client, a request that reads nothing takes 0.16 ms.
 | mergeV by computed map | 1 | 14.30 | 12.17 | 12.85 | 7.76 |
 | mergeV by indexed value | 1 | 38.43 | 38.76 | 35.69 | 33.85 |
 | mergeE | 2 | 16.11 | 16.40 | 14.50 | 11.79 |
+
+## Beside the executor
+
+Release 0.1.0 and `1983bea7` ran `bench shapes --sample-ms 100` three times on one virtual machine with 8 cores, with 1 front, 3 storage and 2 index processes. The
+three runs of one version were consecutive, not alternating, and runs differ by up to a factor of four on the shortest shapes. These are 16
+of the 41 shapes, as bytecode, among them the largest differences in both directions.
+
+| Shape | Round trips, new | ms, new | Round trips, 0.1.0 | ms, 0.1.0 |
+| --- | --- | --- | --- | --- |
+| one vertex | 1 | 1.72, 2.79, 2.03 | 1 | 2.64, 0.91, 2.76 |
+| one hop | 2 | 2.73, 3.10, 2.78 | 3 | 4.21, 1.02, 4.16 |
+| two-hop sum | 14 | 20.46, 24.02, 13.35 | 8 | 12.98, 6.92, 14.24 |
+| filtered two-hop | 6 | 12.48, 11.35, 7.10 | 8 | 5.57, 3.91, 6.47 |
+| reachability | 10 | 10.78, 15.07, 12.79 | 7 | 52.49, 33.61, 39.99 |
+| shortest path | 5 | 6.02, 5.29, 3.63 | 6 | 6.28, 5.27, 3.78 |
+| triangles | 21 | 40.83, 23.25, 26.92 | 6 | 62.52, 101.28, 86.09 |
+| not | 20 | 22.90, 23.59, 12.47 | 8 | 6.28, 7.42, 14.02 |
+| groupCount | 19 | 37.26, 24.61, 15.50 | 8 | 7.40, 7.61, 7.48 |
+| union | 21 | 93.28, 79.36, 55.69 | 14 | 46.08, 40.90, 59.09 |
+| coalesce | 9 | 19.50, 11.95, 9.08 | 6 | 5.95, 5.06, 5.34 |
+| sample | 4 | 9.29, 5.99, 10.49 | 5 | 15.80, 16.84, 29.71 |
+| mergeV by unique value | 1 | 15.30, 11.27, 10.75 | 1 | 13.28, 9.12, 14.98 |
+| match | 8 | 186.44, 148.00, 151.22 | 8 | 53.01, 48.97, 58.42 |
+| subgraph | 4 | 75.15, 71.14, 77.32 | 4 | 12.77, 18.63, 18.34 |
+| tree | 8 | 251.36, 217.26, 228.60 | 8 | 43.05, 48.47, 39.56 |
+
+`match`, `subgraph` and `tree` run on the fallback with the same round trips as before, so their loss is CPU time. It was not profiled; the
+memory meter is the first suspect. On the executor, `not` and `groupCount` make over twice the round trips. Neither is fixed.
