@@ -35,7 +35,8 @@ Unless stated, figures are from three alternating runs of 4 + 6 + 4 nodes with 2
 | Heap pages are mapped ahead of G1 | The longest pause was 10, 11 and 10 ms instead of 54, 13 and 12 |
 | Those three together | 83.2, 83.6 and 83.3 us per operation instead of 91.5, 85.1 and 83.1 |
 | RocksDB keeps an insertion hint | 1,204 and 1,241 ns per key instead of 1,479 and 1,391, in a microbenchmark |
-| A replica without readers evicts a long list instead of rewriting it | Aimed at about 2% of the samples |
+| A replica without readers evicts a long list instead of rewriting it | Followers' `updateLists` was 3.0% of the samples before and 1.8% after, in one profile each on a busy host |
+| Those two with the compiler's options, after the packed cache and a doubled frame budget | 92.9, 95.2 and 98.7 us instead of 98.2, 95.4 and 106.2. Write-back took 3.0, 3.1 and 3.4 instead of 3.8, 3.7 and 3.8. The loop was unchanged |
 
 I had expected the look-ups to save 7 us. Most of their cost is in RocksDB, on any thread, and not in waking one.
 
@@ -58,6 +59,26 @@ CPU seconds of the compilers per storage node, over a bulk load and 40 s of traf
 | **The same with `FreqInlineSize=150 LoopOptsCount=5 LoopUnrollLimit=0 -UseLoopPredicate`** | 18.3, 18.2, 17.5 | 89.3, 81.6, 81.6 | 9, 7, 8 |
 
 The host became faster from round to round, and stole much time in the first run.
+
+## Against release 0.1.0
+
+Storage became more expensive while these changes landed. Loop CPU per operation at 60,000/s, three runs each, on different machines per row:
+
+| Build | Loop, us | Frames per node and second |
+| --- | --- | --- |
+| `7ce17ea2`, with the first three changes | 63, 65, 65 | 3,300 |
+| `9b71dc84`, with the packed cache and a doubled frame budget | 74, 72, 77 | 4,200 to 4,600 |
+| `0d46c224` | 80, 76, 79 | 3,900 to 4,500 |
+| Release 0.1.0, alternating with that | 65, 60, 57 | 6,500 to 7,100 |
+
+The two causes in the second row were not timed apart; at 44 us each, the frames explain about 5 us. The loops are now about 90% busy at 62,000 to 68,000/s. Running
+look-ups on the loop adds about 1 us to that limit. Two lanes completed 58,000 to 63,000 of 100,000/s and one lane 53,000 to 63,000, so one stays the default. Two storage loops were not timed.
+
+In simultaneous profiles of both versions on an overloaded host, applying was 17% of the samples against 10%, with equal totals. Assembling long values from the cache's chunks
+was at least 3%. That does not explain the whole gap.
+
+At 1,000/s a node syncs 250 times a second instead of 375. An idle node's loop takes 11 to 14 ms of CPU a second instead of 7. Loading 2 million edges into a
+warmed-up cluster took 5.0, 5.3 and 5.6 s, against 10.1, 5.6 and 5.2.
 
 ## Dropped or not built
 
