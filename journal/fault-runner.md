@@ -30,6 +30,10 @@ Proxies cost latency and a pair of sockets per connection, so timed scenarios an
 | The source's faults during a restore | They continue | Waiting for the restore, as at first: on a busy host, a round of 5 minutes had one fault |
 | The upgrade | The first round runs on the old release's launcher, and the history continues across the kill | Archived directories, which exist too, but have no unresolved transaction |
 
+On a virtual machine with 8 cores, `--upgrade-from` with `--tls`, 200,000 edges and the benchmark at 300 operations/s passed 900 s: 59
+faults of all 21 kinds, 247,189 requests, 8,286 writes that 0.1.0 acknowledged, and 4 backups that were restored through 9 further faults.
+The new paths found no defect. On such a machine with 32 GiB, 240 processes did not start: a metadata voter ran out of heap after 4 minutes.
+
 ## Can it fail?
 
 The simulator's deliberate bugs, compiled into real nodes; one run of 20 s each on 2 front, 3 storage and 2 index nodes:
