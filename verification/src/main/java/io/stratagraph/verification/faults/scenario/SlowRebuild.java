@@ -1,5 +1,6 @@
 package io.stratagraph.verification.faults.scenario;
 
+import java.time.Duration;
 import io.stratagraph.protocol.admin.Json;
 import io.stratagraph.protocol.admin.StatusReport;
 import io.stratagraph.protocol.cluster.NodeRole;
@@ -18,10 +19,13 @@ import java.util.List;
 /** Rebuilds an empty storage node over a slow link. Each replica must need one snapshot, and no request may fail. */
 record SlowRebuild(ClusterUnderTest cluster, EventLog log, Clients clients) {
     private static final int LINK_MEGABITS_PER_SECOND = 50;
-    /** So slow that no transfer ends while the leaders write. */
-    private static final int CONGESTED_MEGABITS_PER_SECOND = 2;
+    /** So slow that the transfers outlast the writes, and fast enough for the requests for timestamps. */
+    private static final int CONGESTED_MEGABITS_PER_SECOND = 8;
 
     private static final int LOG_LIMIT_MULTIPLE = 3;
+    private static final String TRANSFER_START = "Sending a snapshot";
+    private static final String TRANSFER_END = "has installed the snapshot";
+    private static final Duration POLL_INTERVAL = Duration.ofMillis(200);
     private static final int TIMEOUT_SECONDS = 600;
     private static final long WRITE_STEP_BYTES = 32L << 20;
 
@@ -34,7 +38,8 @@ record SlowRebuild(ClusterUnderTest cluster, EventLog log, Clients clients) {
         BulkWriter writer = clients.createBulkWriter();
         writer.writeLargeValues(2 * RaftOptions.DEFAULT.retainedLogBytes());
         double replicaCount = countReplicas(name);
-        long earlierTransferCount = countTransfers(storage);
+        long earlierTransferCount = countLines(storage, TRANSFER_START);
+        long earlierInstallCount = countLines(storage, TRANSFER_END);
         cluster.getLauncher().stopNode(name);
         cluster.emptyDisk(name);
         log.printEvent("fault %s of %s".formatted(fault, name));
@@ -42,13 +47,16 @@ record SlowRebuild(ClusterUnderTest cluster, EventLog log, Clients clients) {
         Probe probe = clients.startProbe();
         try (probe) {
             cluster.launchNodes(List.of(name));
-            network.slowDown(
-                    cluster.getLauncher().getNodes(),
-                    (_, receiver) -> receiver.equals(name),
-                    SlowLink.withBandwidth(exceedsLogLimit ? CONGESTED_MEGABITS_PER_SECOND : LINK_MEGABITS_PER_SECOND));
+            limitBandwidth(network, name, LINK_MEGABITS_PER_SECOND);
             if (exceedsLogLimit) {
+                while (countLines(storage, TRANSFER_START) - earlierTransferCount < replicaCount
+                        && EventLog.getSecondsSince(startNanos) < TIMEOUT_SECONDS) {
+                    Thread.sleep(POLL_INTERVAL);
+                }
+                limitBandwidth(network, name, CONGESTED_MEGABITS_PER_SECOND);
                 writer.writeLargeValues(LOG_LIMIT_MULTIPLE * RaftOptions.DEFAULT.maxRetainedLogBytes());
                 log.addFigure(fault + ": seconds until the link is repaired", EventLog.getSecondsSince(startNanos));
+                log.checkFigure(fault + ": transfers that ended before the writes", (double) (countLines(storage, TRANSFER_END) - earlierInstallCount), replicaCount - 1);
                 network.heal(false);
                 while (ClusterUnderTest.fetchAdminPage(cluster.getLauncher().getNode(name), "/health")
                                 .isEmpty()
@@ -63,7 +71,7 @@ record SlowRebuild(ClusterUnderTest cluster, EventLog log, Clients clients) {
         }
         log.checkFigure(
                 fault + ": snapshot transfers",
-                (double) (countTransfers(storage) - earlierTransferCount),
+                (double) (countLines(storage, TRANSFER_START) - earlierTransferCount),
                 replicaCount);
         log.addFigure(fault + ": retries of large writes", writer.getRetryCount());
         for (RequestClass requestClass : RequestClass.values()) {
@@ -76,6 +84,10 @@ record SlowRebuild(ClusterUnderTest cluster, EventLog log, Clients clients) {
         }
     }
 
+    private void limitBandwidth(ProxyNetwork network, String name, int megabitsPerSecond) throws IOException {
+        network.slowDown(cluster.getLauncher().getNodes(), (_, receiver) -> receiver.equals(name), SlowLink.withBandwidth(megabitsPerSecond));
+    }
+
     private double countReplicas(String name) throws IOException, InterruptedException {
         return Json.MAPPER.treeToValue(cluster.getStatus(), StatusReport.class).nodes().stream()
                 .filter(node -> node.name().equals(name))
@@ -83,11 +95,11 @@ record SlowRebuild(ClusterUnderTest cluster, EventLog log, Clients clients) {
                 .sum();
     }
 
-    private long countTransfers(List<String> names) throws IOException {
+    private long countLines(List<String> names, String text) throws IOException {
         long count = 0;
         for (String name : names) {
             count += Files.readAllLines(cluster.getLauncher().getDirectory().resolve("logs/" + name + ".log")).stream()
-                    .filter(line -> line.contains("Sending a snapshot"))
+                    .filter(line -> line.contains(text))
                     .count();
         }
         return count;
