@@ -31,3 +31,12 @@ never catch up. In simulation, six snapshots of 8 MB share such a link, are each
 
 A transfer used to end after 0.8 s of silence. It now continues after up to a minute. It still starts again when the receiver restarts or the
 leader changes.
+
+## On real processes
+
+`bin/fault-run --front 2 --storage 3 --index 2 --node-option=--rebuild-delay=600 --scenario slow_rebuild` ran on a virtual machine with 8 cores.
+At 50 Mbit/s, 160 MB took 31 and 34 s, with seven transfers for seven replicas and no failed request. On an oversubscribed host the same step
+failed 4,319 requests; the errors were overload refusals and connection timeouts, and no leader changed meanwhile.
+
+The first form of the second step proved nothing. At 2 Mbit/s the empty node began its data transfers only after the link was repaired. The
+link now narrows once they have begun. All six were then in transit for the 165 s in which the leaders wrote 3 GiB.

@@ -42,3 +42,13 @@ start of `cluster stop`; one run each, with `--warm-up 0`, on a busy host.
 | 20 million; 1 million | 3.6 | 12.1 | 18.6 | 50.4 |
 
 At 3,000 operations/s during the migrations no request failed, and `index verify` was clean afterwards.
+
+On a virtual machine with 8 cores, one run each, the stop was longer, and `bench run --rate 3000` began at once after the first search:
+
+| Edges | Warm-up | First write | Status clean | Failed of 60,000 in the next 20 s |
+| --- | --- | --- | --- | --- |
+| 2 million | Default | 22.8 | 41.8 | 0 |
+| 20 million | Default | 31.0 | 97.7 | 14% |
+| 20 million | None | 20.0 | Over 100 | 98% |
+
+Seven warm-ups share those cores with the start-up, the migrations and the generator. Whether the 8 s between the two sizes come from the data was not established.

@@ -40,6 +40,7 @@ p99 was outside the limits for 9 s in a row while one of the two front servers c
 | --- | --- | --- | --- |
 | 2 + 3 + 2 nodes, 15,000/s | | 25,049 | 52 s |
 | 3 + 3 + 2 nodes, 11,000/s, half of the highest rate within the limits | Spread the leaderships; fill the cache | 0 | 6 s, at up to 69 ms |
+| The same, on a quieter host whose peak was not searched again | Return the leaderships one at a time | 0 | 2 s |
 
 The first run had three causes. One of two front servers cannot carry half of a peak that the front servers set. A stopping node gave every
 leadership to the first follower with the longest log, so one node led five of six partitions. And that node had just restarted with an

@@ -1,6 +1,5 @@
 package io.stratagraph.verification.faults.scenario;
 
-import java.time.Duration;
 import io.stratagraph.protocol.admin.Json;
 import io.stratagraph.protocol.admin.StatusReport;
 import io.stratagraph.protocol.cluster.NodeRole;
@@ -14,6 +13,7 @@ import io.stratagraph.verification.faults.cluster.ProxyNetwork;
 import io.stratagraph.verification.faults.cluster.SlowLink;
 import java.io.IOException;
 import java.nio.file.Files;
+import java.time.Duration;
 import java.util.List;
 
 /** Rebuilds an empty storage node over a slow link. Each replica must need one snapshot, and no request may fail. */
@@ -56,7 +56,10 @@ record SlowRebuild(ClusterUnderTest cluster, EventLog log, Clients clients) {
                 limitBandwidth(network, name, CONGESTED_MEGABITS_PER_SECOND);
                 writer.writeLargeValues(LOG_LIMIT_MULTIPLE * RaftOptions.DEFAULT.maxRetainedLogBytes());
                 log.addFigure(fault + ": seconds until the link is repaired", EventLog.getSecondsSince(startNanos));
-                log.checkFigure(fault + ": transfers that ended before the writes", (double) (countLines(storage, TRANSFER_END) - earlierInstallCount), replicaCount - 1);
+                log.checkFigure(
+                        fault + ": transfers that ended before the writes",
+                        (double) (countLines(storage, TRANSFER_END) - earlierInstallCount),
+                        replicaCount - 1);
                 network.heal(false);
                 while (ClusterUnderTest.fetchAdminPage(cluster.getLauncher().getNode(name), "/health")
                                 .isEmpty()
@@ -85,7 +88,10 @@ record SlowRebuild(ClusterUnderTest cluster, EventLog log, Clients clients) {
     }
 
     private void limitBandwidth(ProxyNetwork network, String name, int megabitsPerSecond) throws IOException {
-        network.slowDown(cluster.getLauncher().getNodes(), (_, receiver) -> receiver.equals(name), SlowLink.withBandwidth(megabitsPerSecond));
+        network.slowDown(
+                cluster.getLauncher().getNodes(),
+                (_, receiver) -> receiver.equals(name),
+                SlowLink.withBandwidth(megabitsPerSecond));
     }
 
     private double countReplicas(String name) throws IOException, InterruptedException {
