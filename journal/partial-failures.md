@@ -56,3 +56,13 @@ slow windows come from the host was not established.
 
 A queue of reads marks a node as slow only if it serves fewer requests than three quarters of the median. Otherwise overload would move
 the busiest node's leaderships to nodes that are nearly as busy.
+
+## Under the benchmark's traffic
+
+2 + 6 + 2 nodes served 1,800 operations/s on a virtual machine with 8 cores; one run each.
+
+| Fault | Result |
+| --- | --- |
+| A preloaded library let one node complete five syncs a second | No failure. Its leaderships left after 8 s, and p99 was back after 9 s, apart from two seconds of up to 136 ms |
+| 75 s at 12,000 and 40,000/s, far above the peak | No node counted as slow, and no election |
+| 4 of 12 partitions lost | 80% failed, none as overload and 0.4% by timeout. Operations on one vertex failed in 34 to 37% and on two in 53 to 55%, as a third of the keys predicts. Nearly every multi-hop read needs a lost key, and a search needs every partition |

@@ -39,4 +39,5 @@ At 50 Mbit/s, 160 MB took 31 and 34 s, with seven transfers for seven replicas a
 failed 4,319 requests; the errors were overload refusals and connection timeouts, and no leader changed meanwhile.
 
 The first form of the second step proved nothing. At 2 Mbit/s the empty node began its data transfers only after the link was repaired. The
-link now narrows once they have begun. All six were then in transit for the 165 s in which the leaders wrote 3 GiB.
+link now narrows once they have begun. All six were then in transit for the 165 s in which the leaders wrote 3 GiB. The node was ready
+4.6 s after the repair of the link, with one transfer per replica, and no request failed.

@@ -49,6 +49,8 @@ On a virtual machine with 8 cores, one run each, the stop was longer, and `bench
 | --- | --- | --- | --- | --- |
 | 2 million | Default | 22.8 | 41.8 | 0 |
 | 20 million | Default | 31.0 | 97.7 | 14% |
+| 2 million | None | 20.4 | 31.0 | 76% |
 | 20 million | None | 20.0 | Over 100 | 98% |
 
-Seven warm-ups share those cores with the start-up, the migrations and the generator. Whether the 8 s between the two sizes come from the data was not established.
+Seven warm-ups share those cores with the start-up, the migrations and the generator. Without them the stop does not grow with the data,
+but the cold nodes cannot carry the load. Whether the 8 s between the two default runs come from the data was not established.
