@@ -84,6 +84,22 @@ Both rows include the cheaper commits of the same period, and the earlier figure
 
 The wide goal is far away. Its complex reads cost about what Neo4j's do, and twice its operations per core would need half of that.
 
+## Against release 0.1.0
+
+No entry of `bench shapes` or `bench features` was to become slower. **Most did, and that is not fixed.** The runs alternated on a virtual machine with 8 cores: three
+of the shapes with `--sample-ms 50` after a warm-up run, and two of the features with `--sizes 10,1000`. Those start a new cluster, so they include compilation on both releases.
+
+| Entries | Latency relative to 0.1.0 | Cause |
+| --- | --- | --- |
+| `not`, `groupCount`, `group`, `coalesce`, `where`, two-hop sum | 1.4 to 2.3 | More round trips in sequence: 20 for 8, 19 for 8, 17 for 8, 9 for 6, 6 for 4, and 14 for 8. A step reads one window at a time |
+| Filtered two-hop, `where` on degree, order by degree, filtered paths, `project`, `mergeV` by unique value | 1.5 to 1.9 | Not isolated; their round trips hardly grew |
+| `tree`, `subgraph`, `match` | 4.4, 4.4, 2.3 | In `tree`, the fallback's memory meter is 41% of the front server's CPU, and garbage collection 23% |
+| Triangles, reachability, `sample`, `choose`, `optional` | 0.4 to 0.7 | |
+| 19 of 27 features at 1,000 items: searches, streaming, `g.tx()`, upserts | 1.1 to 3.7 | Not isolated |
+| The other 8: writes, list and set properties, sorts, `explain`, `profile` | 0.1 to 0.9 | |
+
+The next steps are to start the reads of several windows at once when no limit follows, and to make the meter's walks rarer.
+
 ## Not built
 
 | Option | Estimate |
