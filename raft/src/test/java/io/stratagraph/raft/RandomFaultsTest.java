@@ -15,6 +15,7 @@ import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /**
@@ -22,6 +23,7 @@ import org.junit.jupiter.api.Test;
  * entries and that a term has one leader; after the faults every group must converge on a log that holds every applied
  * entry. Replay or extend with {@code -Draft.firstSeed=S -Draft.seedCount=N}.
  */
+@Tag("slow")
 class RandomFaultsTest {
     private static final int GROUP_COUNT = 2;
     private static final int STEP_COUNT = 1200;

@@ -30,9 +30,11 @@ import org.apache.tinkerpop.gremlin.process.traversal.dsl.graph.GraphTraversalSo
 import org.apache.tinkerpop.gremlin.structure.Vertex;
 import org.apache.tinkerpop.gremlin.tinkergraph.structure.TinkerGraph;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /** Runs the traffic on TinkerGraph as the reference, on simulated time, with and without deliberate faults. */
+@Tag("slow")
 class AnswerCheckerTest {
     private static final Dataset DATASET = new Dataset(new DatasetSpec(8_000, 3, IdFormat.STRING));
     private static final Schedule SCHEDULE = new Schedule(5, 0, 1_800_000_000_000_000L, 100, 4_000, 1);

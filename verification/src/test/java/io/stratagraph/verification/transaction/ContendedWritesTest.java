@@ -21,9 +21,11 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /** Increments one counter 1,000 times per simulated second through many lanes. */
+@Tag("slow")
 class ContendedWritesTest {
     private static final ElementId COUNTER = ElementId.of(0);
     private static final int LANE_COUNT = 12;

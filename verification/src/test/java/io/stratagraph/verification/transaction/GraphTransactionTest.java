@@ -12,11 +12,13 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.LongStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 /** Checks conflicts, claims, drops and read-your-writes of the transaction layer on a simulated cluster. */
+@Tag("slow")
 class GraphTransactionTest {
     private final ScriptRunner runner = new ScriptRunner(10);
 
