@@ -53,6 +53,14 @@ Mistakes on the way:
 
 ## Not solved
 
+**The run of 30 minutes still fails.** With seed 1 on commit `5dda5993`, on a virtual machine with 8 cores, the front servers survived and all 10,637 requests
+got a response, but two of the three storage nodes ran out of memory, after about 14 and 26 minutes.
+
+- The first dump has 3.9 million `Change` objects and 1.5 million `TreeMap` entries. I infer that these are the overlays of history that scans
+  build, which nothing charges; their owners were not traced.
+- The second has 199 MB of cache and at least 58 MB of history. With the request pool, the log's buffers and write-back, a storage node's
+  budgets may simply leave too little of 512 MiB free.
+
 - Responses that wait in a lane's queue are charged only when they are decoded: 50 MB in one dump.
 - `sample(n)` on the fallback collects its whole input, and is refused for memory at a million edges. The executor's does not.
 - Changing a meta-property of one value of a list, or dropping one, copies the list on the fallback.

@@ -49,6 +49,9 @@ One run of 30 s each, at 3,875 operations/s on a virtual machine with 8 cores th
 
 A scan and an unread result stay below a million work units, so they are not paced, and twenty loops each allocate freely until they reach it.
 
+With the withdrawn pacing of every query above 10,000 units, the same machine and rate gave 13 and 31 ms for `supernode_read`, 15 and 56 for `scans`,
+11 and 17 for `repeats`, and 8 and 154 for `unread_results`. None of those was within the limits for all three classes either; `repeats` missed by 1 ms in searches.
+
 Generational Shenandoah on all nodes, at 3,375/s, was no remedy on these 8 cores: 14 and 78 ms for `scans`, 26 and 117 for `repeats`, and 16 and 172
 for `unread_results`, in which 129 reads failed. The front servers had degenerated or full collections, and the host stole some time.
 
