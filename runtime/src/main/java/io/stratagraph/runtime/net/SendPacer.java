@@ -18,12 +18,7 @@ final class SendPacer {
     /** Frames per second and core. */
     static final double IDLE_FRAME_BUDGET = 4000;
 
-    private static final double BUSY_FRAME_BUDGET = 1100;
-
-    /** With more peers, the busy budget grows with the cube root of their count, since the interval would cost too much latency. */
-    private static final double FEW_PEER_COUNT = 10;
-
-    private static final double MAX_BUDGET_MULTIPLE = 2;
+    static final double BUSY_FRAME_BUDGET = 2200;
 
     private static final double IDLE_UTILIZATION = 0.2;
     private static final double BUSY_UTILIZATION = 0.6;
@@ -62,10 +57,6 @@ final class SendPacer {
         this.maxIntervalNanos = maxIntervalNanos;
         this.loopCpuNanos = loopCpuNanos;
         this.windowStartNanos = nowNanos;
-    }
-
-    static double computeBusyFrameBudget(int peerCount) {
-        return BUSY_FRAME_BUDGET * Math.clamp(Math.cbrt(peerCount / FEW_PEER_COUNT), 1, MAX_BUDGET_MULTIPLE);
     }
 
     long getIntervalNanos() {
@@ -121,10 +112,7 @@ final class SendPacer {
         double utilization = (double) cpuNanos / windowNanos;
         double load = Math.clamp((utilization - IDLE_UTILIZATION) / (BUSY_UTILIZATION - IDLE_UTILIZATION), 0, 1);
         double frameBudget =
-                (IDLE_FRAME_BUDGET + load * (computeBusyFrameBudget(pacedPeers.size()) - IDLE_FRAME_BUDGET))
-                        * coreCount
-                        * windowNanos
-                        / 1e9;
+                (IDLE_FRAME_BUDGET + load * (BUSY_FRAME_BUDGET - IDLE_FRAME_BUDGET)) * coreCount * windowNanos / 1e9;
         double requestBudget = Math.max(frameBudget - responseFrameCount, frameBudget * MIN_REQUEST_SHARE);
         // The square root halves each correction, which damps the noise of one window.
         long adjustedNanos =

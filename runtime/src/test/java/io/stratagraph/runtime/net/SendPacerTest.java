@@ -22,9 +22,7 @@ class SendPacerTest {
     void convergesToTheFrameBudgetAndReturnsToZero(int peerCount) {
         sendForOneSecond(peerCount, 100_000, 0.9);
         assertThat((double) pacer.getIntervalNanos())
-                .isCloseTo(
-                        peerCount * 1e9 / (SendPacer.computeBusyFrameBudget(peerCount) * CORE_COUNT),
-                        withinPercentage(10));
+                .isCloseTo(peerCount * 1e9 / (SendPacer.BUSY_FRAME_BUDGET * CORE_COUNT), withinPercentage(10));
 
         sendForOneSecond(peerCount, 2_000, 0.05);
         assertThat(pacer.getIntervalNanos()).isZero();
@@ -34,7 +32,7 @@ class SendPacerTest {
     void keepsTheIntervalWhileSaturatedLoopsSendFewFrames() {
         sendForOneSecond(20, 2_000, 1);
         assertThat((double) pacer.getIntervalNanos())
-                .isCloseTo(20 * 1e9 / (SendPacer.computeBusyFrameBudget(20) * CORE_COUNT), withinPercentage(10));
+                .isCloseTo(20 * 1e9 / (SendPacer.BUSY_FRAME_BUDGET * CORE_COUNT), withinPercentage(10));
     }
 
     @Test
