@@ -136,3 +136,15 @@ fewer partitions, as the plan had said.
 
 In a front server's profile at 450,000/s, splitting and sending reads took 17%, sorting and decoding their results 9%, system calls 13%, operators 13% and building plans 4%.
 A read has 1.3 keys per partition there, so a call per node in place of one per partition, or one read for the keys of several requests, would save most.
+
+## The frame budget on one host
+
+Storage loops on one host were 90% busy at 60,000/s, so we suspected the doubled budget. Commit `69e7dbe1` doubles it only for nodes with many peers. Three alternating
+runs each of 30 s, on 32 cores and 2 million edges:
+
+| Budget with ten peers | Operations/s per core | Traversal p50, ms | p99, ms |
+| --- | --- | --- | --- |
+| 2,200 per core | 5,781; 5,799; 5,629 | 12, 11, 16 | 31, 30, 62 |
+| 1,100 per core | 5,914; 6,016; 5,945 | 16, 15, 16 | 37, 53, 40 |
+
+The goal counts only runs within the latency limits, so the larger budget stays. It explains 3 of the 17 points by which this version is behind 0.1.0.
