@@ -5,7 +5,6 @@ import io.stratagraph.model.codec.KeyPrefixes;
 import io.stratagraph.runtime.KeyValueIterator;
 import java.util.Arrays;
 import java.util.List;
-import java.util.NavigableMap;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -17,7 +16,8 @@ final class AdjacencyHeadLoader {
     private final KeyValueIterator iterator;
     private final ByteWriter head = new ByteWriter(256);
     private final ByteWriter entries = new ByteWriter(256);
-    private NavigableMap<byte[], byte @Nullable []> overlay = Overlay.create();
+    private @Nullable OverlayEntries overlay;
+    private byte[] overlayEndKey = Slice.EMPTY.array();
     private EntryCursor cursor;
     private byte @Nullable [] key;
 
@@ -31,9 +31,14 @@ final class AdjacencyHeadLoader {
         this.cursor = EntryCursor.of(iterator);
     }
 
-    /** Continues at {@code fromKey}, with {@code unwritten} on top of the iterator. */
-    void start(byte[] fromKey, NavigableMap<byte[], byte @Nullable []> unwritten) {
-        overlay = unwritten;
+    /** Continues at {@code fromKey}, with the {@code unwritten} changes of the keys with that prefix on top of the iterator. */
+    void start(byte[] fromKey, @Nullable StoreView unwritten) {
+        overlay = null;
+        if (unwritten != null) {
+            KeyRange range = KeyRange.ofPrefix(fromKey);
+            overlay = unwritten.openUnitOverlay(range);
+            overlayEndKey = range.toKey();
+        }
         seek(fromKey);
     }
 
@@ -93,12 +98,10 @@ final class AdjacencyHeadLoader {
 
     private void seek(byte[] fromKey) {
         iterator.seek(fromKey);
-        cursor = overlay.isEmpty()
+        KeyRange remainder = new KeyRange(fromKey, overlayEndKey);
+        cursor = overlay == null || remainder.isEmpty()
                 ? EntryCursor.of(iterator)
-                : new OverlayCursor(
-                        EntryCursor.of(iterator),
-                        overlay.tailMap(fromKey).entrySet().iterator(),
-                        false);
+                : Overlay.merge(EntryCursor.of(iterator), overlay, remainder, false);
         advance();
     }
 

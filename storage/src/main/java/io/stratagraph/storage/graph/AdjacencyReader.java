@@ -161,7 +161,7 @@ final class AdjacencyReader {
             progress.recordExaminedEntries(budget);
             return view -> {
                 AdjacencySnapshot snapshot =
-                        new AdjacencySnapshot(unitKey, lists, labels, view.createOverlay(range), view.disk());
+                        new AdjacencySnapshot(unitKey, lists, labels, view.openUnitOverlay(range), view.disk());
                 ByteWriter output = new ByteWriter();
                 new AdjacencyScan(query, sharedFormat, snapshot, start, budget, output).writePage(epoch);
                 return output.toByteArray();
@@ -230,7 +230,7 @@ final class AdjacencyReader {
                 return Outcome.NEEDS_SCAN;
             }
             undone.putAll(addedEdges);
-            AdjacencySnapshot snapshot = new AdjacencySnapshot(unitKey, lists, labels, undone, null);
+            AdjacencySnapshot snapshot = new AdjacencySnapshot(unitKey, lists, labels, OverlayEntries.of(undone), null);
             int budget = progress.getVertexBudget();
             int pageOffset = output.getSize();
             AdjacencyScan scan =

@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
 
 /** The lists of one direction of one vertex at a timestamp: their cached entries alone, or with the state store. */
 final class AdjacencySnapshot {
-    private final NavigableMap<byte[], byte @Nullable []> overlay;
+    private final OverlayEntries overlay;
     private final @Nullable KeyValueReader disk;
     private final Map<byte[], EdgeList> listsByPrefix = new TreeMap<>(Arrays::compareUnsigned);
     private boolean needsDisk;
@@ -22,24 +22,21 @@ final class AdjacencySnapshot {
      * @param overlay what turns {@code head}, and {@code disk} if given, into the snapshot
      */
     AdjacencySnapshot(
-            byte[] unitKey,
-            Slice head,
-            byte[][] labels,
-            NavigableMap<byte[], byte @Nullable []> overlay,
-            @Nullable KeyValueReader disk) {
+            byte[] unitKey, Slice head, byte[][] labels, OverlayEntries overlay, @Nullable KeyValueReader disk) {
         this.overlay = overlay;
         this.disk = disk;
         for (AdjacencyHead lists = new AdjacencyHead(head); lists.nextList(); ) {
             addList(unitKey, lists.getListKey(), labels, lists.getEntries(), lists.isComplete());
         }
-        Slice previousListKey = Slice.EMPTY;
-        for (byte[] key : overlay.keySet()) {
-            Slice listKey = new Slice(key, unitKey.length, EdgeFormat.getListEnd(key, unitKey.length) - unitKey.length);
-            if (Slice.compare(listKey, previousListKey) != 0) {
+        Slice[] previousListKey = {Slice.EMPTY};
+        overlay.visitKeys(key -> {
+            int offset = key.offset() + unitKey.length;
+            Slice listKey = new Slice(key.array(), offset, EdgeFormat.getListEnd(key.array(), offset) - offset);
+            if (Slice.compare(listKey, previousListKey[0]) != 0) {
                 addList(unitKey, listKey, labels, Slice.EMPTY, true);
-                previousListKey = listKey;
+                previousListKey[0] = listKey;
             }
-        }
+        });
     }
 
     /** Returns the lists in key order. */
@@ -60,9 +57,19 @@ final class AdjacencySnapshot {
         return disk == null ? requireDisk() : Overlay.scan(disk, overlay, range, reverse);
     }
 
-    /** Iterates over at least the look-up keys of the snapshot's edges. */
+    /** Iterates over at least the look-up keys of the snapshot's edges in {@code range}. */
     EntryCursor scanLookupKeys(EdgeFormat format, KeyRange range, boolean reverse) {
-        return disk == null ? requireDisk() : Overlay.scan(disk, format.deriveLookupKeys(overlay), range, reverse);
+        if (disk == null) {
+            return requireDisk();
+        }
+        NavigableMap<byte[], byte @Nullable []> lookupKeys = Overlay.create();
+        overlay.visitKeys(key -> {
+            byte[] lookupKey = format.getLookupKey(key.toByteArray());
+            if (lookupKey != null && range.containsKey(lookupKey)) {
+                lookupKeys.put(lookupKey, Slice.EMPTY.array());
+            }
+        });
+        return Overlay.scan(disk, OverlayEntries.of(lookupKeys), range, reverse);
     }
 
     private EntryCursor requireDisk() {

@@ -273,7 +273,7 @@ final class CacheWarmer {
     private Page readEdges(KeyValueIterator iterator, byte[] fromKey, boolean includesLists) {
         List<Unit> units = new ArrayList<>();
         AdjacencyHeadLoader loader = new AdjacencyHeadLoader(iterator);
-        loader.start(fromKey, Overlay.create());
+        loader.start(fromKey, null);
         int byteCount = 0;
         for (byte[] key = loader.peekKey(); key != null; key = loader.peekKey()) {
             byte[] unitKey = Arrays.copyOf(key, layout.getUnitLength(key));

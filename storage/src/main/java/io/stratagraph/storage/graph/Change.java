@@ -110,7 +110,7 @@ record Change(byte[] chunk, int offset) {
         return getKey().toByteArray();
     }
 
-    private Slice getKey() {
+    Slice getKey() {
         return new Slice(chunk, offset + HEADER_LENGTH, getFieldLength(KEY));
     }
 

@@ -2,6 +2,7 @@ package io.stratagraph.storage.graph;
 
 import io.stratagraph.model.StratagraphException;
 import io.stratagraph.protocol.storage.StorageMethods;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Predicate;
@@ -36,16 +37,41 @@ class ChangeChains {
     }
 
     /**
-     * Returns the records of {@code bucket} in {@code range}, newest first, back to the earliest record of the bucket above
-     * {@code timestamp}. Throws {@code RETRYABLE} if that record was collected.
+     * Returns the positions of the records that {@link #findChangesFrom} or {@link #visitChangesAfter} would find, newest first. A
+     * <b>position</b> is an address relative to the first retained chunk, and is valid until the next collection.
+     *
+     * @throws LongChainException if there are more than {@code maxCount}
      */
-    final List<Change> findChangesAfter(int bucket, long timestamp, KeyRange range) {
-        List<Change> changes = new ArrayList<>();
-        visitChangesAfter(bucket, timestamp, range, changes::add);
-        return changes;
+    final IntArrayList findPositions(int bucket, long fromAddress, long timestamp, KeyRange range, int maxCount) {
+        IntArrayList positions = new IntArrayList();
+        long address = bucketHeads[(bucket - firstBucket) * 2];
+        long remainingMaxTimestamp = getMaxTimestamp(bucket);
+        while (address >= fromAddress || remainingMaxTimestamp > timestamp) {
+            Change change = getRetainedChange(address, timestamp, remainingMaxTimestamp);
+            if (change.isInRange(range)) {
+                if (positions.size() == maxCount) {
+                    throw new LongChainException(maxCount);
+                }
+                positions.add(Math.toIntExact(address - getAddress(0)));
+            }
+            address = change.getPreviousAddress(Change.BUCKET_LINK);
+            remainingMaxTimestamp = change.getPreviousMaxTimestamp(Change.BUCKET_LINK);
+        }
+        return positions;
     }
 
-    /** Visits what {@link #findChangesAfter} returns. Stops and returns false as soon as {@code visitor} does. */
+    final long getAddress(int position) {
+        return (firstSequence << CHUNK_BITS) + position;
+    }
+
+    final Change getChangeAt(int position) {
+        return new Change(chunkArrays[position >> CHUNK_BITS], position & OFFSET_MASK);
+    }
+
+    /**
+     * Visits the records of {@code bucket} in {@code range}, newest first, back to the earliest record of the bucket above {@code
+     * timestamp}. Stops and returns false as soon as {@code visitor} does. Throws {@code RETRYABLE} if that record was collected.
+     */
     final boolean visitChangesAfter(int bucket, long timestamp, KeyRange range, Predicate<Change> visitor) {
         return visitChain(bucketHeads, bucket - firstBucket, Change.BUCKET_LINK, timestamp, range, visitor);
     }
@@ -69,7 +95,7 @@ class ChangeChains {
         return bucketHeads[(bucket - firstBucket) * 2] >= fromAddress;
     }
 
-    /** Returns whether {@link #findChangesFrom} and {@link #findChangesAfter} both succeed within {@code maxCount} records. */
+    /** Returns whether {@link #findPositions} succeeds within {@code maxCount} records. */
     final boolean isShortChain(int bucket, long fromAddress, long timestamp, int maxCount) {
         long address = bucketHeads[(bucket - firstBucket) * 2];
         long remainingMaxTimestamp = getMaxTimestamp(bucket);
@@ -104,11 +130,7 @@ class ChangeChains {
         long address = heads[chain * 2];
         long remainingMaxTimestamp = heads[chain * 2 + 1];
         while (remainingMaxTimestamp > timestamp) {
-            if (!isRetained(address)) {
-                throw StratagraphException.retryable("The snapshot at timestamp=%d %s: collectedTimestamp=%d"
-                        .formatted(timestamp, StorageMethods.EXPIRED_SNAPSHOT_CAUSE, remainingMaxTimestamp));
-            }
-            Change change = getChange(address);
+            Change change = getRetainedChange(address, timestamp, remainingMaxTimestamp);
             if (change.isInRange(range) && !visitor.test(change)) {
                 return false;
             }
@@ -137,5 +159,22 @@ class ChangeChains {
     private Change getChange(long address) {
         traversedCount++;
         return new Change(chunkArrays[getChunkIndex(address)], (int) address & OFFSET_MASK);
+    }
+
+    private Change getRetainedChange(long address, long timestamp, long remainingMaxTimestamp) {
+        if (!isRetained(address)) {
+            throw StratagraphException.retryable("The snapshot at timestamp=%d %s: collectedTimestamp=%d"
+                    .formatted(timestamp, StorageMethods.EXPIRED_SNAPSHOT_CAUSE, remainingMaxTimestamp));
+        }
+        return getChange(address);
+    }
+
+    /** A reader would hold more positions than it may. */
+    static final class LongChainException extends RuntimeException {
+        private static final long serialVersionUID = 1;
+
+        LongChainException(int maxCount) {
+            super("The range has more than maxCount=" + maxCount + " changes", null, false, false);
+        }
     }
 }

@@ -50,6 +50,7 @@ final class ChangeLog extends ChangeChains {
     private long maxTimestamp;
     private long retainedBytes;
     private long appendedBytes;
+    private long collectedBytes;
 
     /** The unreleased results of {@link #copyChains}. An array that is collected meanwhile is not reused. */
     private int copyCount;
@@ -139,6 +140,7 @@ final class ChangeLog extends ChangeChains {
         while (count < maxCount && retainedBytes > maxBytes && chunks.get(count).maxTimestamp <= timestamp) {
             byte[] bytes = chunks.get(count++).bytes;
             retainedBytes -= bytes.length;
+            collectedBytes += bytes.length;
             if (bytes.length == CHUNK_LENGTH && copyCount == 0) {
                 freeArrays.add(bytes);
             }
@@ -161,6 +163,10 @@ final class ChangeLog extends ChangeChains {
 
     long getRetainedBytes() {
         return retainedBytes;
+    }
+
+    long getCollectedBytes() {
+        return collectedBytes;
     }
 
     long getAppendedBytes() {

@@ -37,7 +37,10 @@ public final class GraphSnapshot implements AutoCloseable {
                 layout,
                 names,
                 (range, vertexLabels) -> Overlay.merge(
-                        new LabelKeys(disk, layout).scanStored(range, vertexLabels), overlay, range, false),
+                        new LabelKeys(disk, layout).scanStored(range, vertexLabels),
+                        OverlayEntries.of(overlay),
+                        range,
+                        false),
                 MAX_PAGE_ENTRIES);
         this.selectionReader = new SelectionReader(scanner, layout, names);
         this.auditReader = new AuditReader(this, scanner, layout, names);
@@ -85,6 +88,6 @@ public final class GraphSnapshot implements AutoCloseable {
     }
 
     EntryCursor openCursor(KeyRange range) {
-        return Overlay.scan(disk, overlay, range, false);
+        return Overlay.scan(disk, OverlayEntries.of(overlay), range, false);
     }
 }

@@ -18,6 +18,10 @@ record KeyRange(byte[] fromKey, byte[] toKey) {
         return Arrays.compareUnsigned(fromKey, toKey) >= 0;
     }
 
+    boolean containsKey(byte[] key) {
+        return Arrays.compareUnsigned(fromKey, key) <= 0 && Arrays.compareUnsigned(key, toKey) < 0;
+    }
+
     KeyRange intersect(KeyRange other) {
         return new KeyRange(KeyLayout.max(fromKey, other.fromKey), KeyLayout.min(toKey, other.toKey));
     }

@@ -67,8 +67,7 @@ final class Overlay {
     }
 
     /** Iterates over {@code range} of {@code disk} with {@code overlay} on top. */
-    static EntryCursor scan(
-            KeyValueReader disk, NavigableMap<byte[], byte @Nullable []> overlay, KeyRange range, boolean reverse) {
+    static EntryCursor scan(KeyValueReader disk, OverlayEntries overlay, KeyRange range, boolean reverse) {
         return merge(
                 EntryCursor.of(
                         reverse
@@ -80,14 +79,8 @@ final class Overlay {
     }
 
     /** Puts {@code overlay} on top of {@code base}, which iterates over {@code range}. */
-    static EntryCursor merge(
-            EntryCursor base, NavigableMap<byte[], byte @Nullable []> overlay, KeyRange range, boolean reverse) {
-        if (overlay.isEmpty()) {
-            return base;
-        }
-        NavigableMap<byte[], byte @Nullable []> selected = overlay.subMap(range.fromKey(), true, range.toKey(), false);
-        return new OverlayCursor(
-                base, (reverse ? selected.descendingMap() : selected).entrySet().iterator(), reverse);
+    static EntryCursor merge(EntryCursor base, OverlayEntries overlay, KeyRange range, boolean reverse) {
+        return overlay.isEmpty() ? base : new OverlayCursor(base, overlay.iterateRange(range, reverse), reverse);
     }
 
     private static byte @Nullable [] redo(byte @Nullable [] value, Change change) {

@@ -1,9 +1,11 @@
 package io.stratagraph.storage.graph;
 
 import io.stratagraph.runtime.KeyValueReader;
+import java.util.Collections;
+import java.util.Iterator;
+import java.util.Map;
 import java.util.NavigableMap;
-import java.util.stream.IntStream;
-import java.util.stream.Stream;
+import java.util.NoSuchElementException;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -11,6 +13,7 @@ import org.jspecify.annotations.Nullable;
  * changes that it lacks or must undo. The loop only captures references, and the reading thread visits the changes.
  *
  * @param unwrittenRows from {@link UnwrittenRows#copyRange}
+ * @param maxChangeCount the limit of {@link ChangeChains#findPositions} for each bucket
  */
 record StoreView(
         KeyValueReader disk,
@@ -18,10 +21,27 @@ record StoreView(
         ChangeChains chains,
         long writtenAddress,
         NavigableMap<byte[], byte @Nullable []> unwrittenRows,
-        long timestamp) {
+        long timestamp,
+        int maxChangeCount) {
+
+    StoreView(
+            KeyValueReader disk,
+            KeyLayout layout,
+            ChangeChains chains,
+            long writtenAddress,
+            NavigableMap<byte[], byte @Nullable []> unwrittenRows,
+            long timestamp) {
+        this(disk, layout, chains, writtenAddress, unwrittenRows, timestamp, Integer.MAX_VALUE);
+    }
+
+    StoreView limitChanges(int maxCount) {
+        return new StoreView(disk, layout, chains, writtenAddress, unwrittenRows, timestamp, maxCount);
+    }
+
     /** Returns the value of {@code key}, which is empty if the key is absent. */
     byte[] getValue(byte[] key) {
-        return getValue(createOverlay(KeyRange.ofKey(key)), key);
+        Iterator<Map.Entry<byte[], byte @Nullable []>> entries = iterateOverlay(KeyRange.ofKey(key));
+        return Slice.emptyIfNull(entries.hasNext() ? entries.next().getValue() : disk.get(key));
     }
 
     /** Iterates over {@code range} in ascending order, and consults only the buckets that it passes. */
@@ -32,37 +52,49 @@ record StoreView(
     /** Like the other overload; see {@link LabelKeys#scanStored} for {@code vertexLabels}. */
     EntryCursor scan(KeyRange range, byte[][] vertexLabels) {
         return new OverlayCursor(
-                new LabelKeys(disk, layout).scanStored(range, vertexLabels),
-                streamOverlays(range)
-                        .flatMap(overlay -> overlay.entrySet().stream())
-                        .iterator(),
-                false);
+                new LabelKeys(disk, layout).scanStored(range, vertexLabels), iterateOverlay(range), false);
     }
 
     /** Returns what turns {@code range} of {@link #disk} into the state at {@link #timestamp}. */
     NavigableMap<byte[], byte @Nullable []> createOverlay(KeyRange range) {
         NavigableMap<byte[], byte @Nullable []> overlay = Overlay.create();
-        streamOverlays(range).forEach(overlay::putAll);
+        iterateOverlay(range).forEachRemaining(entry -> overlay.put(entry.getKey(), entry.getValue()));
         return overlay;
     }
 
-    private Stream<NavigableMap<byte[], byte @Nullable []>> streamOverlays(KeyRange range) {
-        return IntStream.rangeClosed(layout.getBucket(range.fromKey()), layout.getBucket(range.toKey()))
-                .filter(bucket ->
-                        chains.hasChangeFrom(bucket, writtenAddress) || chains.getMaxTimestamp(bucket) > timestamp)
-                .mapToObj(bucket -> createOverlay(bucket, range));
+    /** Like {@link #createOverlay} without the copy, for a {@code range} within one unit. */
+    OverlayEntries openUnitOverlay(KeyRange range) {
+        return openOverlay(layout.getBucket(range.fromKey()), range);
     }
 
-    private NavigableMap<byte[], byte @Nullable []> createOverlay(int bucket, KeyRange range) {
-        NavigableMap<byte[], byte @Nullable []> overlay = Overlay.create();
-        Overlay.redo(overlay, chains.findChangesFrom(bucket, writtenAddress, range));
-        overlay.replaceAll(unwrittenRows::getOrDefault);
-        overlay.putAll(Overlay.undo(
-                chains.findChangesAfter(bucket, timestamp, range), timestamp, key -> getValue(overlay, key)));
-        return overlay;
+    private OverlayEntries openOverlay(int bucket, KeyRange range) {
+        return new LazyOverlay(this, chains.findPositions(bucket, writtenAddress, timestamp, range, maxChangeCount));
     }
 
-    private byte[] getValue(NavigableMap<byte[], byte @Nullable []> overlay, byte[] key) {
-        return Slice.emptyIfNull(overlay.containsKey(key) ? overlay.get(key) : disk.get(key));
+    private Iterator<Map.Entry<byte[], byte @Nullable []>> iterateOverlay(KeyRange range) {
+        int lastBucket = layout.getBucket(range.toKey());
+        return new Iterator<>() {
+            private int nextBucket = layout.getBucket(range.fromKey());
+            private Iterator<Map.Entry<byte[], byte @Nullable []>> entries = Collections.emptyIterator();
+
+            @Override
+            public boolean hasNext() {
+                for (; !entries.hasNext() && nextBucket <= lastBucket; nextBucket++) {
+                    if (chains.hasChangeFrom(nextBucket, writtenAddress)
+                            || chains.getMaxTimestamp(nextBucket) > timestamp) {
+                        entries = openOverlay(nextBucket, range).iterateRange(range, false);
+                    }
+                }
+                return entries.hasNext();
+            }
+
+            @Override
+            public Map.Entry<byte[], byte @Nullable []> next() {
+                if (!hasNext()) {
+                    throw new NoSuchElementException();
+                }
+                return entries.next();
+            }
+        };
     }
 }

@@ -120,7 +120,7 @@ final class UnitLoad {
     }
 
     private byte[] readLists(AdjacencyHeadLoader heads) {
-        heads.start(key, unwritten == null ? Overlay.create() : unwritten.createOverlay(KeyRange.ofPrefix(key)));
+        heads.start(key, unwritten);
         return kind == UnitKind.LIST
                 ? heads.loadList(key, layout.getUnitLength(key))
                 : heads.loadHead(

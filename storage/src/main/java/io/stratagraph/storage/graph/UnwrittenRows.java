@@ -18,6 +18,7 @@ final class UnwrittenRows {
 
     private final NavigableMap<byte[], Row> rows = new TreeMap<>(Arrays::compareUnsigned);
     private long byteCount;
+    private long addedBytes;
 
     static boolean isLong(byte @Nullable [] row) {
         return row != null && row.length > MAX_LOGGED_ROW_BYTES;
@@ -30,6 +31,7 @@ final class UnwrittenRows {
         if (value != null && isLong(value)) {
             rows.put(key, new Row(value, endAddress));
             byteCount += value.length;
+            addedBytes += value.length;
         }
     }
 
@@ -52,5 +54,10 @@ final class UnwrittenRows {
 
     long getByteCount() {
         return byteCount;
+    }
+
+    /** Returns the bytes of all rows that were replaced or written. */
+    long getDroppedBytes() {
+        return addedBytes - byteCount;
     }
 }

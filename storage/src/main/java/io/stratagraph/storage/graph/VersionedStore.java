@@ -39,6 +39,7 @@ final class VersionedStore {
     private final KeyValueStore disk;
     private final DiskReadQueue diskReads;
     private final UnitLoads loads;
+    private final ClientScans clientScans;
     private final UnwrittenRows unwrittenRows = new UnwrittenRows();
 
     /** Lets the look-ups between two writes of an edge share one traversal of their bucket. */
@@ -70,6 +71,7 @@ final class VersionedStore {
         this.layout = layout;
         this.cache = cache;
         this.loads = new UnitLoads(this, layout, diskReads);
+        this.clientScans = new ClientScans(diskReads, log, unwrittenRows);
         this.initialTimestamp = initialTimestamp;
         this.floorTimestamp = initialTimestamp;
     }
@@ -346,7 +348,10 @@ final class VersionedStore {
             Function<StoreView, T> reader) {
         KeyValueSnapshot snapshot = disk.createSnapshot();
         StoreView view = openView(snapshot, range, timestamp);
-        return diskReads.addScan(workClass, context, () -> reader.apply(view)).whenComplete((_, _) -> {
+        CompletableFuture<T> result = context == null
+                ? diskReads.addScan(workClass, null, () -> reader.apply(view))
+                : clientScans.startScan(view, workClass, context, reader);
+        return result.whenComplete((_, _) -> {
             snapshot.close();
             log.releaseCopy();
         });
@@ -389,9 +394,10 @@ final class VersionedStore {
         log.collect(floorTimestamp, writtenAddress, 0);
     }
 
-    /** Drops the oldest history, whatever its age, until the log fits in {@code maxBytes} or is all dirty. */
+    /** Drops the oldest history, whatever its age, until the log fits in {@code maxBytes} or is all dirty. Scans may retain as much again. */
     void limitHistory(long maxBytes) {
         log.collect(Long.MAX_VALUE, writtenAddress, maxBytes);
+        clientScans.limitRetainedBytes(maxBytes);
     }
 
     DirtyState captureDirtyState(StoredEntry header, LookupKeyWriter lookupKeys, LabelWriter labels) {

@@ -15,6 +15,7 @@ final class CountingStore implements KeyValueStore {
     private long accessCount;
     private int concurrentReadCount;
     int maxConcurrentReadCount;
+    long startedReadCount;
     long loopAccessCount;
 
     /** Set while code runs that a node runs on another thread than its loop. */
@@ -93,6 +94,7 @@ final class CountingStore implements KeyValueStore {
 
     @Override
     public <T> CompletableFuture<T> readAsync(Callable<T> read) {
+        startedReadCount++;
         maxConcurrentReadCount = Math.max(maxConcurrentReadCount, ++concurrentReadCount);
         return store.readAsync(() -> {
                     isOffLoop = true;
