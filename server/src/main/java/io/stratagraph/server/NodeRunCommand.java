@@ -33,10 +33,9 @@ import picocli.CommandLine.Spec;
 @Command(name = "run", description = "Run one node in the foreground.")
 @SuppressWarnings("NullAway.Init")
 public final class NodeRunCommand implements Callable<Integer> {
-    /** Of the heap; the rest is for requests in flight and for the collector. */
-    private static final double CACHE_SHARE = 0.55;
-
+    /** RocksDB's memory, which is outside the heap, relative to the heap. */
     private static final double STORE_SHARE = 0.4;
+
     private static final int MAX_WARM_UP_SECONDS = 300;
 
     @Option(names = "--role", required = true, description = "One of ${COMPLETION-CANDIDATES}.")
@@ -190,8 +189,8 @@ public final class NodeRunCommand implements Callable<Integer> {
                 .toList();
         long heapBytes = Runtime.getRuntime().maxMemory();
         NodeInfo node = new NodeInfo(name, role, new NodeAddress(host, port), new NodeAddress(host, adminPort), zone);
-        NodeConfig config =
-                new NodeConfig(node, metadataVoters, shape.toShape(storageLoopCount), (long) (heapBytes * CACHE_SHARE));
+        NodeConfig config = new NodeConfig(
+                node, metadataVoters, shape.toShape(storageLoopCount), HeapBudget.computeCacheBytes(role, heapBytes));
         RuntimeOptions options = new RuntimeOptions(
                 security.readSecret(),
                 security.getNodeTls(hosts),

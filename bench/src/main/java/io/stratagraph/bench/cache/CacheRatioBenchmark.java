@@ -19,6 +19,7 @@ import io.stratagraph.cli.cluster.LocalCluster;
 import io.stratagraph.client.AdminClient;
 import io.stratagraph.protocol.cluster.ClusterShape;
 import io.stratagraph.protocol.cluster.NodeRole;
+import io.stratagraph.server.HeapBudget;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Files;
@@ -46,8 +47,8 @@ public final class CacheRatioBenchmark {
     /** Gives a storage node a read cache that holds all of its replicas. */
     private static final long CLUSTER_BYTES_PER_EDGE = 680;
 
-    /** A node leads 50 / 3 bytes per edge, and the read cache is 41% of a small heap: 512 MiB for 40 million edges. */
-    private static final long EDGES_PER_SMALL_HEAP_MEBIBYTE = 78_125;
+    /** A node leads 50 / 3 bytes per edge. The read cache, which is three quarters of this memory, holds a third of them. */
+    private static final long EDGES_PER_SMALL_CACHE_MEBIBYTE = 142_000;
 
     private static final int BASE_RATE = 10_000;
     private static final int RATE_WARM_UP_SECONDS = 5;
@@ -117,7 +118,8 @@ public final class CacheRatioBenchmark {
     }
 
     private List<String> createSmallHeapOptions() {
-        long heapMebibytes = settings.edgeCount() / EDGES_PER_SMALL_HEAP_MEBIBYTE;
+        long heapMebibytes =
+                HeapBudget.computeStorageHeapBytes((settings.edgeCount() << 20) / EDGES_PER_SMALL_CACHE_MEBIBYTE) >> 20;
         return List.of("-Xmx" + heapMebibytes + "m", "-Xmn" + heapMebibytes * 3 / 16 + "m");
     }
 

@@ -58,7 +58,7 @@ public final class ProcessRuntime implements AutoCloseable {
     /** The shares of the heap for requests in progress. A stateful node needs most of its heap for caches. */
     private static final double STATELESS_REQUEST_SHARE = 0.4;
 
-    private static final double STATEFUL_REQUEST_SHARE = 0.15;
+    public static final double STATEFUL_REQUEST_SHARE = 0.15;
 
     private final RuntimeOptions options;
     private final boolean keepsRestartRecords;
