@@ -172,6 +172,7 @@ public final class GremlinServer implements AutoCloseable {
             nextLaneIndex = (nextLaneIndex + 1) % lanes.size();
             channel.config().setOption(ChannelOption.TCP_NODELAY, true);
             channel.config().setOption(ChannelOption.SO_KEEPALIVE, true);
+            NettyTransport.limitUnsentBytes(channel);
             ClientConnection connection = new ClientConnection(channel, lane, lanes);
             channel.pipeline().addLast(connection);
             if (tlsContext != null) {

@@ -32,6 +32,7 @@ public final class NettyTransport {
 
     private static final int KEEPALIVE_IDLE_SECONDS = 30;
     private static final int KEEPALIVE_INTERVAL_SECONDS = 5;
+    private static final long MAX_UNSENT_BYTES = 128 << 10;
 
     private NettyTransport() {}
 
@@ -87,6 +88,13 @@ public final class NettyTransport {
                 initializer.accept(channel);
             }
         };
+    }
+
+    /** Keeps the kernel from queuing megabytes for a peer that does not read, which no pool counts. Bytes in flight are not limited. */
+    public static void limitUnsentBytes(Channel channel) {
+        if (Epoll.isAvailable()) {
+            channel.config().setOption(EpollChannelOption.TCP_NOTSENT_LOWAT, MAX_UNSENT_BYTES);
+        }
     }
 
     static void enableDeadPeerDetection(Channel channel) {
