@@ -55,7 +55,7 @@ final class StepAllocations {
 
     /** The kinds of step that may keep their inputs, or something for each. */
     private static final List<Class<?>> COLLECTING_STEPS =
-            List.of(Barrier.class, Mutating.class, SideEffectCapable.class);
+            List.of(Barrier.class, Mutating.class, ReservoirStep.class, SideEffectCapable.class);
 
     /** Those of {@link #COLLECTING_STEPS} whose state has a constant size. */
     private static final List<Class<?>> CONSTANT_STATE_STEPS = List.of(

@@ -59,6 +59,7 @@ public final class StorageStrategy extends AbstractTraversalStrategy<TraversalSt
         new ReadAheadPlanner(root, graph).plan();
         TraversalHelper.applyTraversalRecursively(GroupRewriter::rewriteGroups, root);
         TraversalHelper.applyTraversalRecursively(InputLimitStep::insertInto, root);
+        TraversalHelper.applyTraversalRecursively(ReservoirStep::insertInto, root);
         TraversalHelper.applyTraversalRecursively(
                 traversal -> UnbulkStep.insertInto(traversal, graph.getBudget()), root);
         TraversalHelper.applyTraversalRecursively(
