@@ -103,6 +103,20 @@ class FrontMemoryTest {
         assertThat(http.postScript(buildRead(source, 1_000)).body()).contains("INVALID_REQUEST:", "memory");
     }
 
+    /** The input has a million distinct paths. */
+    @ParameterizedTest
+    @CsvSource(
+            delimiter = '|',
+            value = {
+                "path().sample(10).count() | [10]",
+                "simplePath().in().group().by(label).by(dedup().count()).select(values) | [[1]]"
+            })
+    void keepsLittleOfALargeInputOnTheFallback(String steps, String expected) throws Exception {
+        String paths = ".inject(1..2000).unfold().as('number').V('owner').out().";
+
+        assertThat(http.query(FALLBACK_SOURCE + paths + steps)).hasToString(expected);
+    }
+
     @Test
     void completesOrRefusesEachOfManyLargeResults() throws Exception {
         Callable<HttpResponse<String>> read = () -> http.postScript(buildRead("g", 20), "Accept", HttpProbe.PLAIN_JSON);

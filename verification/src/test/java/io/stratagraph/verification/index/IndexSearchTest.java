@@ -104,6 +104,21 @@ class IndexSearchTest {
     }
 
     @Test
+    void verifiesFewCandidatesAtATimeIfTheirValuesAreLong() {
+        front.applySchema(Front.STRING_INDEX);
+        front.addVertices(40, id -> id + "x".repeat(100_000));
+        VertexQuery query = Front.createQuery(PropertyFilter.of(KEY, Operator.GT, ""));
+
+        int firstPageSize = front.read(transaction -> transaction
+                .getReader()
+                .findVertices(transaction.getReader().planSearch(query), 40)
+                .thenApply(page -> page.items().size()));
+
+        assertThat(firstPageSize).isBetween(1, 6);
+        assertThat(front.search(reader -> reader.planSearch(query), 100)).hasSize(40);
+    }
+
+    @Test
     void concurrentSearchesOfAllFrontServersSharePullsAndUseBothReplicas() {
         front.applySchema(Front.STRING_INDEX);
         List<Front> fronts = List.of(front, cluster.addFront(false));
