@@ -2,6 +2,7 @@ package io.stratagraph.front.fallback;
 
 import io.stratagraph.front.fallback.process.StorageStrategy;
 import io.stratagraph.front.fallback.structure.TransactionGraph;
+import io.stratagraph.front.query.QueryLimits;
 import io.stratagraph.front.query.Statement;
 import io.stratagraph.front.query.StatementEvaluator;
 import io.stratagraph.front.query.TraversalBuilder;
@@ -14,9 +15,11 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import org.apache.tinkerpop.gremlin.process.remote.traversal.DefaultRemoteTraverser;
+import org.apache.tinkerpop.gremlin.process.traversal.Step;
 import org.apache.tinkerpop.gremlin.process.traversal.Traversal;
 import org.apache.tinkerpop.gremlin.process.traversal.Traverser;
 import org.apache.tinkerpop.gremlin.process.traversal.dsl.graph.GraphTraversalSource;
+import org.apache.tinkerpop.gremlin.process.traversal.step.branch.BranchStep;
 import org.apache.tinkerpop.gremlin.process.traversal.strategy.decoration.HaltedTraverserStrategy;
 import org.apache.tinkerpop.gremlin.process.traversal.util.DefaultTraversalMetrics;
 import org.apache.tinkerpop.gremlin.process.traversal.util.MutableMetrics;
@@ -38,6 +41,7 @@ final class StatementRunner implements StatementEvaluator {
     private final GraphTraversalSource source;
     private final List<@Nullable Object> batch = new ArrayList<>();
     private boolean withProperties;
+    private long cubedBranchCount;
 
     /** The memory meter reaches the steps through this field. */
     @SuppressWarnings({"UnusedVariable", "FieldCanBeLocal"})
@@ -89,11 +93,23 @@ final class StatementRunner implements StatementEvaluator {
     private Traversal.Admin<?, ?> buildTraversal(Statement statement) {
         Traversal.Admin<?, ?> traversal = TraversalBuilder.buildTraversal(source, statement);
         currentTraversal = traversal;
-        TraversalHelper.applyTraversalRecursively(
-                child -> graph.getBudget()
-                        .chargeMemory((long) STEP_BYTES * child.getSteps().size()),
-                traversal);
+        TraversalHelper.applyTraversalRecursively(this::chargeSteps, traversal);
         return traversal;
+    }
+
+    /** TinkerPop numbers the steps of n branches in time that grows with the cube of n, and nothing can interrupt that. */
+    private void chargeSteps(Traversal.Admin<?, ?> traversal) {
+        graph.getBudget().chargeMemory((long) STEP_BYTES * traversal.getSteps().size());
+        for (Step<?, ?> step : traversal.getSteps()) {
+            if (step instanceof BranchStep<?, ?, ?> branch) {
+                cubedBranchCount +=
+                        Math.powExact((long) branch.getGlobalChildren().size(), 3);
+            }
+        }
+        if (cubedBranchCount > Math.powExact(QueryLimits.MAX_FALLBACK_BRANCH_COUNT, 3)) {
+            throw QueryLimits.newLimitError(
+                    "branches of a step on the fallback; split it", QueryLimits.MAX_FALLBACK_BRANCH_COUNT);
+        }
     }
 
     private @Nullable Object evaluateTerminal(Statement statement, Traversal.Admin<?, ?> traversal) {

@@ -19,6 +19,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -60,11 +61,15 @@ public final class TraversalTask {
     public CompletableFuture<Void> start(Query query, String cause) {
         setReservation(MemoryMeter.INITIAL_BYTES);
         long seed = loop.getRandom().nextLong();
-        Thread thread = Thread.startVirtualThread(() -> {
+        // A cancelled request is no longer charged, so a thread that still waits for a carrier must not retain it.
+        AtomicReference<Runnable> body = new AtomicReference<>(() -> {
             Throwable failure = runQuery(query, cause, new SinkAdapter(), seed);
             loop.execute(() -> completeTask(failure));
         });
+        Thread thread = Thread.startVirtualThread(
+                () -> Objects.requireNonNull(body.get()).run());
         Runnable canceller = () -> {
+            body.set(() -> {});
             bridge.close();
             thread.interrupt();
             completion.completeExceptionally(request.getCancellation());

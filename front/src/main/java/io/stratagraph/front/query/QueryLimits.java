@@ -10,6 +10,9 @@ public final class QueryLimits {
     public static final int MAX_NESTING_DEPTH = 64;
     /** Steps and modulators of one request, child traversals included. */
     public static final int MAX_STEP_COUNT = 20_000;
+    /** Branches of one {@code union}, {@code choose} or {@code branch} on the fallback. Several such steps share the cube of it. */
+    public static final int MAX_FALLBACK_BRANCH_COUNT = 500;
+
     /** Items of all range literals of one script. */
     public static final int MAX_RANGE_ITEMS = 100_000;
     /** Values in one request; those of a binding count at each use. */
