@@ -109,12 +109,20 @@ class FrontMemoryTest {
             delimiter = '|',
             value = {
                 "path().sample(10).count() | [10]",
-                "simplePath().in().group().by(label).by(dedup().count()).select(values) | [[1]]"
+                "group().by(label).by(dedup().count()).select(values) | [[500]]"
             })
     void keepsLittleOfALargeInputOnTheFallback(String steps, String expected) throws Exception {
         String paths = ".inject(1..2000).unfold().as('number').V('owner').out().";
 
         assertThat(http.query(FALLBACK_SOURCE + paths + steps)).hasToString(expected);
+    }
+
+    /** Preparing this on the fallback would hold a carrier thread for minutes. */
+    @Test
+    void refusesThousandsOfBranchesOnTheFallback() throws Exception {
+        String union = ".V('owner').union(%slabel()).count()".formatted("label(), ".repeat(4_999));
+
+        assertThat(http.postScript(FALLBACK_SOURCE + union).body()).contains("INVALID_REQUEST:", "500 branches");
     }
 
     @Test
