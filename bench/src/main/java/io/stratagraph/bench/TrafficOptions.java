@@ -39,6 +39,12 @@ final class TrafficOptions {
     private StartKeys startKeys = StartKeys.ZIPF;
 
     @Option(
+            names = "--hot-key-percent",
+            paramLabel = "PERCENT",
+            description = "Give this share of reads and writes to the most frequent keys, as in a much larger cluster.")
+    private int hotKeyPercent;
+
+    @Option(
             names = "--latency-limit-ms",
             paramLabel = "MS",
             description = "One p99 limit in place of 20 for reads and 30 for writes.")
@@ -87,6 +93,7 @@ final class TrafficOptions {
 
     /** Reports an option outside its range as a usage error. */
     RunSettings toSettings(Servers servers, int generatorIndex, int generatorCount, boolean recordsWindows) {
+        requireWithin(command, "--hot-key-percent", hotKeyPercent, 0, 100);
         requireWithin(command, "--rate", rate, 1, 100_000_000);
         requireWithin(command, "--duration", durationSeconds, 1, MAX_SECONDS);
         requireWithin(command, "--warm-up", warmUpSeconds, 0, MAX_SECONDS);
@@ -110,6 +117,7 @@ final class TrafficOptions {
                 finalCheckCount,
                 recordsWindows,
                 startKeys,
+                hotKeyPercent,
                 expiredBeforeMillis);
     }
 }

@@ -73,7 +73,13 @@ public final class Benchmark implements AutoCloseable {
         Measurements measurements = new Measurements(settings.recordsWindows());
         long operationCount = (long) rate * (settings.warmUpSeconds() + settings.durationSeconds());
         WriteLog writes = history.replayWrites(new Schedule(
-                settings.seed(), history.getNextWrite(), 0, rate, operationCount, settings.generatorCount()));
+                settings.seed(),
+                history.getNextWrite(),
+                0,
+                rate,
+                operationCount,
+                settings.generatorCount(),
+                settings.hotKeyPercent()));
         ResourceUsage usage = sendTraffic(writes, measurements, onMeasurementStart);
         AnswerChecker checker =
                 new AnswerChecker(generatedIndexes, history.collectOutcomes(writes), settings.expiredBeforeMillis());

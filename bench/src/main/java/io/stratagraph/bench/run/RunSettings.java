@@ -26,6 +26,7 @@ public record RunSettings(
         int finalCheckCount,
         boolean recordsWindows,
         StartKeys startKeys,
+        int hotKeyPercent,
         long expiredBeforeMillis) {
     public static final int MAX_GENERATOR_COUNT = BenchmarkRecords.MAX_GENERATOR_COUNT;
 
@@ -47,6 +48,7 @@ public record RunSettings(
                 0,
                 false,
                 startKeys,
+                0,
                 0);
     }
 

@@ -49,7 +49,7 @@ public final class RequestSampler {
         long draw = operationIndex * 3;
         Category category = hash.getInt(draw, TRAVERSALS_PER_SEARCH + 1) == 0 ? Category.SEARCH : Category.TRAVERSAL;
         Operation operation = Operation.select(category, hash.getInt(draw + 1, 100));
-        double quantile = hash.getDouble(draw + 2);
+        double quantile = writes.getLastSchedule().toKeyQuantile(hash.getDouble(draw + 2));
         return switch (operation) {
             case HOURLY_TOTAL ->
                 new Request(

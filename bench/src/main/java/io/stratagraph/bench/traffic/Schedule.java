@@ -9,8 +9,16 @@ import java.util.function.IntConsumer;
  *
  * @param startMicros the intended send time of operation 0, in microseconds since the Unix epoch
  * @param rate operations per second
+ * @param hotKeyPercent the share of the keys that are the most frequent one of their kind, besides its share of the others
  */
-public record Schedule(long seed, int firstWrite, long startMicros, int rate, long operationCount, int generatorCount) {
+public record Schedule(
+        long seed,
+        int firstWrite,
+        long startMicros,
+        int rate,
+        long operationCount,
+        int generatorCount,
+        int hotKeyPercent) {
     /** The clock difference between generator machines that the checks allow for. */
     private static final long MAX_CLOCK_SKEW_MICROS = 1_000_000;
 
@@ -18,8 +26,18 @@ public record Schedule(long seed, int firstWrite, long startMicros, int rate, lo
     private static final long OPERATIONS_PER_CYCLE = 59;
     private static final long MICROS_PER_SECOND = 1_000_000;
 
+    public Schedule(long seed, int firstWrite, long startMicros, int rate, long operationCount, int generatorCount) {
+        this(seed, firstWrite, startMicros, rate, operationCount, generatorCount, 0);
+    }
+
     public Schedule withStartMicros(long micros) {
-        return new Schedule(seed, firstWrite, micros, rate, operationCount, generatorCount);
+        return new Schedule(seed, firstWrite, micros, rate, operationCount, generatorCount, hotKeyPercent);
+    }
+
+    /** Returns the quantile of a key for {@code randomValue}, which is uniform in [0, 1). */
+    double toKeyQuantile(double randomValue) {
+        double hotShare = hotKeyPercent / 100.0;
+        return randomValue < hotShare ? 0 : (randomValue - hotShare) / (1 - hotShare);
     }
 
     public long getClockSkewMicros() {

@@ -56,8 +56,8 @@ public final class WriteLog {
                     operations[write] = (byte) operation.ordinal();
                     accounts[write] = isNewAccount
                             ? Math.addExact(dataset.getVertexCount(), write)
-                            : accountKeys.sampleVertex(hash.getDouble(draw + 2));
-                    targets[write] = targetKeys.sampleVertex(hash.getDouble(draw + 3));
+                            : accountKeys.sampleVertex(schedule.toKeyQuantile(hash.getDouble(draw + 2)));
+                    targets[write] = targetKeys.sampleVertex(schedule.toKeyQuantile(hash.getDouble(draw + 3)));
                 });
     }
 

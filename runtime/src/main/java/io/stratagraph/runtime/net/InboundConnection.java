@@ -4,8 +4,6 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.stratagraph.model.StratagraphException;
 import io.stratagraph.model.codec.ByteReader;
-import io.stratagraph.model.codec.ByteWriter;
-import io.stratagraph.model.codec.Codec;
 import io.stratagraph.runtime.CallResponder;
 import io.stratagraph.runtime.RpcException;
 import io.stratagraph.runtime.RpcMethod;
@@ -129,25 +127,25 @@ final class InboundConnection extends Connection {
 
         @Override
         public <R> void sendResponse(long callId, RpcMethod<?, R> method, R response, boolean isPartial) {
-            writeResponse(
+            Envelopes.writeResponse(
+                    rpc.startMessage(),
                     isPartial ? Envelopes.Status.PARTIAL : Envelopes.Status.COMPLETE,
                     callId,
                     method.responseCodec(),
                     response);
+            rpc.finishMessage(connection, method);
         }
 
         @Override
         public void sendError(long callId, RuntimeException error) {
             if (error instanceof StratagraphException refusal) {
-                writeResponse(Envelopes.Status.REFUSED, callId, ErrorCodecs.ERROR, refusal);
+                Envelopes.writeResponse(
+                        rpc.startMessage(), Envelopes.Status.REFUSED, callId, ErrorCodecs.ERROR, refusal);
             } else {
-                writeResponse(Envelopes.Status.FAILED, callId, ErrorCodecs.RPC_ERROR, (RpcException) error);
+                Envelopes.writeResponse(
+                        rpc.startMessage(), Envelopes.Status.FAILED, callId, ErrorCodecs.RPC_ERROR, (RpcException)
+                                error);
             }
-        }
-
-        private <T> void writeResponse(Envelopes.Status status, long callId, Codec<T> codec, T value) {
-            ByteWriter message = rpc.startMessage();
-            Envelopes.writeResponse(message, status, callId, codec, value);
             rpc.finishMessage(connection);
         }
     }

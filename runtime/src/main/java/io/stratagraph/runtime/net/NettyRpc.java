@@ -65,7 +65,7 @@ public final class NettyRpc implements Rpc {
         }
         OutboundCall<R> call = new OutboundCall<>(this, connection, method, header, partialListener);
         pendingCalls.addCall(call);
-        finishMessage(connection);
+        finishMessage(connection, method);
         return call;
     }
 
@@ -75,7 +75,7 @@ public final class NettyRpc implements Rpc {
         Envelopes.writeRequest(startMessage(), header, method.requestCodec(), request);
         OutboundConnection connection = findUsableConnection(address, header);
         if (connection != null) {
-            finishMessage(connection);
+            finishMessage(connection, method);
         }
     }
 
@@ -121,6 +121,11 @@ public final class NettyRpc implements Rpc {
         loop.checkOnLoop();
         message.truncate(0);
         return message;
+    }
+
+    void finishMessage(Connection connection, RpcMethod<?, ?> method) {
+        transport.metrics.recordMessage(method, message.getSize());
+        finishMessage(connection);
     }
 
     void finishMessage(Connection connection) {
