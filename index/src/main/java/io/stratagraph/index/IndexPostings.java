@@ -103,18 +103,12 @@ final class IndexPostings {
      * {@code pendingWrites}, in one of the present layers or in the store, and leaves those only by becoming retired.
      */
     CompletableFuture<SearchPage> search(
-            StoreReadQueue storeReads, SearchRequest request, List<List<IntentRecord>> pendingWrites) {
+            StoreReadQueue storeReads, SearchRequest request, PendingPostings pendingWrites) {
         if (request.ranges().isEmpty()) {
             return CompletableFuture.completedFuture(new SearchPage(List.of(), null));
         }
         ChangeBuffer possiblyLive = new ChangeBuffer();
-        for (List<IntentRecord> records : pendingWrites) {
-            for (IntentRecord record : records) {
-                if (record.indexId() == id) {
-                    addIfCovered(possiblyLive, request, Postings.encode(record));
-                }
-            }
-        }
+        pendingWrites.forEachCandidate(request, posting -> possiblyLive.put(posting, PostingChange.LIVE));
         searchCount++;
         List<ChangeBuffer> layers = new ArrayList<>(List.of(possiblyLive, recentChanges, frozenChanges));
         List<ChangeBuffer> residentLayers = resident == null ? null : resident.getLayers();
@@ -132,17 +126,15 @@ final class IndexPostings {
         });
     }
 
-    private static void addIfCovered(ChangeBuffer postings, SearchRequest request, byte[] posting) {
-        if (request.ranges().contains(posting)) {
-            postings.put(posting, PostingChange.LIVE);
-        }
-    }
-
     /** Adds the postings retired after the request's snapshot to the first of {@code layers}, and reads a page. */
     private SearchPage readLayers(SearchRequest request, List<ChangeBuffer> layers, byte @Nullable [] lastPosting) {
-        retired.forEachRetiredAfter(
-                request.readTimestamp(), posting -> addIfCovered(layers.getFirst(), request, posting));
         PageReader reader = new PageReader(request);
+        retired.forEachRetiredAfter(request.readTimestamp(), reader.getBounds(), posting -> {
+            if (request.ranges().contains(posting)) {
+                layers.getFirst().put(posting, PostingChange.LIVE);
+            }
+        });
+
         try (LayeredCursor cursor = new LayeredCursor(layers, null, prefix, reader.getBounds(), request.descending())) {
             return reader.read(cursor, lastPosting);
         }

@@ -258,8 +258,7 @@ final class IntentPuller {
 
     private PullRequest createRequest(Source source) {
         PartitionFollower follower = source.follower;
-        int partitionId = follower.getPartitionId();
-        long position = follower.getAppliedPosition();
+
         long timestamp =
                 follower.needsBarrier(source.postponedTimestamp) ? source.postponedTimestamp : requiredTimestamp;
         return new PullRequest(
@@ -268,11 +267,7 @@ final class IntentPuller {
                 follower.needsBarrier(timestamp) ? timestamp : PullRequest.NO_TIMESTAMP,
                 Math.clamp(view.getConfig().cacheBytes() / CACHE_BYTES_PER_PULL_BYTE, 1, MAX_PULL_BYTES),
                 nextIndexId,
-                List.of(new PullRequest.Partition(
-                        partitionId,
-                        follower.getEpoch(),
-                        position,
-                        Math.min(position, store.getDurablePosition(partitionId)))));
+                List.of(follower.createPull(store.getDurablePosition(follower.getPartitionId()))));
     }
 
     private void onError(Source source, String nodeName, Throwable error) {
@@ -285,8 +280,7 @@ final class IntentPuller {
     private void onResponse(Source source, String nodeName, PullRequest request, PullResponse response) {
         long requestedPosition = request.partitions().getFirst().appliedPosition();
         switch (response.partitions().getFirst()) {
-            case PullResponse.Intents intents ->
-                applyIntents(source, nodeName, request.readTimestamp(), requestedPosition, intents);
+            case PullResponse.Intents intents -> applyIntents(source, nodeName, request, intents);
             case PullResponse.Trimmed trimmed -> {
                 recordSuccess(source, nodeName);
                 source.pollDue = true;
@@ -299,18 +293,22 @@ final class IntentPuller {
         }
     }
 
-    private void applyIntents(
-            Source source, String nodeName, long readTimestamp, long requestedPosition, PullResponse.Intents intents) {
+    private void applyIntents(Source source, String nodeName, PullRequest request, PullResponse.Intents intents) {
+        long readTimestamp = request.readTimestamp();
+        PullRequest.Partition requested = request.partitions().getFirst();
         source.follower.setEpoch(epoch);
         recordsSincePoll |= !intents.records().isEmpty();
-        source.follower.deliver(requestedPosition + 1, intents.records());
+        source.follower.deliver(requested.appliedPosition() + 1, intents.records());
         // A newer schema may have dropped an index that the replica still serves, and whose writes the pull omits.
         boolean knowsSchema = intents.schemaVersion() <= view.getMap().schema().version();
         boolean provesFreshness = knowsSchema && intents.pending() != null;
-        source.follower.observeLogEnd(
+        source.follower.observeBarrier(new PartitionFollower.Barrier(
+                requested.knownTimestamp(),
                 provesFreshness ? readTimestamp : PullRequest.NO_TIMESTAMP,
+                intents.schemaVersion(),
                 intents.logEnd(),
-                Objects.requireNonNullElse(intents.pending(), List.of()));
+                Objects.requireNonNullElse(intents.pending(), List.of()),
+                intents.retainedTimestamp()));
         if (!knowsSchema && readTimestamp != PullRequest.NO_TIMESTAMP) {
             // A timestamp brings the current map.
             view.getTimestamp();

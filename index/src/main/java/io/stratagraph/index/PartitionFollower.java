@@ -1,6 +1,10 @@
 package io.stratagraph.index;
 
 import io.stratagraph.model.graph.IntentRecord;
+import io.stratagraph.protocol.index.PullRequest;
+import io.stratagraph.protocol.index.PullResponse;
+import java.util.ArrayDeque;
+import java.util.Deque;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -13,10 +17,16 @@ import org.jspecify.annotations.Nullable;
  * order. A batch that arrives early waits for the gap before it, or is dropped and pulled later.
  *
  * <p>Invariant: every write to the partition with a commit timestamp up to {@link #getFreshTimestamp} is applied or in
- * {@link #getPendingWrites}.
+ * the shard's {@link PendingPostings}. A pull lists only the writes above that timestamp, so those of earlier pulls stay there
+ * until a later one reports that all of them are resolved.
  */
 final class PartitionFollower {
     private static final int MAX_EARLY_RECORD_COUNT = 8192;
+
+    /** The held pending writes are listed anew once they exceed this multiple of the last complete list, plus the slack. */
+    private static final int MAX_PENDING_MULTIPLE = 3;
+
+    private static final int PENDING_SLACK_COUNT = 256;
 
     /** Receives the records in log order. */
     @FunctionalInterface
@@ -24,13 +34,30 @@ final class PartitionFollower {
         void apply(int partitionId, long position, IntentRecord record);
     }
 
-    /** What one pull at {@code timestamp} captured. The three hold only together. */
-    private record Barrier(long timestamp, long logEnd, List<IntentRecord> pendingWrites) {
-        static final Barrier NONE = new Barrier(0, 0, List.of());
+    /**
+     * What one pull at {@code timestamp} captured. The components hold only together; see {@link PullResponse.Intents}.
+     *
+     * @param knownTimestamp as in the pull's request
+     */
+    record Barrier(
+            long knownTimestamp,
+            long timestamp,
+            long schemaVersion,
+            long logEnd,
+            List<IntentRecord> pendingWrites,
+            long retainedTimestamp) {
+        static final Barrier NONE = new Barrier(0, 0, 0, 0, List.of(), 0);
     }
 
     private final int partitionId;
     private final Applier applier;
+    private final PendingPostings pendingPostings;
+
+    /** The passed barriers whose writes are in {@link #pendingPostings}, oldest first. */
+    private final Deque<Barrier> heldBarriers = new ArrayDeque<>();
+
+    private int heldWriteCount;
+    private int completeListSize;
     /** By first position. */
     private final TreeMap<Long, List<IntentRecord>> earlyBatches = new TreeMap<>();
 
@@ -45,7 +72,8 @@ final class PartitionFollower {
 
     private @Nullable Barrier awaitedBarrier;
 
-    PartitionFollower(int partitionId, Checkpoint.Position position, Applier applier) {
+    PartitionFollower(int partitionId, Checkpoint.Position position, Applier applier, PendingPostings pendingPostings) {
+        this.pendingPostings = pendingPostings;
         this.partitionId = partitionId;
         this.epoch = position.epoch();
         this.appliedPosition = position.value();
@@ -77,8 +105,16 @@ final class PartitionFollower {
         return passedBarrier.timestamp();
     }
 
-    List<IntentRecord> getPendingWrites() {
-        return passedBarrier.pendingWrites();
+    /** Returns this partition's part of the next pull. One unresolved write keeps all later ones held, until a complete list replaces them. */
+    PullRequest.Partition createPull(long durablePosition) {
+        boolean needsCompleteList = heldWriteCount > MAX_PENDING_MULTIPLE * completeListSize + PENDING_SLACK_COUNT;
+        return new PullRequest.Partition(
+                partitionId,
+                epoch,
+                appliedPosition,
+                Math.min(appliedPosition, durablePosition),
+                needsCompleteList ? PullRequest.NO_TIMESTAMP : passedBarrier.timestamp,
+                passedBarrier.schemaVersion);
     }
 
     /** Returns whether becoming fresh at {@code timestamp} takes a new pull at it, and not only more records. */
@@ -105,11 +141,11 @@ final class PartitionFollower {
         passAwaitedBarrier();
     }
 
-    /** Records what a pull at {@code readTimestamp}, which may be none, reported besides its records. */
-    void observeLogEnd(long readTimestamp, long logEnd, List<IntentRecord> pendingWrites) {
-        knownLogEnd = Math.max(knownLogEnd, logEnd);
-        if (needsBarrier(readTimestamp)) {
-            awaitedBarrier = new Barrier(readTimestamp, logEnd, pendingWrites);
+    /** Records what a pull reported besides its records. Its timestamp may be none, and its known writes may have been discarded. */
+    void observeBarrier(Barrier barrier) {
+        knownLogEnd = Math.max(knownLogEnd, barrier.logEnd);
+        if (needsBarrier(barrier.timestamp) && barrier.knownTimestamp <= passedBarrier.timestamp) {
+            awaitedBarrier = barrier;
             passAwaitedBarrier();
         }
     }
@@ -122,6 +158,7 @@ final class PartitionFollower {
         earlyRecordCount = 0;
         passedBarrier = Barrier.NONE;
         awaitedBarrier = null;
+        releaseWritesBelow(Long.MAX_VALUE);
     }
 
     private void applyNewRecords(long firstPosition, List<IntentRecord> records) {
@@ -134,6 +171,24 @@ final class PartitionFollower {
         if (awaitedBarrier != null && awaitedBarrier.logEnd() <= appliedPosition) {
             passedBarrier = awaitedBarrier;
             awaitedBarrier = null;
+            releaseWritesBelow(passedBarrier.retainedTimestamp);
+            List<IntentRecord> writes = passedBarrier.pendingWrites;
+            if (heldBarriers.isEmpty()) {
+                completeListSize = writes.size();
+            }
+            if (!writes.isEmpty()) {
+                heldBarriers.addLast(passedBarrier);
+                heldWriteCount += writes.size();
+                pendingPostings.addRecords(writes);
+            }
+        }
+    }
+
+    private void releaseWritesBelow(long timestamp) {
+        while (!heldBarriers.isEmpty() && heldBarriers.getFirst().timestamp < timestamp) {
+            List<IntentRecord> writes = heldBarriers.removeFirst().pendingWrites;
+            heldWriteCount -= writes.size();
+            pendingPostings.removeRecords(writes);
         }
     }
 }

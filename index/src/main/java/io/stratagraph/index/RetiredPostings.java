@@ -3,7 +3,9 @@ package io.stratagraph.index;
 import io.stratagraph.model.Timestamps;
 import io.stratagraph.model.codec.ByteReader;
 import io.stratagraph.model.codec.ByteWriter;
+import io.stratagraph.protocol.index.KeyRange;
 import java.util.ArrayDeque;
+import java.util.Arrays;
 import java.util.function.Consumer;
 
 /**
@@ -50,18 +52,21 @@ final class RetiredPostings {
         byteCount += chunk.entries.getSize() - startSize;
     }
 
-    /** Visits the postings retired after {@code timestamp}, which must not be below the watermark. */
-    void forEachRetiredAfter(long timestamp, Consumer<byte[]> visitor) {
+    /** Visits the postings within {@code bounds} that were retired after {@code timestamp}, which must not be below the watermark. */
+    void forEachRetiredAfter(long timestamp, KeyRange bounds, Consumer<byte[]> visitor) {
         for (Chunk chunk : chunks.reversed()) {
             if (chunk.maxTimestamp <= timestamp) {
                 return;
             }
-            ByteReader reader = new ByteReader(chunk.entries.getBuffer(), 0, chunk.entries.getSize());
-            while (reader.hasRemaining()) {
-                if (reader.readLong() > timestamp) {
-                    visitor.accept(reader.readBytes());
-                } else {
-                    reader.skip(reader.readVarInt());
+            byte[] bytes = chunk.entries.getBuffer();
+            for (ByteReader reader = new ByteReader(bytes, 0, chunk.entries.getSize()); reader.hasRemaining(); ) {
+                boolean isLater = reader.readLong() > timestamp;
+                int start = reader.skip(reader.readVarInt());
+                int end = reader.getPosition();
+                if (isLater
+                        && Arrays.compareUnsigned(bytes, start, end, bounds.from(), 0, bounds.from().length) >= 0
+                        && Arrays.compareUnsigned(bytes, start, end, bounds.to(), 0, bounds.to().length) < 0) {
+                    visitor.accept(Arrays.copyOfRange(bytes, start, end));
                 }
             }
         }

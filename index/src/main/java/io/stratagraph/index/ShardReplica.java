@@ -53,6 +53,7 @@ final class ShardReplica implements IntentPuller.Listener {
     private final IndexMetrics metrics;
     private final Runnable readinessListener;
     private final Map<Integer, PartitionFollower> followers = new TreeMap<>();
+    private final PendingPostings pendingWrites = new PendingPostings();
     private final ShardStore store;
     private final StoreReadQueue storeReads;
     private final IntentPuller puller;
@@ -83,7 +84,11 @@ final class ShardReplica implements IntentPuller.Listener {
         for (int partitionId : placement.partitions()) {
             followers.put(
                     partitionId,
-                    new PartitionFollower(partitionId, store.getStoredPosition(partitionId, epoch), this::applyRecord));
+                    new PartitionFollower(
+                            partitionId,
+                            store.getStoredPosition(partitionId, epoch),
+                            this::applyRecord,
+                            pendingWrites));
         }
         this.storeReads = new StoreReadQueue(runtime.getLoop()::getNanos, keyValueStore);
         this.puller = new IntentPuller(runtime, view, store, followers.values(), this, metrics);
@@ -280,8 +285,7 @@ final class ShardReplica implements IntentPuller.Listener {
         if (expiry != null) {
             return CompletableFuture.completedFuture(expiry);
         }
-        List<List<IntentRecord>> pendingWrites = new ArrayList<>(followers.size());
-        followers.values().forEach(follower -> pendingWrites.add(follower.getPendingWrites()));
+
         metrics.searches().increment();
         if (builder != null) {
             builder.recordSearch();

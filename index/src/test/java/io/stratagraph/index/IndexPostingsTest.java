@@ -101,7 +101,7 @@ class IndexPostingsTest {
                 SearchPage page = index.search(
                                 storeReads,
                                 new SearchRequest(0, 0, 0, timestamp, ranges, word, descending, pageSize),
-                                List.of())
+                                new PendingPostings())
                         .join();
                 postings.addAll(page.postings());
                 ranges = page.cursor() == null ? KeyRanges.EMPTY : ranges.getRemainder(page.cursor(), descending);
@@ -203,10 +203,10 @@ class IndexPostingsTest {
 
         List<CompletableFuture<SearchPage>> pages = IntStream.range(
                         0, StoreReadQueue.MAX_RUNNING_COUNT + StoreReadQueue.MAX_QUEUED_COUNT)
-                .mapToObj(_ -> fixture.index.search(storeReads, request, List.of()))
+                .mapToObj(_ -> fixture.index.search(storeReads, request, new PendingPostings()))
                 .toList();
 
-        assertThatThrownBy(() -> fixture.index.search(storeReads, request, List.of()))
+        assertThatThrownBy(() -> fixture.index.search(storeReads, request, new PendingPostings()))
                 .hasMessageContainingAll("RETRYABLE", "maxQueuedCount");
         assertThat(pages)
                 .allSatisfy(page ->

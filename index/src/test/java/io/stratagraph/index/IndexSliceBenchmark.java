@@ -170,7 +170,7 @@ final class IndexSliceBenchmark {
                 KeyRanges.of(new KeyRange(index.encodeKey(first), index.encodeKey(first + index.resultCount)));
         SearchRequest request = new SearchRequest(0, index.ordinal(), 0, timestamp, ranges, null, false, 50);
         try {
-            postings.search(storeReads, request, List.of())
+            postings.search(storeReads, request, new PendingPostings())
                     .thenAccept(page -> {
                         latencyNanos.add(System.nanoTime() - sendNanos);
                         incompleteCount += page.postings().size() < index.resultCount ? 1 : 0;

@@ -55,6 +55,6 @@ class ResidencyManagerTest {
         index.search(
                 new StoreReadQueue(() -> 0, store.getKeyValueStore()),
                 new SearchRequest(0, index.getId(), 0, Long.MAX_VALUE, ranges, null, false, 1),
-                List.of());
+                new PendingPostings());
     }
 }

@@ -111,7 +111,7 @@ class ResidencyRaceTest {
 
         BitSet expected = liveVertices.get(firstVertex, firstVertex + SEARCH_WIDTH);
 
-        assertThat(index.search(storeReads, request, List.of())
+        assertThat(index.search(storeReads, request, new PendingPostings())
                         .join()
                         .postings()
                         .toArray())

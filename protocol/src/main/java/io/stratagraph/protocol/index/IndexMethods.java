@@ -7,9 +7,12 @@ import io.stratagraph.runtime.work.WorkClass;
 public final class IndexMethods {
     // Served by storage nodes.
 
-    /** Served by the loop of the request's first partition, for which those of other loops are unavailable. */
+    /**
+     * Served by the loop of the request's first partition, for which those of other loops are unavailable. Every search of the
+     * shard waits for it, so it does not queue behind the reads of one busy partition.
+     */
     public static final RpcMethod<PullRequest, PullResponse> PULL = RpcMethod.of(
-                    70, "index.pull", PullRequest.class, PullResponse.class)
+                    70, "index.pull", PullRequest.class, PullResponse.class).withWorkClass(WorkClass.COMMIT)
             .withPartition(request -> request.partitions().getFirst().partitionId());
 
     /** A {@link #PULL} for which no search waits. */

@@ -29,6 +29,18 @@ public record PullRequest(
      *     that loses data reuses positions for other records
      * @param appliedPosition the response starts with the record after it. Positions start at 1
      * @param durablePosition the replica needs no record up to it again, even after a crash
+     * @param knownTimestamp that of an earlier pull whose pending writes the replica still holds, or {@link #NO_TIMESTAMP}
+     * @param knownSchemaVersion the partition's schema version in the response to that pull
      */
-    public record Partition(int partitionId, long positionEpoch, long appliedPosition, long durablePosition) {}
+    public record Partition(
+            int partitionId,
+            long positionEpoch,
+            long appliedPosition,
+            long durablePosition,
+            long knownTimestamp,
+            long knownSchemaVersion) {
+        public Partition(int partitionId, long positionEpoch, long appliedPosition, long durablePosition) {
+            this(partitionId, positionEpoch, appliedPosition, durablePosition, NO_TIMESTAMP, 0);
+        }
+    }
 }

@@ -16,16 +16,19 @@ public record PullResponse(List<Partition> partitions) {
      * @param schemaVersion of the partition; neither records nor pending writes cover an index that it has dropped
      * @param logEnd the position of the last record in the log; may be below the applied position on a deposed leader
      * @param records the records that follow the applied position, without a gap
-     * @param pending a live record for every key of every value that a pending write with {@code minCommitTimestamp <=
-     *     readTimestamp} would store in an indexed property; empty without a read timestamp. Null if they are too
-     *     large for one response, in which case the pull proves no freshness. No further write can become pending at that
-     *     timestamp, so repeating the pull succeeds once enough of them are resolved
+     * @param pending a live record for every key of every value that a pending write with {@code knownTimestamp <
+     *     minCommitTimestamp <= readTimestamp} would store in an indexed property. The lower bound applies only while the schema
+     *     is the known one. Null if they are too large for one response, in which case the pull proves no freshness. No further
+     *     write can become pending at that timestamp, so repeating the pull succeeds once enough of them are resolved
+     * @param retainedTimestamp the pending writes of earlier pulls below this timestamp are resolved or listed again
      */
     public record Intents(
             long schemaVersion,
             long logEnd,
             List<IntentRecord> records,
-            @Nullable List<IntentRecord> pending) implements Partition {}
+            @Nullable List<IntentRecord> pending,
+            long retainedTimestamp)
+            implements Partition {}
 
     /** The log has trimmed the record after the applied position or lost one up to it, so the replica must rebuild. */
     public record Trimmed(long logEnd) implements Partition {}

@@ -11,6 +11,7 @@ import io.stratagraph.protocol.storage.ReadResult;
 import io.stratagraph.protocol.transaction.CommitResult;
 import io.stratagraph.simulation.SimulatedMessage;
 import io.stratagraph.simulation.SimulatedNode;
+import io.stratagraph.storage.partition.read.ReadBarrier;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -69,6 +70,24 @@ class FollowerReadTest {
         assertThat(results).isEmpty();
         ownEntries.release();
         assertThat(awaitValue(results)).isEqualTo(11L);
+    }
+
+    @Test
+    void receivesAPendingWriteOnceAndWaitsForTheBarrierThatListsIt() {
+        client.read(vertex);
+        client.prepare(client.createKey(), new int[] {0, PARTITION}, setValue(vertex, 11));
+        StorageCluster.HeldMessages barriers = cluster.hold(ReadBarrier.METHOD, message -> !message.isRequest());
+        readFollower(client.getTimestamp());
+        Map<Integer, ReadResult> results = readFollower(client.getTimestamp());
+
+        assertThat(barriers.messages())
+                .map(message -> ((ReadBarrier) message.decodeBody().orElseThrow())
+                        .pendingWrites()
+                        .size())
+                .containsExactly(1, 0);
+        barriers.messages().getLast().deliver();
+        cluster.runForMillis(60);
+        assertThat(results).isEmpty();
     }
 
     @Test

@@ -26,6 +26,7 @@ import io.stratagraph.simulation.SimulatedNode;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.LongFunction;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
@@ -91,6 +92,35 @@ class IntentPullTest {
                 .isEqualTo(IndexType.LONG.encodeKey(11L));
         assertThat(after.logEnd()).isEqualTo(3);
         assertThat(after.pending()).isEmpty();
+    }
+
+    @Test
+    void listsKnownPendingWritesOnlyUnderAnotherSchema() {
+        TransactionStatus.Prepared first =
+                (TransactionStatus.Prepared) client.prepare(client.createKey(), new int[] {0, 1}, setValue(vertex, 11));
+        long knownTimestamp = client.getTimestamp();
+        client.prepare(client.createKey(), new int[] {0, 1}, setValue(vertex, 12));
+        long readTimestamp = client.getTimestamp();
+        pullFresh();
+        LongFunction<PullResponse.Intents> pullWithSchema =
+                schemaVersion -> (PullResponse.Intents) pull(new PullRequest(
+                        PullRequest.NO_REPLICA,
+                        client.getEpoch(),
+                        readTimestamp,
+                        1 << 20,
+                        0,
+                        List.of(new PullRequest.Partition(0, client.getEpoch(), 0, 0, knownTimestamp, schemaVersion))));
+
+        PullResponse.Intents delta = pullWithSchema.apply(SCHEMA.version());
+        PullResponse.Intents complete = pullWithSchema.apply(0);
+
+        assertThat(delta.pending())
+                .singleElement()
+                .extracting(IntentRecord::key)
+                .isEqualTo(IndexType.LONG.encodeKey(12L));
+        assertThat(delta.retainedTimestamp()).isEqualTo(first.minCommitTimestamp());
+        assertThat(complete.pending()).hasSize(2);
+        assertThat(complete.retainedTimestamp()).isEqualTo(Long.MAX_VALUE);
     }
 
     @Test

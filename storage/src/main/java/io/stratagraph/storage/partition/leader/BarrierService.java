@@ -62,11 +62,9 @@ public final class BarrierService {
     private List<PreparedTransaction> listPendingWrites(ReadBarrier.Request request) {
         List<PreparedTransaction> writes = new ArrayList<>();
         long byteCount = 0;
-        for (PendingTransaction pending : term.locks.getAll()) {
-            if (pending.mayBeVisibleAt(request.timestamp()) && !pending.mayBeVisibleAt(request.knownTimestamp())) {
-                writes.add(pending.prepared);
-                byteCount += pending.prepared.getRecord().getByteCount();
-            }
+        for (PendingTransaction pending : term.locks.listNewlyVisible(request.knownTimestamp(), request.timestamp())) {
+            writes.add(pending.prepared);
+            byteCount += pending.prepared.getRecord().getByteCount();
         }
         if (byteCount > MAX_PENDING_BYTES) {
             throw createRefusal("has pendingBytes=%d above maxBytes=%d".formatted(byteCount, MAX_PENDING_BYTES));

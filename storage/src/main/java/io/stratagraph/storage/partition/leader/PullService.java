@@ -79,27 +79,32 @@ public final class PullService {
             return new PullResponse.Trimmed(log.getEnd());
         }
         int maxByteCount = Math.min(request.maxByteCount(), MAX_BYTE_COUNT);
+        // Under another schema, a known write may have further postings.
+        long knownTimestamp =
+                partition.knownSchemaVersion() == term.state.getSchema().version()
+                        ? partition.knownTimestamp()
+                        : PullRequest.NO_TIMESTAMP;
         return new PullResponse.Intents(
                 term.state.getSchema().version(),
                 log.getEnd(),
                 loadedRecords != null ? loadedRecords : log.readAfter(partition.appliedPosition(), maxByteCount),
-                collectPendingPostings(readTimestamp, PENDING_LIMIT_MULTIPLE * maxByteCount));
+                collectPendingPostings(knownTimestamp, readTimestamp, PENDING_LIMIT_MULTIPLE * maxByteCount),
+                knownTimestamp == PullRequest.NO_TIMESTAMP ? Long.MAX_VALUE : term.locks.getOldestTimestamp());
     }
 
     /** Returns null if the postings exceed {@code maxByteCount}. */
-    private @Nullable List<IntentRecord> collectPendingPostings(long readTimestamp, int maxByteCount) {
+    private @Nullable List<IntentRecord> collectPendingPostings(
+            long knownTimestamp, long readTimestamp, int maxByteCount) {
         List<IntentRecord> postings = new ArrayList<>();
         long byteCount = 0;
-        for (PendingTransaction pending : term.locks.getAll()) {
-            if (pending.mayBeVisibleAt(readTimestamp)) {
-                for (IntentRecord posting : pending.getPostings(
-                        term.state.getGraph(), term.state.getSchema().version())) {
-                    byteCount += posting.estimateByteCount();
-                    if (byteCount > maxByteCount) {
-                        return null;
-                    }
-                    postings.add(posting);
+        for (PendingTransaction pending : term.locks.listNewlyVisible(knownTimestamp, readTimestamp)) {
+            for (IntentRecord posting : pending.getPostings(
+                    term.state.getGraph(), term.state.getSchema().version())) {
+                byteCount += posting.estimateByteCount();
+                if (byteCount > maxByteCount) {
+                    return null;
                 }
+                postings.add(posting);
             }
         }
         return postings;

@@ -42,12 +42,6 @@ final class FootprintList {
     }
 
     void add(Footprint footprint) {
-        if (!isEmpty() && footprints.getLast().getMinCommitTimestamp() > footprint.getMinCommitTimestamp()) {
-            throw new IllegalStateException("A lock with minCommitTimestamp=%d follows one with minCommitTimestamp=%d"
-                    .formatted(
-                            footprint.getMinCommitTimestamp(),
-                            footprints.getLast().getMinCommitTimestamp()));
-        }
         footprints.add(footprint);
     }
 

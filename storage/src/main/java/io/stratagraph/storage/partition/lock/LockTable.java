@@ -1,10 +1,11 @@
 package io.stratagraph.storage.partition.lock;
 
+import java.util.ArrayList;
 import io.stratagraph.model.ElementId;
 import io.stratagraph.protocol.storage.ReadOperation;
 import io.stratagraph.storage.partition.state.PartitionState;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
-import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
+import it.unimi.dsi.fastutil.longs.LongBidirectionalIterator;
 import it.unimi.dsi.fastutil.objects.Object2ObjectOpenHashMap;
 import java.util.Collection;
 import java.util.List;
@@ -22,7 +23,7 @@ public final class LockTable {
     /** The maps shrink back to this after a large transaction, and so stay in the processor's cache. */
     private static final int EXPECTED_ENTRY_COUNT = 128;
 
-    private final Long2ObjectMap<PendingTransaction> transactions =
+    private final Long2ObjectLinkedOpenHashMap<PendingTransaction> transactions =
             new Long2ObjectLinkedOpenHashMap<>(EXPECTED_ENTRY_COUNT);
 
     private final Map<Object, KeyLocks> locksByKey = new Object2ObjectOpenHashMap<>(EXPECTED_ENTRY_COUNT);
@@ -30,6 +31,7 @@ public final class LockTable {
     private final WriterFilter writerFilter = new WriterFilter();
     private final EdgeKeySource edgeKeys;
     private long addedCount;
+    private long newestTimestamp;
 
     public LockTable(PartitionState state) {
         this(new EdgeKeySource.Stored(state));
@@ -41,6 +43,12 @@ public final class LockTable {
 
     /** Transactions are added in the order of their {@code minCommitTimestamp}. */
     public void add(PendingTransaction transaction) {
+        long timestamp = transaction.prepared.getMinCommitTimestamp();
+        if (timestamp < newestTimestamp) {
+            throw new IllegalStateException("A lock with minCommitTimestamp=%d follows one with minCommitTimestamp=%d"
+                    .formatted(timestamp, newestTimestamp));
+        }
+        newestTimestamp = timestamp;
         transactions.put(transaction.prepared.getId(), transaction);
         addedCount++;
         for (Footprint footprint : transaction.footprints) {
@@ -70,6 +78,32 @@ public final class LockTable {
     /** Returns a view of the pending transactions, oldest first. */
     public Collection<PendingTransaction> getAll() {
         return transactions.values();
+    }
+
+    /** Returns the transactions that may be visible at {@code timestamp} but not at {@code knownTimestamp}, oldest first. Visits no older ones. */
+    public List<PendingTransaction> listNewlyVisible(long knownTimestamp, long timestamp) {
+        if (transactions.isEmpty() || timestamp <= knownTimestamp) {
+            return List.of();
+        }
+        List<PendingTransaction> visible = new ArrayList<>();
+        for (LongBidirectionalIterator ids = transactions.keySet().iterator(transactions.lastLongKey());
+                ids.hasPrevious(); ) {
+            PendingTransaction transaction = transactions.get(ids.previousLong());
+            if (transaction.mayBeVisibleAt(knownTimestamp)) {
+                break;
+            }
+            if (transaction.mayBeVisibleAt(timestamp)) {
+                visible.add(transaction);
+            }
+        }
+        return visible.reversed();
+    }
+
+    /** Returns the lowest {@code minCommitTimestamp} in the table, or {@link Long#MAX_VALUE} if it is empty. */
+    public long getOldestTimestamp() {
+        return transactions.isEmpty()
+                ? Long.MAX_VALUE
+                : transactions.get(transactions.firstLongKey()).prepared.getMinCommitTimestamp();
     }
 
     /** Returns a footprint in the table that conflicts with one of {@code requested}, or null. */

@@ -27,8 +27,8 @@ import org.slf4j.LoggerFactory;
  * when any of these changes or a barrier fails, and its waiting reads are then redirected.
  *
  * <p>A write that a barrier lists stays in the lock table until this replica has applied its outcome, whatever later barriers
- * list. Each barrier therefore carries only the writes above the previous one. One barrier serves all reads up to its
- * timestamp, and at most one is requested per frame.
+ * list. Each barrier therefore carries only the writes above the previous request, and barriers are accepted in that order. One
+ * barrier serves all reads up to its timestamp, and at most one is requested per frame.
  *
  * <p>Invariant: {@code admittedTimestamp <= knownTimestamp <= requiredTimestamp}.
  */
@@ -37,6 +37,8 @@ public final class FollowerReadGate implements ReadGate {
     private static final long POLL_PERIOD_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
     private static final long BARRIER_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(1);
     private static final long MAX_LAG_NANOS = TimeUnit.SECONDS.toNanos(1);
+
+    private record RequestedBarrier(long timestamp, CompletableFuture<ReadBarrier> response) {}
 
     private record UnappliedBarrier(long timestamp, long index, long arrivalNanos) {}
 
@@ -49,12 +51,13 @@ public final class FollowerReadGate implements ReadGate {
     private final long schemaVersion;
     private final LockTable locks;
     private final WaitList timestampWaiters = new WaitList();
+    private final Deque<RequestedBarrier> requestedBarriers = new ArrayDeque<>();
     private final Deque<UnappliedBarrier> unappliedBarriers = new ArrayDeque<>();
 
     /** The highest timestamp of a read. */
     private long requiredTimestamp;
 
-    /** The highest timestamp of a barrier that has arrived. */
+    /** The highest timestamp of a barrier that has arrived with all earlier ones. */
     private long knownTimestamp;
 
     /** The highest timestamp of a barrier whose index, and that of each earlier one, is applied. */
@@ -103,7 +106,7 @@ public final class FollowerReadGate implements ReadGate {
     public void waitForTransaction(PendingTransaction blocker, WaitList.Waiter read) {
         if (blocker.waiters.isEmpty()) {
             // Without further writes, Raft would report the commit of the outcome only with its next heartbeat.
-            callLeader(knownTimestamp, blocker).thenAccept(this::learnOutcomes);
+            callLeader(knownTimestamp, knownTimestamp, blocker).thenAccept(this::learnOutcomes);
         }
         blocker.waiters.add(read);
         schedulePoll();
@@ -171,23 +174,31 @@ public final class FollowerReadGate implements ReadGate {
 
     private void requestBarrier() {
         isRequestScheduled = false;
-        long timestamp = requiredTimestamp;
-        callLeader(timestamp, null)
-                .thenAccept(barrier -> acceptBarrier(timestamp, barrier))
-                .exceptionally(error -> {
-                    if (timestamp > knownTimestamp) {
-                        close("a barrier failed with " + Futures.unwrap(error));
-                    }
-                    return null;
-                });
+        long previousTimestamp = requestedBarriers.isEmpty() ? knownTimestamp : requestedBarriers.getLast().timestamp;
+        CompletableFuture<ReadBarrier> response = callLeader(previousTimestamp, requiredTimestamp, null);
+        requestedBarriers.addLast(new RequestedBarrier(requiredTimestamp, response));
+        response.thenRun(this::acceptArrivedBarriers).exceptionally(error -> {
+            close("a barrier failed with " + Futures.unwrap(error));
+            return null;
+        });
     }
 
-    private CompletableFuture<ReadBarrier> callLeader(long timestamp, @Nullable PendingTransaction awaited) {
+    private void acceptArrivedBarriers() {
+        while (!isClosed
+                && !requestedBarriers.isEmpty()
+                && requestedBarriers.getFirst().response.isDone()) {
+            RequestedBarrier barrier = requestedBarriers.removeFirst();
+            acceptBarrier(barrier.timestamp, barrier.response.join());
+        }
+    }
+
+    private CompletableFuture<ReadBarrier> callLeader(
+            long previousTimestamp, long timestamp, @Nullable PendingTransaction awaited) {
         ReadBarrier.Request request = new ReadBarrier.Request(
                 state.getPartition(),
                 epoch,
                 term,
-                knownTimestamp,
+                previousTimestamp,
                 timestamp,
                 awaited == null ? null : awaited.prepared.getId(),
                 awaited != null && awaited.isCommitted());
@@ -195,12 +206,10 @@ public final class FollowerReadGate implements ReadGate {
     }
 
     private void acceptBarrier(long timestamp, ReadBarrier barrier) {
-        if (isClosed || timestamp <= knownTimestamp) {
-            return;
-        }
+
         long nowNanos = context.loop().getNanos();
         for (PreparedTransaction write : barrier.pendingWrites()) {
-            if (write.getMinCommitTimestamp() > knownTimestamp && !isResolved(write)) {
+            if (!isResolved(write)) {
                 locks.add(new PendingTransaction(
                         write,
                         Footprint.createAll(List.of(), write.getMutations()),

@@ -26,7 +26,7 @@ public record ReadBarrier(long appliedIndex, List<PreparedTransaction> pendingWr
     /**
      * Asks for the barrier at {@code timestamp}.
      *
-     * @param knownTimestamp that of a barrier of the same {@code term} whose writes the follower still tracks, or 0
+     * @param knownTimestamp that of the previous request of the same {@code term}, whose barrier the follower accepts first, or 0
      * @param awaitedTransactionId if not null, the leader first waits until it has applied the outcome of this transaction
      * @param knowsCommit if false, that wait also ends when the leader learns that the transaction has committed
      */
