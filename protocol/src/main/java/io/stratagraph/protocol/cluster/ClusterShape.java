@@ -10,6 +10,12 @@ import io.stratagraph.model.Slots;
  */
 public record ClusterShape(
         int storageNodeCount, int indexNodeCount, int partitionCount, int replicaCount, int indexReplicaCount) {
+    /** The size of the metadata partition in a cluster of ten or more storage nodes. */
+    public static final int MAX_METADATA_VOTER_COUNT = 5;
+
+    /** From this size on, the other nodes take over the voters' share with at most 4% more load, at three partitions each. */
+    private static final int MIN_NODE_COUNT_FOR_FEWER_LEADERS = 40;
+
     public ClusterShape {
         if (replicaCount < 1 || replicaCount > storageNodeCount) {
             throw new IllegalArgumentException("replicas=%d must be from 1 to the number of storage nodes, %d"
@@ -23,6 +29,11 @@ public record ClusterShape(
             throw new IllegalArgumentException(
                     "partitions=%d must be from 1 to %d".formatted(partitionCount, Slots.SLOT_COUNT));
         }
+    }
+
+    /** Returns whether a metadata voter, which every lane asks for timestamps, leads one partition fewer than other nodes. */
+    public static boolean hasFewerLeadersOnVoters(int storageNodeCount) {
+        return storageNodeCount >= MIN_NODE_COUNT_FOR_FEWER_LEADERS;
     }
 
     /** Returns the default shape: two partitions per storage node and two replicas per index shard. */

@@ -12,7 +12,8 @@ public final class IndexMethods {
      * shard waits for it, so it does not queue behind the reads of one busy partition.
      */
     public static final RpcMethod<PullRequest, PullResponse> PULL = RpcMethod.of(
-                    70, "index.pull", PullRequest.class, PullResponse.class).withWorkClass(WorkClass.COMMIT)
+                    70, "index.pull", PullRequest.class, PullResponse.class)
+            .withWorkClass(WorkClass.COMMIT)
             .withPartition(request -> request.partitions().getFirst().partitionId());
 
     /** A {@link #PULL} for which no search waits. */

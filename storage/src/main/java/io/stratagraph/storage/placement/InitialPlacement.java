@@ -31,9 +31,10 @@ public final class InitialPlacement {
                 || map.getNodes(NodeRole.INDEX).size() < shape.indexNodeCount()) {
             return map;
         }
+        int[] positions = listPositions(storageNodes, config);
         List<PartitionPlacement> partitions = IntStream.range(0, shape.partitionCount())
                 .mapToObj(id -> {
-                    List<String> replicas = choosePartitionReplicas(storageNodes, id, shape.replicaCount());
+                    List<String> replicas = choosePartitionReplicas(storageNodes, positions[id], shape.replicaCount());
                     return new PartitionPlacement(id, replicas, replicas, List.of());
                 })
                 .toList();
@@ -72,12 +73,32 @@ public final class InitialPlacement {
     }
 
     /**
+     * Returns each partition's position in a round robin over {@code nodes}. If the rounds are incomplete, the metadata voters of a
+     * large cluster skip the first one.
+     */
+    private static int[] listPositions(List<NodeInfo> nodes, NodeConfig config) {
+        int partitionCount = config.shape().partitionCount();
+        List<Integer> skippedPositions = IntStream.range(0, nodes.size())
+                .filter(index ->
+                        config.metadataVoters().containsKey(nodes.get(index).name()))
+                .limit(
+                        ClusterShape.hasFewerLeadersOnVoters(nodes.size())
+                                ? Math.floorMod(-partitionCount, nodes.size())
+                                : 0)
+                .boxed()
+                .toList();
+        return IntStream.range(0, partitionCount + skippedPositions.size())
+                .filter(position -> !skippedPositions.contains(position))
+                .toArray();
+    }
+
+    /**
      * The first replica leads, and the second succeeds it. The partitions that one node leads get different successors as far
      * as the node count allows, so that its failure adds little load to each.
      */
-    private static List<String> choosePartitionReplicas(List<NodeInfo> nodes, int partition, int replicaCount) {
-        int round = partition / nodes.size();
-        List<NodeInfo> candidates = rotateNodes(nodes, partition);
+    private static List<String> choosePartitionReplicas(List<NodeInfo> nodes, int position, int replicaCount) {
+        int round = position / nodes.size();
+        List<NodeInfo> candidates = rotateNodes(nodes, position);
         int skippedCount = round / 2 % (nodes.size() / replicaCount) * replicaCount;
         Collections.rotate(candidates.subList(1, candidates.size()), -skippedCount);
         List<String> replicas = chooseReplicas(candidates, replicaCount);

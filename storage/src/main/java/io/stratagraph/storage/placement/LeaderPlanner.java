@@ -27,8 +27,13 @@ final class LeaderPlanner {
     /** Maps each node that may lead to the partitions that prefer it. */
     private final Map<String, List<ReplicaSet>> setsByLeader = new LinkedHashMap<>();
 
+    /** The nodes whose metadata replica counts as one leadership. */
+    private final List<String> countedVoters;
+
     /** A partition keeps a preferred leader that is only briefly down, so a restart changes no placement. */
-    LeaderPlanner(List<ReplicaSet> sets, List<String> candidates, Predicate<String> mustVacate) {
+    LeaderPlanner(
+            List<ReplicaSet> sets, List<String> candidates, Predicate<String> mustVacate, List<String> countedVoters) {
+        this.countedVoters = countedVoters;
         candidates.forEach(name -> setsByLeader.put(name, new ArrayList<>()));
         for (ReplicaSet set : sets) {
             if (mustVacate.test(set.getPreferredLeader())) {
@@ -48,10 +53,12 @@ final class LeaderPlanner {
         boolean hasChanged = true;
         while (hasChanged) {
             hasChanged = false;
-            int lowestCount =
-                    setsByLeader.values().stream().mapToInt(List::size).min().orElse(0);
+            int lowestCount = setsByLeader.keySet().stream()
+                    .mapToInt(this::countLeaderships)
+                    .min()
+                    .orElse(0);
             for (String source : setsByLeader.keySet()) {
-                hasChanged |= getLedSets(source).size() >= lowestCount + 2 && shiftLeader(source);
+                hasChanged |= countLeaderships(source) >= lowestCount + 2 && shiftLeader(source);
             }
         }
     }
@@ -85,7 +92,7 @@ final class LeaderPlanner {
     private List<List<Transfer>> listCountPreservingTransfers(String source) {
         List<List<Transfer>> options = new ArrayList<>();
         for (Transfer transfer : listTransfers(source)) {
-            if (getLedSets(transfer.target()).size() < getLedSets(source).size()) {
+            if (countLeaderships(transfer.target()) < countLeaderships(source)) {
                 options.add(List.of(transfer));
             }
             listTransfers(transfer.target()).stream()
@@ -102,7 +109,7 @@ final class LeaderPlanner {
         ArrayDeque<String> queue = new ArrayDeque<>(List.of(source));
         while (!queue.isEmpty()) {
             String node = queue.removeFirst();
-            if (getLedSets(node).size() + 2 <= getLedSets(source).size()) {
+            if (countLeaderships(node) + 2 <= countLeaderships(source)) {
                 for (Transfer step = arrivals.get(node); step != null; step = arrivals.get(step.source())) {
                     applyTransfer(step);
                 }
@@ -137,6 +144,10 @@ final class LeaderPlanner {
         return getLedSets(nodeName).stream()
                 .mapToDouble(set -> requestRates.applyAsDouble(set.id))
                 .sum();
+    }
+
+    private int countLeaderships(String nodeName) {
+        return getLedSets(nodeName).size() + (countedVoters.contains(nodeName) ? 1 : 0);
     }
 
     private List<ReplicaSet> getLedSets(String nodeName) {

@@ -81,7 +81,10 @@ final class SlowNodeDetector {
                     ? Math.min(state.slowTicks + 1, DETECTION_TICKS)
                     : Math.max(0, state.slowTicks - SLOW_TICKS_PER_NORMAL_TICK);
             state.normalTicks = exceedsLimit ? 0 : state.normalTicks + 1;
-            if (state.slowTicks == DETECTION_TICKS && !slowNames.contains(name) && slowNames.size() < maxSlowCount) {
+            if (state.slowTicks == DETECTION_TICKS
+                    && !slowNames.contains(name)
+                    && slowNames.size() < maxSlowCount
+                    && !hasInheritedLoad(map, name, sample, limit)) {
                 LOG.warn("Moving leadership off node={}: it has {}, and the limit is {}", name, sample, limit);
                 slowNames.add(name);
             } else if (state.normalTicks >= (RECOVERY_TICKS << state.recoveryCount) && slowNames.remove(name)) {
@@ -90,6 +93,20 @@ final class SlowNodeDetector {
             }
         }
         return slowNames.stream().limit(maxSlowCount).toList();
+    }
+
+    /**
+     * Returns whether the node shares a partition with a slow node that has been normal since it lost that leadership. The delay has
+     * then followed the partition, and would follow it to a third node. A slow disk is no such effect.
+     */
+    private boolean hasInheritedLoad(ClusterMap map, String nodeName, Sample sample, Sample limit) {
+        return sample.syncMillis <= limit.syncMillis
+                && map.partitions().stream()
+                        .filter(placement -> placement.replicas().contains(nodeName))
+                        .map(placement -> placement.listTargets().getFirst())
+                        .filter(map.slowNodes()::contains)
+                        .map(states::get)
+                        .anyMatch(state -> state != null && state.slowTicks == 0);
     }
 
     private static long computeMedian(Map<String, Sample> samples, ToLongFunction<Sample> metric) {

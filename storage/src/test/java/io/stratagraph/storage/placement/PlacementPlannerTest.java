@@ -12,6 +12,7 @@ import io.stratagraph.protocol.cluster.NodeRole;
 import io.stratagraph.protocol.cluster.NodeStatus;
 import io.stratagraph.protocol.cluster.ShardPlacement;
 import io.stratagraph.runtime.NodeAddress;
+import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -143,6 +144,28 @@ class PlacementPlannerTest {
         assertThat(map.getPlacement(0).replicas().getFirst())
                 .isNotEqualTo(map.getPlacement(3).replicas().getFirst());
         PlacementAssertions.assertLeadersBalanced(map);
+    }
+
+    @Test
+    void givesVotersOfALargeClusterOneLeadershipFewerFromTheStart() {
+        ClusterMap nodes = addNodes(addNodes(ClusterMap.EMPTY, NodeRole.STORAGE, 60, 3), NodeRole.INDEX, 2, 3);
+        Map<String, NodeAddress> voters = new LinkedHashMap<>();
+        IntStream.rangeClosed(1, 5).forEach(number -> voters.put("storage" + number, ADDRESS));
+        ClusterMap initial = InitialPlacement.placeIfComplete(
+                nodes, new NodeConfig(nodes.nodes().getFirst(), voters, new ClusterShape(60, 2, 175, 3, 2), 0));
+
+        List<String> leaders = listLeaders(initial);
+
+        assertThat(nodes.getNodes(NodeRole.STORAGE))
+                .allSatisfy(node -> assertThat(Collections.frequency(leaders, node.name()))
+                        .isEqualTo(voters.containsKey(node.name()) ? 2 : 3));
+        assertThat(listLeaders(planUntilStable(initial))).isEqualTo(leaders);
+    }
+
+    private static List<String> listLeaders(ClusterMap map) {
+        return map.partitions().stream()
+                .map(partition -> partition.listTargets().getFirst())
+                .toList();
     }
 
     @Test

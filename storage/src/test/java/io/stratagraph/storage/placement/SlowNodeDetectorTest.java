@@ -2,9 +2,11 @@ package io.stratagraph.storage.placement;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.stratagraph.model.SlotTable;
 import io.stratagraph.protocol.cluster.ClusterMap;
 import io.stratagraph.protocol.cluster.NodeInfo;
 import io.stratagraph.protocol.cluster.NodeRole;
+import io.stratagraph.protocol.cluster.PartitionPlacement;
 import io.stratagraph.runtime.NodeAddress;
 import java.time.Duration;
 import java.util.HashMap;
@@ -17,13 +19,14 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 class SlowNodeDetectorTest {
     private static final NodeAddress ADDRESS = new NodeAddress("node", 1);
-    private static final List<String> NAMES = List.of("a", "b", "c", "d");
+
+    private List<String> names = List.of("a", "b", "c", "d");
 
     private final SlowNodeDetector detector = new SlowNodeDetector();
     private ClusterMap map = ClusterMap.EMPTY;
 
     SlowNodeDetectorTest() {
-        NAMES.forEach(name -> map = map.withNode(new NodeInfo(name, NodeRole.STORAGE, ADDRESS, ADDRESS, "")));
+        names.forEach(name -> map = map.withNode(new NodeInfo(name, NodeRole.STORAGE, ADDRESS, ADDRESS, "")));
     }
 
     @Test
@@ -38,7 +41,7 @@ class SlowNodeDetectorTest {
     void detectsDelayDespiteSomeNormalSamples() {
         Map<String, SlowNodeDetector.Sample> samples = new HashMap<>();
         for (int tick = 1; tick <= 32; tick++) {
-            NAMES.forEach(name -> samples.put(name, new SlowNodeDetector.Sample(10, 0, 0, 0)));
+            names.forEach(name -> samples.put(name, new SlowNodeDetector.Sample(10, 0, 0, 0)));
             samples.put("a", new SlowNodeDetector.Sample(tick % 8 == 0 ? 10 : 70, 0, 0, 0));
             map = map.withSlowNodes(detector.updateSlowNodes(map, samples));
         }
@@ -50,13 +53,28 @@ class SlowNodeDetectorTest {
     @CsvSource({"500, true", "1000, false", "3000, false"})
     void takesQueueForSlownessOnlyOnNodeWithFewRequests(long requestRate, boolean isSlow) {
         Map<String, SlowNodeDetector.Sample> samples = new HashMap<>();
-        NAMES.forEach(name -> samples.put(name, new SlowNodeDetector.Sample(1, 0, 2, 1000)));
+        names.forEach(name -> samples.put(name, new SlowNodeDetector.Sample(1, 0, 2, 1000)));
         samples.put("a", new SlowNodeDetector.Sample(1, 0, 300, requestRate));
         for (int tick = 0; tick < 40; tick++) {
             map = map.withSlowNodes(detector.updateSlowNodes(map, samples));
         }
 
         assertThat(map.slowNodes().contains("a")).isEqualTo(isSlow);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"b, b, false", "a, b, true", "e, e, true"})
+    void ignoresDelayThatFollowsAPartition(String firstName, String secondName, boolean isSlow) {
+        names = List.of("a", "b", "c", "d", "e");
+        List<String> replicas = List.of("a", "b", "c");
+        map = map.withNode(new NodeInfo("e", NodeRole.STORAGE, ADDRESS, ADDRESS, ""))
+                .withSlots(SlotTable.divideEvenly(1))
+                .withPlacements(
+                        map.metadata(), List.of(new PartitionPlacement(0, replicas, replicas, List.of())), List.of());
+        runForSeconds(5, "a");
+
+        assertThat(runForSeconds(10, firstName, secondName).contains(secondName))
+                .isEqualTo(isSlow);
     }
 
     @Test
@@ -75,7 +93,7 @@ class SlowNodeDetectorTest {
     }
 
     private List<String> runForSeconds(int seconds, String... delayedNames) {
-        Map<String, SlowNodeDetector.Sample> samples = NAMES.stream()
+        Map<String, SlowNodeDetector.Sample> samples = names.stream()
                 .collect(Collectors.toMap(
                         name -> name,
                         name -> new SlowNodeDetector.Sample(

@@ -1,12 +1,12 @@
 package io.stratagraph.storage.partition.lock;
 
-import java.util.ArrayList;
 import io.stratagraph.model.ElementId;
 import io.stratagraph.protocol.storage.ReadOperation;
 import io.stratagraph.storage.partition.state.PartitionState;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongBidirectionalIterator;
 import it.unimi.dsi.fastutil.objects.Object2ObjectOpenHashMap;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
