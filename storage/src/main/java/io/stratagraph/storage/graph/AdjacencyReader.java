@@ -225,7 +225,12 @@ final class AdjacencyReader {
                     && tryWriteFromHead(lists, output)) {
                 return Outcome.WRITTEN;
             }
-            NavigableMap<byte[], byte @Nullable []> undone = store.undoUnit(unitKey, labels, lists, timestamp);
+            Slice hotLists = labels.length == 1 && store.mayHaveChangeAfter(layout.getHeader(unitKey), timestamp)
+                    ? store.findHotLists(unitKey, labels[0], lists, timestamp, estimateEntryCount())
+                    : null;
+            lists = hotLists != null ? hotLists : lists;
+            NavigableMap<byte[], byte @Nullable []> undone =
+                    hotLists != null ? Overlay.create() : store.undoUnit(unitKey, labels, lists, timestamp);
             if (undone == null) {
                 return Outcome.NEEDS_SCAN;
             }
@@ -245,6 +250,14 @@ final class AdjacencyReader {
             progress.recordExaminedEntries(examinedCount);
 
             return Outcome.WRITTEN;
+        }
+
+        /** Returns how many of a list's first entries the query may examine, up to the size of a cached list. */
+        private int estimateEntryCount() {
+            int maxCount = AdjacencyHead.Limits.LIST.entryCount();
+            return query.filters().isEmpty() && query.neighbor() == null && cursor == null
+                    ? (int) Math.min(maxCount, 2L * query.limit() + 1)
+                    : maxCount;
         }
 
         /** Writes nothing and returns false if the result extends beyond the cached entries. */

@@ -66,6 +66,15 @@ record Change(byte[] chunk, int offset) {
         return getFieldLength(AFTER) < 0;
     }
 
+    boolean isAddition() {
+        return getFieldLength(BEFORE) < 0 && !isDeletion();
+    }
+
+    /** Returns whether undoing this change needs no later one. The change of a long row has only the old fields that it wrote. */
+    boolean hasWholeValueBefore() {
+        return !hasDelta() || !RowStub.isMarked(new Slice(chunk, getFieldOffset(BEFORE), getFieldLength(BEFORE)));
+    }
+
     boolean hasDelta() {
         return getFieldLength(DELTA) >= 0;
     }

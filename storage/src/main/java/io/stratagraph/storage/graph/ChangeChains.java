@@ -156,12 +156,12 @@ class ChangeChains {
         return null;
     }
 
-    private Change getChange(long address) {
+    final Change getChange(long address) {
         traversedCount++;
         return new Change(chunkArrays[getChunkIndex(address)], (int) address & OFFSET_MASK);
     }
 
-    private Change getRetainedChange(long address, long timestamp, long remainingMaxTimestamp) {
+    final Change getRetainedChange(long address, long timestamp, long remainingMaxTimestamp) {
         if (!isRetained(address)) {
             throw StratagraphException.retryable("The snapshot at timestamp=%d %s: collectedTimestamp=%d"
                     .formatted(timestamp, StorageMethods.EXPIRED_SNAPSHOT_CAUSE, remainingMaxTimestamp));

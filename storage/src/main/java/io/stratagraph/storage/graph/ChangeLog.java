@@ -1,5 +1,6 @@
 package io.stratagraph.storage.graph;
 
+import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -46,6 +47,7 @@ final class ChangeLog extends ChangeChains {
     /** Collected arrays are reused, because the garbage collector would copy each new one until it is tenured. */
     private final List<byte[]> freeArrays = new ArrayList<>();
 
+    private final LongArrayList passedAddresses = new LongArrayList();
     private long endAddress = firstSequence << CHUNK_BITS;
     private long maxTimestamp;
     private long retainedBytes;
@@ -92,6 +94,37 @@ final class ChangeLog extends ChangeChains {
     boolean hasChangeAfter(int bucket, long timestamp) {
         return foldedMaxTimestamps[bucket & (FOLDED_BUCKET_COUNT - 1)] > timestamp
                 && bucketHeads[bucket * 2 + 1] > timestamp;
+    }
+
+    /**
+     * Returns the changes of the row or claim {@code key} that {@link Overlay#undo} needs, newest first: the earliest one above {@code
+     * timestamp}, and those at or below it that were applied later. The others are only passed, without a comparison of their keys.
+     * Returns null if the chain has more than {@code maxPassedCount} records.
+     */
+    @Nullable
+    List<Change> findChangesToUndo(int bucket, long timestamp, byte[] key, int maxPassedCount) {
+        passedAddresses.clear();
+        long address = bucketHeads[bucket * 2];
+        for (long remainingMaxTimestamp = getMaxTimestamp(bucket); remainingMaxTimestamp > timestamp; ) {
+            if (passedAddresses.size() == maxPassedCount) {
+                return null;
+            }
+            passedAddresses.add(address);
+            Change change = getRetainedChange(address, timestamp, remainingMaxTimestamp);
+            address = change.getPreviousAddress(Change.BUCKET_LINK);
+            remainingMaxTimestamp = change.getPreviousMaxTimestamp(Change.BUCKET_LINK);
+        }
+        List<Change> changes = new ArrayList<>();
+        boolean hasValue = false;
+        for (int index = passedAddresses.size() - 1; index >= 0; index--) {
+            Change change = getChange(passedAddresses.getLong(index));
+            boolean isLater = change.getTimestamp() > timestamp;
+            if (!(isLater && hasValue) && change.compareKey(key) == 0) {
+                changes.add(change);
+                hasValue |= isLater && change.hasWholeValueBefore();
+            }
+        }
+        return changes.reversed();
     }
 
     /** Like {@link #visitChangesAfter}, for the records of {@code labelSlot}. */

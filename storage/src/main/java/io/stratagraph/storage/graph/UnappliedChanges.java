@@ -1,9 +1,11 @@
 package io.stratagraph.storage.graph;
 
+import io.stratagraph.model.ElementId;
 import io.stratagraph.model.codec.ByteWriter;
 import io.stratagraph.model.graph.Mutation;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -14,6 +16,8 @@ import org.jspecify.annotations.Nullable;
  * next commit or change of the schema.
  */
 final class UnappliedChanges {
+    private record PropertyKey(ElementId vertex, String name) {}
+
     /** {@link RowDelta}s by the key of their row. */
     private final List<StoredEntry> rowDeltas = new ArrayList<>();
 
@@ -25,19 +29,27 @@ final class UnappliedChanges {
     static @Nullable UnappliedChanges encodeWrites(
             List<UnappliedWrite> writes, VertexTable vertices, EdgeTable edges, NameDictionary names) {
         UnappliedChanges changes = new UnappliedChanges();
+        Map<PropertyKey, UnappliedWrite> newestWrites = new LinkedHashMap<>();
         for (UnappliedWrite write : writes) {
             StoredEntry edge =
                     write.mutation() instanceof Mutation.AddEdge add ? edges.findEntry(add.half(), add.edge()) : null;
             if (edge != null) {
                 changes.addedEdges.put(edge.key(), edge.value());
             } else if (write.mutation() instanceof Mutation.SetProperty set && names.mayBeStored(set.key())) {
-                ByteWriter delta = new ByteWriter();
-                VertexRow.writeField(delta, names.encode(set.key()), write.version(), set.values());
-                changes.rowDeltas.add(new StoredEntry(vertices.getKey(set.vertex()), delta.toByteArray()));
+                newestWrites.merge(
+                        new PropertyKey(set.vertex(), set.key()),
+                        write,
+                        (earlier, later) -> later.version().compareTo(earlier.version()) >= 0 ? later : earlier);
             } else {
                 return null;
             }
         }
+        newestWrites.forEach((key, write) -> {
+            ByteWriter delta = new ByteWriter();
+            VertexRow.writeField(
+                    delta, names.encode(key.name), write.version(), ((Mutation.SetProperty) write.mutation()).values());
+            changes.rowDeltas.add(new StoredEntry(vertices.getKey(key.vertex), delta.toByteArray()));
+        });
         return changes;
     }
 

@@ -36,6 +36,9 @@ final class VersionedStore {
     /** A read that would visit more changes than this runs off the loop. */
     private static final int MAX_UNDONE_COUNT_ON_LOOP = 1024;
 
+    /** The same for changes of which a read needs only the timestamps. */
+    static final int MAX_PASSED_COUNT_ON_LOOP = 8192;
+
     private final KeyValueStore disk;
     private final DiskReadQueue diskReads;
     private final UnitLoads loads;
@@ -49,6 +52,7 @@ final class VersionedStore {
     private final UnitCache cache;
     private final ChangeLog log = new ChangeLog();
     private final HistoryFilter historyFilter = new HistoryFilter(log);
+    private final HotLists hotLists = new HotLists(log);
 
     /** The log is retained from this address on. */
     private long writtenAddress = log.getEndAddress();
@@ -119,6 +123,7 @@ final class VersionedStore {
         int unitLength = layout.getUnitLength(key);
         int labelSlot = KeyLayout.getLabelSlot(header, key, unitLength);
         log.append(KeyLayout.getBucket(header), labelSlot, timestamp, key, before, after, null);
+        hotLists.applyWrite(labelSlot, key, before == null ? after : null, timestamp);
         if (after == null) {
             historyFilter.recordStructuralChange(KeyLayout.getBucket(header), timestamp);
         }
@@ -287,10 +292,11 @@ final class VersionedStore {
     /** Returns the row or claim {@code key} at {@code timestamp}, given its whole {@code newest} value. See {@link #undoUnit} for null. */
     @Nullable
     Slice undoValue(byte[] key, Slice newest, long timestamp) {
-        NavigableMap<byte[], byte @Nullable []> undone = undoUnit(key, ALL_LABELS, newest, timestamp);
-        if (undone == null) {
+        List<Change> changes = log.findChangesToUndo(layout.getBucket(key), timestamp, key, MAX_PASSED_COUNT_ON_LOOP);
+        if (changes == null || changes.size() > MAX_UNDONE_COUNT_ON_LOOP) {
             return null;
         }
+        NavigableMap<byte[], byte @Nullable []> undone = Overlay.undo(changes, timestamp, _ -> newest.toSharedArray());
         return undone.isEmpty()
                 ? newest
                 : Slice.of(Slice.emptyIfNull(undone.firstEntry().getValue()));
@@ -319,6 +325,18 @@ final class VersionedStore {
                         change -> changes.add(change) && changes.size() <= MAX_UNDONE_COUNT_ON_LOOP)
                 ? Overlay.undo(changes, timestamp, _ -> newest.toSharedArray())
                 : null;
+    }
+
+    /** See {@link HotLists#findLists}. */
+    @Nullable
+    Slice findHotLists(byte[] unitKey, byte[] label, Slice lists, long timestamp, int maxCount) {
+        return hotLists.findLists(
+                unitKey,
+                label,
+                KeyLayout.getLabelSlot(layout.getHeader(unitKey), label, 0),
+                lists,
+                timestamp,
+                maxCount);
     }
 
     /** Tests the changes after {@code timestamp} to a unit's keys with the encoded {@code labels}. Returns true if any was collected. */
@@ -392,6 +410,7 @@ final class VersionedStore {
     void raiseFloor(long timestamp) {
         floorTimestamp = Math.max(floorTimestamp, timestamp);
         log.collect(floorTimestamp, writtenAddress, 0);
+        hotLists.removeUnreadLists();
     }
 
     /** Drops the oldest history, whatever its age, until the log fits in {@code maxBytes} or is all dirty. Scans may retain as much again. */

@@ -1,7 +1,7 @@
 package io.stratagraph.storage.placement;
 
-import io.stratagraph.protocol.cluster.ClusterShape;
 import io.stratagraph.protocol.cluster.ClusterMap;
+import io.stratagraph.protocol.cluster.ClusterShape;
 import io.stratagraph.protocol.cluster.Decommission;
 import io.stratagraph.protocol.cluster.NodeRole;
 import io.stratagraph.protocol.cluster.PartitionPlacement;
@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
 /** Computes the next cluster map from the current one and the nodes' health. Performs no I/O and keeps no state. */
 final class PlacementPlanner {
     private static final int LARGE_CLUSTER_NODES = 10;
-    
+
     private static final int SMALL_METADATA_VOTERS = 3;
 
     private final ClusterMap map;
@@ -45,7 +45,8 @@ final class PlacementPlanner {
         int voterCount = Math.max(map.replicaCount(), Math.min(set.targets.size(), nodeCount));
         if (nodeCount >= SMALL_METADATA_VOTERS) {
             voterCount = Math.max(
-                    voterCount, nodeCount >= LARGE_CLUSTER_NODES ? ClusterShape.MAX_METADATA_VOTER_COUNT : SMALL_METADATA_VOTERS);
+                    voterCount,
+                    nodeCount >= LARGE_CLUSTER_NODES ? ClusterShape.MAX_METADATA_VOTER_COUNT : SMALL_METADATA_VOTERS);
         }
         ReplicaPlanner planner = new ReplicaPlanner(map, health, NodeRole.STORAGE, List.of(set));
         planner.repairSets(voterCount);

@@ -13,24 +13,42 @@ import io.stratagraph.model.graph.VertexRecord;
 import io.stratagraph.model.query.AdjacencyQuery;
 import io.stratagraph.model.query.Operator;
 import io.stratagraph.model.query.PropertyFilter;
+import io.stratagraph.model.query.PropertyOrder;
 import io.stratagraph.model.query.VertexQuery;
 import io.stratagraph.model.schema.EdgeOrder;
 import io.stratagraph.protocol.storage.ReadOperation;
 import io.stratagraph.protocol.storage.ReadResult;
 import io.stratagraph.storage.ResultDecoder;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
+import java.util.NavigableSet;
+import java.util.Random;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Counts the change log records that reads of one account visit while it has many commits above their snapshot. */
 class HotKeyCostTest {
     private static final ElementId ACCOUNT = ElementId.of(1);
     private static final AdjacencyQuery FIRST_LINKS =
             AdjacencyQuery.of(Direction.OUT, List.of("uses", "ships_to"), 20, AdjacencyQuery.Output.NEIGHBORS);
+    private static final AdjacencyQuery NEWEST_PAYMENTS = new AdjacencyQuery(
+            Direction.OUT,
+            List.of("paid"),
+            null,
+            List.of(),
+            new PropertyOrder("time", true),
+            10,
+            AdjacencyQuery.Output.NEIGHBORS,
+            null);
     private static final int LINK_COUNT = 400;
     private static final int PAYMENT_COUNT = 1000;
 
@@ -92,6 +110,57 @@ class HotKeyCostTest {
 
         assertThat(fixture.graph.getVersionedStore().getTraversedChangeCount()).isEqualTo(startCount);
         assertThat(readProperties(VertexQuery.WHOLE, 1)).containsOnlyKeys("flagged", "risk");
+    }
+
+    @Test
+    void readsNewestEdgesOfDelayedSnapshotWithoutHistoryOrDisk() {
+        for (long timestamp = 2; timestamp <= 2000; timestamp++) {
+            fixture.commit(timestamp, new Mutation.AddEdge(Direction.OUT, createEdge("paid", timestamp)));
+            if (timestamp == 500) {
+                readNeighbors(NEWEST_PAYMENTS, 450);
+            }
+        }
+        long startCount = fixture.graph.getVersionedStore().getTraversedChangeCount();
+
+        CompletableFuture<ReadResult> result = fixture.graph.readAsync(
+                new ReadOperation.Adjacency(NEWEST_PAYMENTS, List.of(ACCOUNT), null), 600, fixture.createContext());
+
+        assertThat(result).isCompleted();
+        assertThat(readNeighbors(NEWEST_PAYMENTS, 600)).hasSize(10).startsWith(ElementId.of(600));
+        assertThat(fixture.graph.getVersionedStore().getTraversedChangeCount()).isEqualTo(startCount);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {200, Integer.MAX_VALUE})
+    void readsEachSnapshotWhileCommitsApplyOutOfOrder(int removalPeriod) {
+        Random random = new Random(1);
+        NavigableMap<Long, long[]> lifetimesByTime = new TreeMap<>(Comparator.reverseOrder());
+        NavigableSet<Long> timestamps = new TreeSet<>();
+        for (long step = 1000; step < 13_000; step++) {
+            long timestamp = 10 * (step + random.nextInt(10)) + step % 10;
+            long time = 10 * (step - random.nextInt(10)) + step % 10;
+            fixture.commit(
+                    timestamp,
+                    setProperty("risk", timestamp),
+                    new Mutation.AddEdge(Direction.OUT, createEdge("paid", time)));
+            timestamps.add(timestamp);
+            lifetimesByTime.put(time, new long[] {timestamp, Long.MAX_VALUE});
+            if (step % removalPeriod == 0) {
+                fixture.commit(timestamp + 1, new Mutation.RemoveEdge(Direction.OUT, createEdge("paid", time)));
+                lifetimesByTime.get(time)[1] = timestamp + 1;
+            }
+            if (step > 1500 && step % 23 == 0) {
+                long snapshot = timestamp - random.nextInt(4000);
+                assertThat(readNeighbors(NEWEST_PAYMENTS, snapshot))
+                        .isEqualTo(lifetimesByTime.entrySet().stream()
+                                .filter(edge -> edge.getValue()[0] <= snapshot && snapshot < edge.getValue()[1])
+                                .limit(10)
+                                .map(edge -> ElementId.of(edge.getKey()))
+                                .toList());
+                assertThat(readProperties(VertexQuery.WHOLE, snapshot).get("risk"))
+                        .containsExactly(PropertyValue.of(timestamps.floor(snapshot)));
+            }
+        }
     }
 
     @Test
