@@ -47,13 +47,16 @@ public final class ShapeOptions {
     /** Throws {@link IllegalArgumentException} for counts that do not fit together. {@code dataLoopCount} is per storage node. */
     public ClusterShape toShape(int dataLoopCount) {
         ClusterShape defaults = ClusterShape.of(storageCount, indexCount, replicaCount);
-        int omittedCount = ClusterShape.hasFewerLeadersOnVoters(storageCount) ? ClusterShape.MAX_METADATA_VOTER_COUNT : 0;
-return new ClusterShape(
+        int omittedCount =
+                ClusterShape.hasFewerLeadersOnVoters(storageCount) ? ClusterShape.MAX_METADATA_VOTER_COUNT : 0;
+        return new ClusterShape(
                 storageCount,
                 indexCount,
                 Objects.requireNonNullElse(
                         partitionCount,
-                        Math.min(Math.max(defaults.partitionCount(), storageCount * dataLoopCount - omittedCount), Slots.SLOT_COUNT)),
+                        Math.min(
+                                Math.max(defaults.partitionCount(), storageCount * dataLoopCount - omittedCount),
+                                Slots.SLOT_COUNT)),
                 replicaCount,
                 Objects.requireNonNullElse(indexReplicaCount, defaults.indexReplicaCount()));
     }

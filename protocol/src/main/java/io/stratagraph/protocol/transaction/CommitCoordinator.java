@@ -36,6 +36,11 @@ public final class CommitCoordinator {
     private static final int MUTATIONS_PER_DELAY_MILLI = 4;
 
     private static final long BASE_PREPARE_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(400);
+    private static final long MAX_WINDOW_WAIT_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
+
+    /** Larger transactions bypass the {@link PrepareWindow}s. They are few, and a leader limits them by their bytes. */
+    private static final int MAX_SMALL_MUTATION_COUNT = 256;
+
     private static final long MAX_FENCE_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
     private static final long INTENTS_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(1);
     private static final CompletableFuture<List<IntentBatch>> NO_INTENTS = CompletableFuture.completedFuture(List.of());
@@ -46,6 +51,9 @@ public final class CommitCoordinator {
     private final PartitionRouter router;
     private final TransactionRecovery recovery;
     private final CommitLatency latency = new CommitLatency();
+
+    /** By partition. */
+    private final List<PrepareWindow> windows = new ArrayList<>();
 
     public CommitCoordinator(NodeRuntime runtime, ClusterView view) {
         this.loop = runtime.getLoop();
@@ -65,6 +73,12 @@ public final class CommitCoordinator {
         if (request.mutations().isEmpty()) {
             return CompletableFuture.completedFuture(new CommitResult.Committed(request.startTimestamp(), NO_INTENTS));
         }
+        return commitWithinWindows(
+                request,
+                loop.getNanos() + Math.min(MAX_WINDOW_WAIT_NANOS, (request.deadlineNanos() - loop.getNanos()) / 2));
+    }
+
+    private CompletableFuture<CommitResult> commitWithinWindows(CommitRequest request, long waitDeadlineNanos) {
         long nowNanos = loop.getNanos();
         if (request.deadlineNanos() - nowNanos <= latency.estimateUpperBoundNanos(nowNanos)) {
             // A refusal is final, whereas a prepare without a response by the deadline has an unknown outcome.
@@ -76,15 +90,21 @@ public final class CommitCoordinator {
             boolean isUndecidable = shares.size() > 1 && router.isKnownLeaderless(partition);
             PartitionRoute route = router.getRoute(partition);
             if (isUndecidable ? route.isOutageProlonged() : !route.tryAdmitLeaderCall()) {
-                // The front server does not retry this reason, so the request leaves it at once.
-                return CompletableFuture.completedFuture(new CommitResult.Aborted(
-                        AbortReason.OVERLOADED,
+                return refuseWithoutRetry(
                         "Partition=%d is unavailable: no leader responds. `cluster status` shows the cause."
-                                .formatted(partition),
-                        null));
+                                .formatted(partition));
             }
             if (isUndecidable) {
                 return refuseCommit("Partition=%d has no leader".formatted(partition));
+            }
+            if (request.mutations().size() <= MAX_SMALL_MUTATION_COUNT
+                    && getWindow(partition).isFull()) {
+                return getWindow(partition)
+                        .waitForCapacity(waitDeadlineNanos - nowNanos)
+                        .thenCompose(hasCapacity -> hasCapacity
+                                ? commitWithinWindows(request, waitDeadlineNanos)
+                                : refuseWithoutRetry("Partition=%d is overloaded: it has too many writes queued"
+                                        .formatted(partition)));
             }
         }
         OptionalLong id = view.allocateTransactionId();
@@ -100,6 +120,18 @@ public final class CommitCoordinator {
 
     private static CompletableFuture<CommitResult> refuseCommit(String message) {
         return CompletableFuture.completedFuture(new CommitResult.Aborted(AbortReason.UNAVAILABLE, message, null));
+    }
+
+    /** The front server does not retry this reason, so the request leaves it at once. */
+    private static CompletableFuture<CommitResult> refuseWithoutRetry(String message) {
+        return CompletableFuture.completedFuture(new CommitResult.Aborted(AbortReason.OVERLOADED, message, null));
+    }
+
+    private PrepareWindow getWindow(int partition) {
+        while (windows.size() <= partition) {
+            windows.add(new PrepareWindow(loop));
+        }
+        return windows.get(partition);
     }
 
     private record Share(List<Mutation> mutations, List<ReadCondition> conditions) {
@@ -173,6 +205,7 @@ public final class CommitCoordinator {
                         participants,
                         PrepareRecord.MUTATIONS_CODEC.toBytes(share.mutations()),
                         PrepareRecord.CONDITIONS_CODEC.toBytes(share.conditions()));
+                getWindow(partition).beginPrepare();
                 router.callLeader(
                                 partition,
                                 TransactionMethods.PREPARE,
@@ -184,10 +217,11 @@ public final class CommitCoordinator {
                                         request.returnsIntents()),
                                 request.deadlineNanos() - fenceNanos,
                                 attemptTimeoutNanos,
-                                TransactionStatus::toRedirect)
-                        .whenComplete((status, error) -> {
+                                TransactionMethods.PrepareResponse::toRedirect)
+                        .whenComplete((response, error) -> {
+                            getWindow(partition).endPrepare(response);
                             if (error == null) {
-                                onResponse(partition, status);
+                                onResponse(partition, response.status());
                             } else {
                                 fenceParticipant(partition);
                             }

@@ -2,15 +2,17 @@ package io.stratagraph.protocol.transaction;
 
 import io.stratagraph.model.ElementId;
 import io.stratagraph.model.codec.Codec;
+import io.stratagraph.protocol.cluster.PartitionRouter;
 import io.stratagraph.runtime.RpcMethod;
 import io.stratagraph.runtime.work.WorkClass;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 
 /** The calls of the commit protocol that storage nodes serve. All are idempotent. */
 public final class TransactionMethods {
     /** Validates, locks and replicates a prepare record, or replicates an abort record. */
-    public static final RpcMethod<PrepareRequest, TransactionStatus> PREPARE = RpcMethod.of(
-                    41, "transaction.prepare", PrepareRequest.class, TransactionStatus.class)
+    public static final RpcMethod<PrepareRequest, PrepareResponse> PREPARE = RpcMethod.of(
+                    41, "transaction.prepare", PrepareRequest.class, PrepareResponse.class)
             .withWorkClass(WorkClass.COMMIT)
             .withPartition(PrepareRequest::partition);
 
@@ -83,6 +85,13 @@ public final class TransactionMethods {
                         PrepareRecord.CODEC.decode(reader),
                         reader.readVarInt(),
                         reader.readBoolean()));
+    }
+
+    /** A participant's vote, and how long the oldest task of the commit class has been queued on its loop. */
+    public record PrepareResponse(TransactionStatus status, long queueDelayMillis) {
+        public PartitionRouter.@Nullable Redirect toRedirect() {
+            return status.toRedirect();
+        }
     }
 
     /** A final decision for a participant that has reported a prepare record. */

@@ -18,12 +18,14 @@ import io.stratagraph.protocol.transaction.TransactionStatus;
 import io.stratagraph.runtime.Futures;
 import io.stratagraph.runtime.NodeRuntime;
 import io.stratagraph.runtime.Rpc;
+import io.stratagraph.runtime.work.WorkClass;
 import io.stratagraph.storage.partition.leader.PartitionLeader;
 import io.stratagraph.storage.partition.lock.AdvisoryLocks;
 import io.stratagraph.storage.partition.state.PartitionState;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import java.util.function.Supplier;
 
@@ -45,7 +47,11 @@ final class PartitionServer {
         rpc.registerOneWay(TransactionMethods.RELEASE_ADVISORY_LOCK, (_, lock) -> advisoryLocks.release(lock));
         rpc.register(
                 TransactionMethods.PREPARE,
-                (peer, request) -> callLeader(request.partition(), leader -> leader.prepares.prepare(peer, request)));
+                (peer, request) -> callLeader(request.partition(), leader -> leader.prepares.prepare(peer, request))
+                        .thenApply(status -> new TransactionMethods.PrepareResponse(
+                                status,
+                                TimeUnit.NANOSECONDS.toMillis(
+                                        runtime.getLoop().getQueueDelayNanos(WorkClass.COMMIT)))));
         rpc.register(
                 TransactionMethods.FENCE,
                 (_, request) -> callLeader(request.partition(), leader -> leader.prepares.fence(request.key())));

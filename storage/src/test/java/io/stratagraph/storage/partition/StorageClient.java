@@ -27,6 +27,7 @@ import io.stratagraph.protocol.transaction.TransactionKey;
 import io.stratagraph.protocol.transaction.TransactionMethods;
 import io.stratagraph.protocol.transaction.TransactionMethods.FenceRequest;
 import io.stratagraph.protocol.transaction.TransactionMethods.PrepareRequest;
+import io.stratagraph.protocol.transaction.TransactionMethods.PrepareResponse;
 import io.stratagraph.protocol.transaction.TransactionMethods.ResolveRequest;
 import io.stratagraph.protocol.transaction.TransactionStatus;
 import io.stratagraph.runtime.Futures;
@@ -201,10 +202,16 @@ final class StorageClient {
                 participants,
                 PrepareRecord.MUTATIONS_CODEC.toBytes(List.of(mutation)),
                 PrepareRecord.CONDITIONS_CODEC.toBytes(conditions));
-        return callLeader(
-                partition,
-                TransactionMethods.PREPARE,
-                new PrepareRequest(partition, getEpoch(), record, MANUAL_RECOVERY_DELAY_MILLIS / 3, false));
+        PrepareRequest request =
+                new PrepareRequest(partition, getEpoch(), record, MANUAL_RECOVERY_DELAY_MILLIS / 3, false);
+        return submit(() -> view.getRouter()
+                        .callLeader(
+                                partition,
+                                TransactionMethods.PREPARE,
+                                request,
+                                getDeadlineNanos(),
+                                PrepareResponse::toRedirect))
+                .thenApply(PrepareResponse::status);
     }
 
     TransactionStatus prepare(TransactionKey key, int[] participants, Mutation mutation) {

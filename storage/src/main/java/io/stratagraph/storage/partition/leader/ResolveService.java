@@ -4,6 +4,7 @@ import io.stratagraph.protocol.transaction.PrepareRecord;
 import io.stratagraph.protocol.transaction.TransactionMethods.ResolveRequest;
 import io.stratagraph.protocol.transaction.TransactionRecovery;
 import io.stratagraph.protocol.transaction.TransactionStatus;
+import io.stratagraph.runtime.work.WorkClass;
 import io.stratagraph.storage.partition.lock.Footprint;
 import io.stratagraph.storage.partition.lock.PendingTransaction;
 import io.stratagraph.storage.partition.lock.PendingTransaction.Phase;
@@ -90,14 +91,16 @@ public final class ResolveService {
     }
 
     void recoverAbandonedTransactions() {
-        long nowNanos = term.getNanos();
+        // Decisions that arrived later may still be queued, and recovering their transactions would lengthen that
+        // queue.
+        long dispatchedUntilNanos = term.getNanos() - term.context.loop().getQueueDelayNanos(WorkClass.COMMIT);
         for (PendingTransaction pending : List.copyOf(term.locks.getAll())) {
             long delayNanos =
                     TimeUnit.MILLISECONDS.toNanos(pending.prepared.getRecord().recoveryDelayMillis());
             if (pending.phase == Phase.PREPARED
                     && (pending.coordinator == null
                             || !pending.coordinator.isOpen()
-                            || nowNanos - pending.createdNanos >= delayNanos)) {
+                            || dispatchedUntilNanos - pending.createdNanos >= delayNanos)) {
                 recover(pending);
             }
         }

@@ -72,7 +72,10 @@ public final class CommitObserver implements SimulatedNetwork.Interceptor {
                 } else if (message.isRequest()) {
                     observePrepare(prepare.record());
                 }
-                observeStatus(prepare.record().key().id(), prepare.partition(), response);
+                observeStatus(
+                        prepare.record().key().id(),
+                        prepare.partition(),
+                        response instanceof TransactionMethods.PrepareResponse vote ? vote.status() : null);
             }
             case TransactionMethods.FenceRequest fence ->
                 observeStatus(fence.key().id(), fence.partition(), response);
