@@ -1,14 +1,17 @@
 package io.stratagraph.storage.graph;
 
 import io.stratagraph.model.ElementId;
+import io.stratagraph.model.Version;
 import io.stratagraph.model.codec.ByteWriter;
 import io.stratagraph.model.graph.Mutation;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.LinkedHashMap;
+import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.function.BinaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -17,6 +20,8 @@ import org.jspecify.annotations.Nullable;
  */
 final class UnappliedChanges {
     private record PropertyKey(ElementId vertex, String name) {}
+
+    private final Map<PropertyKey, Version> highestVersions = new HashMap<>();
 
     /** {@link RowDelta}s by the key of their row. */
     private final List<StoredEntry> rowDeltas = new ArrayList<>();
@@ -29,27 +34,22 @@ final class UnappliedChanges {
     static @Nullable UnappliedChanges encodeWrites(
             List<UnappliedWrite> writes, VertexTable vertices, EdgeTable edges, NameDictionary names) {
         UnappliedChanges changes = new UnappliedChanges();
-        Map<PropertyKey, UnappliedWrite> newestWrites = new LinkedHashMap<>();
         for (UnappliedWrite write : writes) {
             StoredEntry edge =
                     write.mutation() instanceof Mutation.AddEdge add ? edges.findEntry(add.half(), add.edge()) : null;
             if (edge != null) {
                 changes.addedEdges.put(edge.key(), edge.value());
             } else if (write.mutation() instanceof Mutation.SetProperty set && names.mayBeStored(set.key())) {
-                newestWrites.merge(
-                        new PropertyKey(set.vertex(), set.key()),
-                        write,
-                        (earlier, later) -> later.version().compareTo(earlier.version()) >= 0 ? later : earlier);
+                if (changes.isOverwritten(set, write.version())) {
+                    continue;
+                }
+                ByteWriter delta = new ByteWriter();
+                VertexRow.writeField(delta, names.encode(set.key()), write.version(), set.values());
+                changes.rowDeltas.add(new StoredEntry(vertices.getKey(set.vertex()), delta.toByteArray()));
             } else {
                 return null;
             }
         }
-        newestWrites.forEach((key, write) -> {
-            ByteWriter delta = new ByteWriter();
-            VertexRow.writeField(
-                    delta, names.encode(key.name), write.version(), ((Mutation.SetProperty) write.mutation()).values());
-            changes.rowDeltas.add(new StoredEntry(vertices.getKey(key.vertex), delta.toByteArray()));
-        });
         return changes;
     }
 
@@ -68,5 +68,16 @@ final class UnappliedChanges {
     Map<byte[], byte @Nullable []> getAddedEdges(byte[] unitKey) {
         KeyRange range = KeyRange.ofPrefix(unitKey);
         return addedEdges.subMap(range.fromKey(), range.toKey());
+    }
+
+    /** Records {@code version}, and returns whether a higher one of the same property has a delta. A hot vertex has many such writes. */
+    private boolean isOverwritten(Mutation.SetProperty set, Version version) {
+        return highestVersions
+                        .merge(
+                                new PropertyKey(set.vertex(), set.key()),
+                                version,
+                                BinaryOperator.maxBy(Comparator.naturalOrder()))
+                        .compareTo(version)
+                > 0;
     }
 }

@@ -57,7 +57,7 @@ class IndexBacklogTest {
         assertThat(front.find(7 + "x".repeat(VALUE_BYTES))).containsExactly(7L);
         assertThat(responses)
                 .extracting(message -> message.getMethod().workClass())
-                .containsOnly(WorkClass.SHORT_READ);
+                .containsOnly(WorkClass.COMMIT);
     }
 
     @Test

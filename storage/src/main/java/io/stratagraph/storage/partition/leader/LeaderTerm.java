@@ -37,6 +37,7 @@ public final class LeaderTerm {
     final LockTable locks;
     final WriteQuota quota;
 
+    private final WaitList unblockedRequests = new WaitList();
     private final RaftGroup group;
     private final Runnable pollListener;
     private @Nullable Cancellable pollTimer;
@@ -129,7 +130,12 @@ public final class LeaderTerm {
     void unlock(PendingTransaction transaction) {
         locks.remove(transaction);
         quota.releaseReservation(transaction.prepared.getId());
-        transaction.waiters.resumeAll();
+        transaction.waiters.moveTo(unblockedRequests);
+    }
+
+    /** Resumes the waiters of the unlocked transactions. Within an entry, a read would merge the commits that are about to be applied. */
+    void onEntryApplied() {
+        unblockedRequests.resumeAll();
     }
 
     void waitForTransaction(PendingTransaction blocker, WaitList.Waiter request) {

@@ -80,6 +80,7 @@ public final class PartitionLeader {
                         Command.RaiseFeatureVersion _ -> {}
             }
         }
+        term.onEntryApplied();
     }
 
     /**

@@ -23,6 +23,13 @@ public final class WaitList {
         return waiters.isEmpty();
     }
 
+    public void moveTo(WaitList other) {
+        for (int i = 0; i < waiters.size(); i++) {
+            other.add(waiters.get(i));
+        }
+        waiters = List.of();
+    }
+
     /** Resumes the current waiters in arrival order. */
     public void resumeAll() {
         List<Waiter> resumed = waiters;
