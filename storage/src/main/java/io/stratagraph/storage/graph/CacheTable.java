@@ -23,7 +23,7 @@ import org.jspecify.annotations.Nullable;
 final class CacheTable {
     static final long ABSENT = 0;
     static final int MAX_KEY_BYTES = 127;
-    static final int MAX_VALUE_BYTES = 448;
+    static final int MAX_VALUE_BYTES = 704;
 
     /**
      * How {@link #put} treats a new key whose bucket is full.

@@ -12,14 +12,20 @@ import org.jspecify.annotations.Nullable;
  * Caches keys and values of any length in a {@link CacheTable}, so that small and large ones compete for the same memory.
  *
  * <p>A key and value that exceed one entry are stored as numbered chunks. The key's own entry is then marked and holds a {@link
- * Chunks}; a long key is represented there by its hash. The key is absent once any of these entries is evicted.
+ * Chunks}; a long key is represented there by its hash. The key is absent once its own entry is evicted, or a
+ * chunk is and the value has no copy among the {@link AssembledValues}.
  */
 final class ChunkedCache {
     /** Callers use the namespaces above this one. */
     static final int CHUNK_NAMESPACE = 0;
 
-    private static final int CHUNK_BYTES = CacheTable.MAX_VALUE_BYTES;
+    /** Below the limit of a single entry, since smaller entries fill the buckets more evenly. */
+    private static final int CHUNK_BYTES = 448;
+
     private static final int MAX_CHUNK_COUNT = 256;
+
+    /** One in this many uses of a value reads its chunks despite a copy, which keeps them from being evicted. */
+    private static final int USES_PER_CHUNK_READ = 17;
 
     /** The chunks hold the value and then the key. No {@code serialNumber} is used for two keys. */
     private record Chunks(long serialNumber, int valueLength, int keyLength) {
@@ -46,10 +52,14 @@ final class ChunkedCache {
     }
 
     private final CacheTable table;
+    private final AssembledValues assembled;
+    private final long[] chunkHashes = new long[MAX_CHUNK_COUNT];
     private long nextSerialNumber;
+    private long chunkedUseCount;
 
     ChunkedCache(EventLoop loop, long capacityBytes) {
         table = new CacheTable(loop, capacityBytes);
+        assembled = new AssembledValues(capacityBytes);
     }
 
     /** Returns the table for batched look-ups, in which a marked entry is not the key's value, and for its fill level. */
@@ -87,7 +97,7 @@ final class ChunkedCache {
         Slice tableKey = toTableKey(namespace, key);
         long address = table.find(namespace, tableKey);
         Chunks oldChunks = findChunks(address);
-        if (key.length() <= CacheTable.MAX_KEY_BYTES && value.length() <= CHUNK_BYTES) {
+        if (key.length() <= CacheTable.MAX_KEY_BYTES && value.length() <= CacheTable.MAX_VALUE_BYTES) {
             boolean isStored = table.put(address, namespace, tableKey, value, false, insertion);
             removeChunks(oldChunks, 0);
             return isStored;
@@ -101,10 +111,12 @@ final class ChunkedCache {
         if (!table.put(address, namespace, tableKey, chunks.encode(), true, insertion)) {
             return false;
         }
+        boolean hadCopy = assembled.findCopy(chunks.serialNumber) != null;
         removeChunks(oldChunks, chunks.getCount());
         byte[] contents =
                 Arrays.copyOfRange(value.array(), value.offset(), value.offset() + value.length() + key.length());
         System.arraycopy(key.array(), key.offset(), contents, value.length(), key.length());
+        prefetchChunks(chunks);
         for (int chunk = 0; chunk < chunks.getCount(); chunk++) {
             Slice chunkKey = chunks.createKey(chunk);
             int offset = chunk * CHUNK_BYTES;
@@ -113,6 +125,9 @@ final class ChunkedCache {
                 remove(namespace, key);
                 return false;
             }
+        }
+        if (hadCopy) {
+            assembled.offerCopy(chunks.serialNumber, contents);
         }
         return true;
     }
@@ -132,6 +147,18 @@ final class ChunkedCache {
 
     /** Returns null if a chunk is missing, or if the chunks belong to another key with the same hash. */
     private @Nullable Slice readChunks(Chunks chunks, Slice key, boolean isUse) {
+        byte[] contents =
+                isUse && ++chunkedUseCount % USES_PER_CHUNK_READ == 0 ? null : assembled.findCopy(chunks.serialNumber);
+        if (contents == null) {
+            contents = assembleChunks(chunks, isUse);
+        }
+        return contents != null && Slice.compare(Slice.of(contents).skip(chunks.valueLength), key) == 0
+                ? new Slice(contents, 0, chunks.valueLength)
+                : null;
+    }
+
+    private byte @Nullable [] assembleChunks(Chunks chunks, boolean isUse) {
+        prefetchChunks(chunks);
         byte[] contents = new byte[chunks.valueLength + chunks.keyLength];
         for (int chunk = 0; chunk < chunks.getCount(); chunk++) {
             long address = table.find(CHUNK_NAMESPACE, chunks.createKey(chunk));
@@ -144,13 +171,24 @@ final class ChunkedCache {
             Slice part = table.getValue(address);
             System.arraycopy(part.array(), part.offset(), contents, chunk * CHUNK_BYTES, part.length());
         }
-        return Slice.compare(Slice.of(contents).skip(chunks.valueLength), key) == 0
-                ? new Slice(contents, 0, chunks.valueLength)
-                : null;
+        assembled.offerCopy(chunks.serialNumber, contents);
+        return contents;
+    }
+
+    private void prefetchChunks(Chunks chunks) {
+        for (int chunk = 0; chunk < chunks.getCount(); chunk++) {
+            chunkHashes[chunk] = CacheTable.computeHash(
+                    CHUNK_NAMESPACE, chunks.createKey(chunk).array(), 0, Long.BYTES);
+        }
+        table.probe(chunkHashes, chunks.getCount());
     }
 
     private void removeChunks(@Nullable Chunks chunks, int firstChunk) {
-        for (int chunk = firstChunk; chunks != null && chunk < chunks.getCount(); chunk++) {
+        if (chunks == null) {
+            return;
+        }
+        assembled.removeCopy(chunks.serialNumber);
+        for (int chunk = firstChunk; chunk < chunks.getCount(); chunk++) {
             long address = table.find(CHUNK_NAMESPACE, chunks.createKey(chunk));
             if (address != CacheTable.ABSENT) {
                 table.remove(address);

@@ -46,6 +46,24 @@ class ChunkedCacheTest {
     }
 
     @Example
+    void reusesTheAssembledCopyOfALongValueUntilItChanges() {
+        ChunkedCache cache = new ChunkedCache(loop, 1 << 24);
+        Slice key = createKey(0, 4);
+        byte[] value = new byte[5000];
+        cache.put(1, key, Slice.of(value), Insertion.EVICTING);
+        Slice first = cache.get(1, key, true);
+        assertThat(cache.get(1, key, true).array()).isSameAs(first.array());
+
+        value[4999] = 1;
+        cache.put(1, key, Slice.of(value), Insertion.EVICTING);
+        for (int count = 0; count < 40; count++) {
+            assertThat(cache.get(1, key, true).toByteArray()).isEqualTo(value);
+        }
+        cache.remove(1, key);
+        assertThat(cache.get(1, key, true)).isNull();
+    }
+
+    @Example
     void holdsSmallEntriesWithSevenBytesOfOverheadAndNeverEvictsForFreeInsertions() {
         int capacityBytes = 1 << 20;
         ChunkedCache cache = new ChunkedCache(loop, capacityBytes);
