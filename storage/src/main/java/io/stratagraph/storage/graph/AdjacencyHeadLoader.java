@@ -20,6 +20,7 @@ final class AdjacencyHeadLoader {
     private byte[] overlayEndKey = Slice.EMPTY.array();
     private EntryCursor cursor;
     private byte @Nullable [] key;
+    private int visitedKeyCount;
 
     /** Of the list in {@link #entries}. */
     private int entryCount;
@@ -40,6 +41,10 @@ final class AdjacencyHeadLoader {
             overlayEndKey = range.toKey();
         }
         seek(fromKey);
+    }
+
+    int getVisitedKeyCount() {
+        return visitedKeyCount;
     }
 
     /** Returns the first key that was not loaded, or null at the end of the iterator. */
@@ -106,6 +111,7 @@ final class AdjacencyHeadLoader {
     }
 
     private void advance() {
+        visitedKeyCount++;
         key = cursor.next() ? cursor.getKey() : null;
     }
 }

@@ -35,7 +35,7 @@ import org.jspecify.annotations.Nullable;
 final class CacheWarmer {
     private static final long CHECK_PERIOD_NANOS = TimeUnit.SECONDS.toNanos(1);
     private static final long MIN_MISS_COUNT = 1000;
-    private static final long SCANNED_UNITS_PER_MISS = 10;
+    private static final long SCANNED_KEYS_PER_MISS = 10;
     private static final int PAGE_BYTES = 128 << 10;
     private static final int BYTES_PER_UNIT = 64;
 
@@ -57,9 +57,9 @@ final class CacheWarmer {
     private record Pass(KeySpace space, Priority priority, boolean includesLists) {}
 
     /** Where an unfinished pass continues. */
-    private record Position(byte[] nextKey, long scannedUnitCount) {}
+    private record Position(byte[] nextKey, long scannedKeyCount) {}
 
-    private record Page(List<Unit> units, byte @Nullable [] nextKey) {}
+    private record Page(List<Unit> units, int scannedKeyCount, byte @Nullable [] nextKey) {}
 
     private final EventLoop loop;
     private final DiskReadQueue diskReads;
@@ -167,7 +167,7 @@ final class CacheWarmer {
         budget.beginPage(pass.priority);
         diskReads
                 .addScan(WorkClass.BACKGROUND, null, () -> readPage(pass, position.nextKey))
-                .exceptionally(failure -> new Page(List.of(), null))
+                .exceptionally(failure -> new Page(List.of(), 0, null))
                 .thenCompose(page -> {
                     PageOffer offer = new PageOffer(pass, page, loadAddress);
                     // Only a leader's misses justify taking time from a busy loop.
@@ -180,11 +180,11 @@ final class CacheWarmer {
     private void endPage(Pass pass, Position position, Page page, PageOffer offer) {
         isReadingPage = false;
         totalScannedCount += page.units.size();
-        long scannedUnitCount = position.scannedUnitCount + page.units.size();
+        long scannedKeyCount = position.scannedKeyCount + page.scannedKeyCount;
         if (budget.endPage(pass.priority, page.units.size(), offer.refusedCount) && page.nextKey != null) {
-            unfinishedPasses.replace(pass, new Position(page.nextKey, scannedUnitCount));
+            unfinishedPasses.replace(pass, new Position(page.nextKey, scannedKeyCount));
         } else {
-            endPass(pass, scannedUnitCount);
+            endPass(pass, scannedKeyCount);
         }
         loadNextPage();
     }
@@ -232,17 +232,17 @@ final class CacheWarmer {
         return layout.isEdgeKey(layout.getFirstKey(space));
     }
 
-    private void endPass(Pass pass, long scannedUnitCount) {
+    private void endPass(Pass pass, long scannedKeyCount) {
         unfinishedPasses.keySet().removeIf(other -> other.space == pass.space);
         dueMissCounts[pass.space.ordinal()] =
-                store.getFoundMissCount(pass.space) + scannedUnitCount / SCANNED_UNITS_PER_MISS;
+                store.getFoundMissCount(pass.space) + scannedKeyCount / SCANNED_KEYS_PER_MISS;
         warmedSpaces.add(pass.space);
         if (pass.includesLists) {
             spacesWithoutLists.remove(pass.space);
         } else {
             spacesWithoutLists.add(pass.space);
         }
-        if (pass.priority.isLeaderPass && scannedUnitCount >= MIN_MISS_COUNT) {
+        if (pass.priority.isLeaderPass && scannedKeyCount >= MIN_MISS_COUNT) {
             budget.leaderWarmedSpaces.add(pass.space);
         }
     }
@@ -260,14 +260,14 @@ final class CacheWarmer {
         List<Unit> units = new ArrayList<>();
         for (int byteCount = 0; iterator.next(); ) {
             if (byteCount >= PAGE_BYTES) {
-                return new Page(units, iterator.getKey());
+                return new Page(units, units.size(), iterator.getKey());
             }
             byte[] value = iterator.getValue();
             units.add(new Unit(
                     UnitKind.VALUE, iterator.getKey(), space == KeySpace.VERTEX ? RowStub.toCachedForm(value) : value));
             byteCount += value.length + BYTES_PER_UNIT;
         }
-        return new Page(units, null);
+        return new Page(units, units.size(), null);
     }
 
     private Page readEdges(KeyValueIterator iterator, byte[] fromKey, boolean includesLists) {
@@ -278,7 +278,7 @@ final class CacheWarmer {
         for (byte[] key = loader.peekKey(); key != null; key = loader.peekKey()) {
             byte[] unitKey = Arrays.copyOf(key, layout.getUnitLength(key));
             if (byteCount >= PAGE_BYTES) {
-                return new Page(units, unitKey);
+                return new Page(units, loader.getVisitedKeyCount(), unitKey);
             }
             List<StoredEntry> lists = new ArrayList<>();
             units.add(new Unit(UnitKind.HEAD, unitKey, loader.loadHead(unitKey, _ -> includesLists, lists)));
@@ -288,7 +288,7 @@ final class CacheWarmer {
                 byteCount += list.value().length + BYTES_PER_UNIT;
             }
         }
-        return new Page(units, null);
+        return new Page(units, loader.getVisitedKeyCount(), null);
     }
 
     /** Adds the units of a page to the cache. */
