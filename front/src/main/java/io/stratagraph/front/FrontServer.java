@@ -208,12 +208,15 @@ public final class FrontServer implements AutoCloseable {
 
     /** Runs an operator command, and waits for its result. Must not be called on a lane. */
     public <Q, R> R runOperation(AdminMethod<Q, R> method, Q request) throws IOException {
+        return Json.readResponse(runOperation(method.name(), Json.toBytes(request)), method.responseType());
+    }
+
+    /** Like the other overload, for a command with a binary body. */
+    public byte[] runOperation(String name, byte[] body) {
         ServerLane lane = lanes.getFirst().serverLane();
-        AdminOperation operation = Objects.requireNonNull(lane.adminOperations().get(method.name()));
-        byte[] response = Futures.callOnLoop(
-                        lane.loop(), () -> lane.dispatcher().runOperation(_ -> {}, operation, Json.toBytes(request)))
+        AdminOperation operation = Objects.requireNonNull(lane.adminOperations().get(name));
+        return Futures.callOnLoop(lane.loop(), () -> lane.dispatcher().runOperation(_ -> {}, operation, body))
                 .join();
-        return Json.readResponse(response, method.responseType());
     }
 
     /** Closes the port and the connections, whatever requests they have. */

@@ -97,6 +97,14 @@ final class PrivateCluster implements AutoCloseable {
         return client;
     }
 
+    void scanGraph() {
+        try {
+            WarmUpScan.readFirstPages(Objects.requireNonNull(front));
+        } catch (CompletionException e) {
+            throwUnlessTransient(e);
+        }
+    }
+
     @Override
     public void close() {
         if (front != null) {
@@ -167,11 +175,15 @@ final class PrivateCluster implements AutoCloseable {
                 continuation = progress.continuation();
             }
         } catch (CompletionException e) {
-            if (!(e.getCause() instanceof StratagraphException failure)
-                    || failure.getCode() == ErrorCode.INVALID_REQUEST) {
-                throw e;
-            }
+            throwUnlessTransient(e);
         }
         return false;
+    }
+
+    private static void throwUnlessTransient(CompletionException error) {
+        if (!(error.getCause() instanceof StratagraphException failure)
+                || failure.getCode() == ErrorCode.INVALID_REQUEST) {
+            throw error;
+        }
     }
 }

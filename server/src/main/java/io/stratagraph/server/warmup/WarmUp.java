@@ -33,6 +33,8 @@ public final class WarmUp {
     /** An index node does little work per request, and front servers hedge searches that it is slow to serve. */
     private static final int INDEX_REQUEST_COUNT = 10_000;
 
+    private static final int REQUESTS_PER_SCAN = 4_000;
+
     /** With this many queued compilations, further requests would only take processor time from the compilers. */
     private static final int BACKLOG_TASK_COUNT = 100;
 
@@ -121,11 +123,16 @@ public final class WarmUp {
                 return 0;
             }
             WarmUpClient client = cluster.connectClient();
+            long scanCount = 0;
             for (int idleCount = 0; idleCount < IDLE_SAMPLE_COUNT && isActive(deadlineNanos); ) {
                 Thread.sleep(POLL_INTERVAL);
                 long requestCount = client.getSuccessCount();
                 if (role == NodeRole.INDEX && requestCount >= INDEX_REQUEST_COUNT) {
                     break;
+                }
+                if (scanCount < Math.min(requestCount, MIN_REQUEST_COUNT) / REQUESTS_PER_SCAN) {
+                    scanCount++;
+                    cluster.scanGraph();
                 }
                 long taskCount = compiler.countTasks();
                 client.setThrottled(taskCount >= BACKLOG_TASK_COUNT);
