@@ -31,6 +31,7 @@ final class PeriodicCompaction {
     private final Path directory;
     private final CompactRangeOptions options = new CompactRangeOptions()
             .setExclusiveManualCompaction(false)
+            .setMaxSubcompactions(1)
             .setBottommostLevelCompaction(BottommostLevelCompaction.kForceOptimized);
     private final CountDownLatch stopped = new CountDownLatch(1);
     private final CompletableFuture<Void> finished;

@@ -31,6 +31,7 @@ public final class RocksEnvironment implements AutoCloseable {
     /** Prefix filters let a scan skip files, so more can accumulate; see journal/rocksdb-tuning.md. */
     private static final int LEVEL0_FILTERED_FILE_COUNT = 12;
 
+    private static final int MAX_SUBCOMPACTION_COUNT = 4;
     private static final int BLOOM_BITS_PER_KEY = 10;
     private static final long BLOCK_BYTES = 4 << 10;
     private static final long METADATA_BLOCK_BYTES = 16 << 10;
@@ -98,6 +99,7 @@ public final class RocksEnvironment implements AutoCloseable {
                 .setLevel0SlowdownWritesTrigger(LEVEL0_SLOWDOWN_FILE_COUNT)
                 .setLevel0StopWritesTrigger(2 * LEVEL0_SLOWDOWN_FILE_COUNT)
                 .setMaxBackgroundJobs(Math.clamp(memoryBytes / (256 * MEBIBYTE), 2, 4))
+                .setMaxSubcompactions(computeSubcompactionCount())
                 .setMaxFileOpeningThreads(2)
                 .setBytesPerSync(MEBIBYTE)
                 .setStatsDumpPeriodSec(0)
@@ -105,6 +107,11 @@ public final class RocksEnvironment implements AutoCloseable {
                 .setInfoLogLevel(InfoLogLevel.WARN_LEVEL)
                 .setKeepLogFileNum(2);
         return prefixLength > 0 ? options.useFixedLengthPrefixExtractor(prefixLength) : options;
+    }
+
+    /** One thread needs minutes for the level-0 files of a bulk load, and each miss visits them all. Four cores have none to spare. */
+    private static int computeSubcompactionCount() {
+        return Math.clamp((Runtime.getRuntime().availableProcessors() - 2) / 2, 1, MAX_SUBCOMPACTION_COUNT);
     }
 
     Duration getErasurePeriod() {
