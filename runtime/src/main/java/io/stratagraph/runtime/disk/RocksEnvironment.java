@@ -35,8 +35,8 @@ public final class RocksEnvironment implements AutoCloseable {
     private static final int BLOOM_BITS_PER_KEY = 10;
     private static final long BLOCK_BYTES = 4 << 10;
     private static final long METADATA_BLOCK_BYTES = 16 << 10;
-    /** Halves the memory of table indexes; see journal/data-larger-than-memory.md. */
-    private static final int INDEX_RESTART_INTERVAL = 16;
+    /** Nearly halves the memory of table indexes. More would slow the search for each file's filter partition. */
+    private static final int INDEX_RESTART_INTERVAL = 4;
 
     private static final double MEMTABLE_BLOOM_RATIO = 0.02;
 

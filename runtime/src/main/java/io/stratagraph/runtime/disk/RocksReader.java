@@ -4,6 +4,7 @@ import io.stratagraph.runtime.KeyValueIterator;
 import io.stratagraph.runtime.KeyValueReader;
 import io.stratagraph.runtime.KeyValueSnapshot;
 import java.io.UncheckedIOException;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Iterator;
 import java.util.List;
@@ -78,18 +79,25 @@ final class RocksReader implements KeyValueSnapshot {
         }
     }
 
+    /** A batch looks up each absent key twice, and all keys of a bulk load are absent, so it starts after the first present key. */
     @Override
     public Iterator<byte @Nullable []> getAll(List<byte[]> keys) {
-        if (keys.size() <= 1 || isMemoryReader()) {
+        if (isMemoryReader()) {
             return KeyValueSnapshot.super.getAll(keys);
         }
-        checkOpen();
+        List<byte @Nullable []> values = new ArrayList<>(keys.size());
+        while (values.size() < keys.size() && (values.isEmpty() || values.getLast() == null)) {
+            values.add(get(keys.get(values.size())));
+        }
+        int confirmedCount = values.size();
+        byte[] lastValue = values.isEmpty() ? null : values.getLast();
         try {
-            List<byte @Nullable []> values = database.multiGetAsList(pointOptions, keys);
+            if (confirmedCount < keys.size() && lastValue != null && lastValue.length < MAX_BATCH_BYTES) { values.addAll(database.multiGetAsList(pointOptions, keys.subList(confirmedCount, keys.size()))); }
             // RocksDB also returns null for a key that it could not read, or that is past MAX_BATCH_BYTES.
             return IntStream.range(0, keys.size())
-                    .<byte @Nullable []>mapToObj(
-                            index -> values.get(index) != null ? values.get(index) : get(keys.get(index)))
+                    .<byte @Nullable []>mapToObj(index -> (index < confirmedCount || (index < values.size() && values.get(index) != null))
+                            ? values.get(index)
+                            : get(keys.get(index)))
                     .iterator();
         } catch (RocksDBException e) {
             throw errorReporter.apply(e);
