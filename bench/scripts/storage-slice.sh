@@ -64,7 +64,7 @@ trap '"$stratagraph" cluster stop --directory "$directory" >&2' EXIT
 STRATAGRAPH_NODE_JAVA_OPTIONS="-Xmx7372m -XX:ActiveProcessorCount=8" "$stratagraph" cluster start --directory "$directory" \
   --front 1 --storage 1 --index 1 --replicas 1 --index-replicas 1 --partitions 3 --node-option=--storage-loops=3 \
   --base-port "${endpoint#*:}" >&2
-"$stratagraph" bench load --endpoint "$endpoint" --edges "${EDGES:-250000000}" >&2
+"$stratagraph" bench load --endpoint "$endpoint" --edges "${EDGES:-250000000}" --concurrency 20 >&2
 SECONDS=0
 wait_until_compacted_and_warm
 echo "compacted and warm: seconds=$SECONDS"
