@@ -11,8 +11,10 @@ import io.stratagraph.protocol.storage.ReadOperation;
 import io.stratagraph.protocol.storage.ReadResult;
 import io.stratagraph.runtime.work.RequestContext;
 import io.stratagraph.runtime.work.WorkClass;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
 import java.util.function.Function;
@@ -45,7 +47,9 @@ final class FrontierRead<K, V extends @Nullable Object> extends CompletableFutur
     private static final int HEAP_BYTES_PER_ENCODED_BYTE = 4;
 
     private final ReadBatcher batcher;
-    private final List<K> keys;
+    /** Callers pass lists of many classes, so each access to a list would be a virtual call. */
+    private final Object[] keys;
+
     private final long timestamp;
     private final RequestContext context;
     private final BiFunction<ByteReader, K, V> valueDecoder;
@@ -58,8 +62,11 @@ final class FrontierRead<K, V extends @Nullable Object> extends CompletableFutur
 
     private @Nullable Object @Nullable [] values;
 
-    /** The parts of the current round are linked through {@code previous}. */
-    private @Nullable Part lastPart;
+    /** The parts of the current round that have a result to decode, or further keys. */
+    private List<Part> receivedParts = new ArrayList<>();
+
+    /** Whether a null among the values stands for a key that a filter has rejected. */
+    private boolean omitsRejections;
 
     private int openPartCount;
 
@@ -81,7 +88,7 @@ final class FrontierRead<K, V extends @Nullable Object> extends CompletableFutur
             BiFunction<ByteReader, K, V> valueDecoder,
             @Nullable Function<K, V> postponedValueFactory) {
         this.batcher = batcher;
-        this.keys = keys;
+        this.keys = keys.toArray();
         this.timestamp = timestamp;
         this.context = context;
         this.valueDecoder = valueDecoder;
@@ -98,9 +105,13 @@ final class FrontierRead<K, V extends @Nullable Object> extends CompletableFutur
     }
 
     private void sendPart(int partition, int firstKeyIndex, int remainingCount) {
-        lastPart = new Part(partition, firstKeyIndex, remainingCount, lastPart);
         openPartCount++;
-        batcher.add(lastPart);
+        batcher.add(new Part(partition, firstKeyIndex, remainingCount));
+    }
+
+    @SuppressWarnings("unchecked")
+    private K getKey(int index) {
+        return (K) keys[index];
     }
 
     private @Nullable Object[] getValues() {
@@ -110,12 +121,13 @@ final class FrontierRead<K, V extends @Nullable Object> extends CompletableFutur
         return values;
     }
 
-    /** Decodes {@code part} and those before it, each in a task of its own, and then finishes the round. */
-    private void decodeInBackground(@Nullable Part part) {
-        if (part == null || isDone()) {
+    /** Decodes the received parts from {@code partIndex} on, each in a task of its own, and then finishes the round. */
+    private void decodeInBackground(int partIndex) {
+        if (partIndex >= receivedParts.size()) {
             finishRound();
             return;
         }
+        Part part = receivedParts.get(partIndex);
         batcher.getLoop().execute(WorkClass.BACKGROUND, () -> {
             try {
                 context.throwIfCancelled();
@@ -123,7 +135,7 @@ final class FrontierRead<K, V extends @Nullable Object> extends CompletableFutur
             } catch (RuntimeException e) {
                 completeExceptionally(e);
             }
-            decodeInBackground(part.previous);
+            decodeInBackground(partIndex + 1);
         });
     }
 
@@ -133,13 +145,13 @@ final class FrontierRead<K, V extends @Nullable Object> extends CompletableFutur
         if (isDone()) {
             return;
         }
-        Part finishedParts = lastPart;
-        lastPart = null;
+        List<Part> finishedParts = receivedParts;
+        receivedParts = new ArrayList<>();
         undecodedBytes = 0;
         @Nullable Object[] values = getValues();
         try {
 
-            for (Part part = finishedParts; part != null; part = part.previous) {
+            for (Part part : finishedParts) {
                 part.decodeResult(values);
                 if (part.remainingCount > 0) {
                     continuePart(part, values);
@@ -151,6 +163,9 @@ final class FrontierRead<K, V extends @Nullable Object> extends CompletableFutur
         }
         if (openPartCount == 0) {
             releaseMemory();
+            for (int index = 0; omitsRejections && index < values.length; index++) {
+                values[index] = Objects.requireNonNullElse(values[index], false);
+            }
             complete((List<V>) Arrays.asList(values));
         }
     }
@@ -159,9 +174,7 @@ final class FrontierRead<K, V extends @Nullable Object> extends CompletableFutur
     public boolean completeExceptionally(Throwable error) {
         releaseMemory();
         values = null;
-        for (Part part = lastPart; part != null; part = part.previous) {
-            part.result = null;
-        }
+        receivedParts.clear();
         return super.completeExceptionally(error);
     }
 
@@ -173,7 +186,7 @@ final class FrontierRead<K, V extends @Nullable Object> extends CompletableFutur
         }
         while (part.remainingCount > 0) {
             int keyIndex = part.takeKeyIndex();
-            target[keyIndex] = postponedValueFactory.apply(keys.get(keyIndex));
+            target[keyIndex] = postponedValueFactory.apply(getKey(keyIndex));
         }
     }
 
@@ -203,22 +216,21 @@ final class FrontierRead<K, V extends @Nullable Object> extends CompletableFutur
     /** The remaining keys of one partition. It requests the first of them, and decoding its result removes those. */
     final class Part extends ReadPart {
         private final int partition;
-        private final @Nullable Part previous;
+
         private int firstKeyIndex;
         private int remainingCount;
         private @Nullable ReadResult result;
 
-        private Part(int partition, int firstKeyIndex, int remainingCount, @Nullable Part previous) {
+        private Part(int partition, int firstKeyIndex, int remainingCount) {
             this.partition = partition;
             this.firstKeyIndex = firstKeyIndex;
             this.remainingCount = remainingCount;
-            this.previous = previous;
         }
 
         void writeTo(ReadBatchEncoder encoder) {
             encoder.writeRead(timestamp, template, getKeyCount());
             for (int count = getKeyCount(), index = firstKeyIndex; count > 0; count--, index = nextKeyIndexes[index]) {
-                encoder.writeKey(keys.get(index));
+                encoder.writeKey(keys[index]);
             }
         }
 
@@ -252,14 +264,22 @@ final class FrontierRead<K, V extends @Nullable Object> extends CompletableFutur
             if (newResult instanceof ReadResult.KeyResults keyResults && !isDone()) {
                 chargeResult(keyResults.length());
             }
-            result = isDone() ? null : newResult;
+            if (newResult instanceof ReadResult.Matches matches
+                    && matches.count() == remainingCount
+                    && !matches.hasMatch()) {
+                // Among many partitions, most parts of a selective filter end here, and are never loaded again.
+                omitsRejections = true;
+            } else if (!isDone()) {
+                result = newResult;
+                receivedParts.add(this);
+            }
             return --openPartCount == 0;
         }
 
         @Override
         void continueRead() {
             if (undecodedBytes > MAX_INLINE_DECODE_BYTES && context.getWorkClass() == WorkClass.BACKGROUND) {
-                decodeInBackground(lastPart);
+                decodeInBackground(0);
             } else {
                 finishRound();
             }
@@ -292,7 +312,7 @@ final class FrontierRead<K, V extends @Nullable Object> extends CompletableFutur
             ByteReader reader = ((ReadResult.KeyResults) received).newReader();
             while (remainingCount > 0 && reader.hasRemaining()) {
                 int keyIndex = takeKeyIndex();
-                target[keyIndex] = valueDecoder.apply(reader, keys.get(keyIndex));
+                target[keyIndex] = valueDecoder.apply(reader, getKey(keyIndex));
             }
             if (reader.hasRemaining()) {
                 throw new MalformedDataException("The result of partition=%d has extraBytes=%d"

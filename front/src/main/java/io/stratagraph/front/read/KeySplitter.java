@@ -2,7 +2,6 @@ package io.stratagraph.front.read;
 
 import io.stratagraph.model.SlotTable;
 import io.stratagraph.protocol.storage.ReadOperation;
-import java.util.List;
 
 /**
  * Links the keys of a read into one chain per partition, in their order, at a cost that is independent of the partition count.
@@ -25,7 +24,7 @@ final class KeySplitter {
     private boolean isInterrupted;
 
     /** Sets {@code nextKeyIndexes[i]} to the index of the key that follows key {@code i} in its chain, if one does. */
-    void splitKeys(List<?> keys, SlotTable slots, int[] nextKeyIndexes, ChainConsumer consumer) {
+    void splitKeys(Object[] keys, SlotTable slots, int[] nextKeyIndexes, ChainConsumer consumer) {
         if (isInterrupted || keyCounts.length < slots.getPartitionCount()) {
             keyCounts = new int[slots.getPartitionCount()];
             firstKeyIndexes = new int[keyCounts.length];
@@ -34,7 +33,7 @@ final class KeySplitter {
         isInterrupted = true;
         int usedCount = 0;
         for (int index = nextKeyIndexes.length - 1; index >= 0; index--) {
-            int partition = slots.getPartition(ReadOperation.getSlot(keys.get(index)));
+            int partition = slots.getPartition(ReadOperation.getSlot(keys[index]));
             nextKeyIndexes[index] = firstKeyIndexes[partition];
             firstKeyIndexes[partition] = index;
             // A branch on whether the partition is new would be mispredicted for most keys.

@@ -29,7 +29,7 @@ class KeySplitterTest {
     void failedCallDoesNotAffectTheNextOne() {
         SlotTable slots = SlotTable.divideEvenly(2);
         List<?> keys = List.of("no key", ElementId.of(1), ElementId.of(2));
-        assertThatThrownBy(() -> splitter.splitKeys(keys, slots, new int[keys.size()], (_, _, _) -> {}))
+        assertThatThrownBy(() -> splitter.splitKeys(keys.toArray(), slots, new int[keys.size()], (_, _, _) -> {}))
                 .isInstanceOf(ClassCastException.class);
 
         checkRandomKeys(slots);
@@ -43,7 +43,7 @@ class KeySplitterTest {
         Map<Integer, List<Integer>> chains = new HashMap<>();
 
         splitter.splitKeys(
-                keys,
+                keys.toArray(),
                 slots,
                 nextKeyIndexes,
                 (partition, first, count) -> assertThat(chains.put(

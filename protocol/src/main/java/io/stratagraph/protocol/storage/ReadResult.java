@@ -69,6 +69,14 @@ public sealed interface ReadResult
                     return new Matches(reader.readRaw(Math.ceilDiv(count, Byte.SIZE)), 0, count);
                 });
 
+        public boolean hasMatch() {
+            int bits = 0;
+            for (int index = 0; index * Byte.SIZE < count; index++) {
+                bits |= array[offset + index];
+            }
+            return bits != 0;
+        }
+
         public boolean isMatch(int index) {
             return (array[offset + index / Byte.SIZE] >> (index % Byte.SIZE) & 1) != 0;
         }
