@@ -123,3 +123,9 @@ clock began at 0, below the stored watermark, so every search scanned all retire
 
 Copies are now segments of 512 KiB, of which one write-back merges at most 32 MiB, so they need no reserve for a second copy. The three
 searched indexes of a node take 3.6 GB of a 7.2 GiB heap, and load in 90 s, during which p99 is up to 131 ms.
+
+## Absent keys
+
+While one node loaded vertices, 58% of its CPU was look-ups of absent rows and claims: 30% in `multiGet` and 23% in the `get` that confirms each null. A third of both was
+the search for each file's filter partition, which 16 index keys per restart point had made linear. The table above has one file, and so missed that. A batch now starts after its first present
+key, and the interval is 4. The disk threads then took 20 us per vertex instead of 30, in one sample each. The changes were not timed apart.

@@ -69,3 +69,21 @@ Now each page chooses the most urgent pass of its loop.
 On 30 machines, traffic after a bulk load met an empty cache, and 26% of it was refused for 25 s. Warming without misses has the risk that
 replicas warm before they know who leads. A leader may therefore replace the unread entries of other replicas. Pages used to enter the
 cache in one task of 1 to 2 ms, which took 24% of a node's CPU from a loop that had none to spare; they now run in slices of background work.
+
+## Long values
+
+Shares of a storage node's CPU in single profiles, with 2 million edges. The head of a vertex with 32 edges has about 480 bytes, so every hub's was chunked.
+
+| Build | Assembling chunks for reads | For writes |
+| --- | --- | --- |
+| Entries of at most 448 bytes | 1.7% | 1.6% |
+| Also 2 MiB of assembled copies | 2.8%, on a node that had just restarted | 1.4% |
+| Also entries of up to 704 bytes, and one probe for all chunks | Under 0.35% | Under 0.35% |
+
+**Wrong guess.** I blamed the few lists of hot sellers, and expected the copies alone to remove the cost. Most of it was the heads of many mid-sized hubs.
+The last row was not profiled without the copies.
+
+## Warming that did not end
+
+With everything cached, passes over the edges still took 15% of a restarted node's CPU a minute later. A pass became due after one miss per ten of its units, but a unit of edges
+has dozens of keys, and each new vertex misses once. It is now one miss per ten keys. In the first minute after a bulk load, warming was still 13%, presumably from the first four passes, so this change's own gain is not established.

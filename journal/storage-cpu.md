@@ -91,3 +91,25 @@ warmed-up cluster took 5.0, 5.3 and 5.6 s, against 10.1, 5.6 and 5.2.
 | Appends to each follower in alternate cycles | It would halve Raft's frames, an estimated 3% at 60,000/s, but delay commits and follower reads |
 | A mapped restart record | 0.5%, and a kill could tear the record |
 | Avoiding the inode write of each sync | It stores the modification time, and only on ext4 without a journal |
+
+## Two loops on one host
+
+Commit `680a701d` gives each local front server two lanes and each storage node two data loops. Three alternating runs against `dfbad4bf` on 32 cores, with 2 million edges and steps of 8 to 10 s:
+
+| Offered per second | One loop: per core; traversal p99 in ms | Two loops |
+| --- | --- | --- |
+| 45,000 | 4,564, 4,766, 4,879; 20, 19, 18 | 2,802, 2,798, 2,817; 53, 18, 17 |
+| 60,000 | 5,089, 5,170, 5,344; 59, 55, 29 | 3,228, 3,290, 3,324; 63, 27, 36 |
+| 80,000 | 63,000 to 76,000 complete | 4,403, 4,441, 4,465; 74, 34, 43 |
+| 100,000 | 56,000 to 74,000 complete | 93,000 to 100,000 complete, at 4,825 to 5,120 per core |
+
+The second loop raises the ceiling by half, but not the highest rate within the limits, and costs 40% of the figure per core. One stays the default.
+
+## Wrong guesses about compiled code
+
+One node of a running cluster was restarted with the change, and its loop's CPU time divided by that of its peers. That ratio repeats within 2%.
+
+| Guess | Ratio before, after |
+| --- | --- |
+| The storage node's limits on inlining make its code slow | 1.03, 1.03 |
+| The warm-up's varied requests pollute a front server's type profiles | 1.00, 0.985 without a warm-up |

@@ -92,12 +92,15 @@ final class RocksReader implements KeyValueSnapshot {
         int confirmedCount = values.size();
         byte[] lastValue = values.isEmpty() ? null : values.getLast();
         try {
-            if (confirmedCount < keys.size() && lastValue != null && lastValue.length < MAX_BATCH_BYTES) { values.addAll(database.multiGetAsList(pointOptions, keys.subList(confirmedCount, keys.size()))); }
+            if (confirmedCount < keys.size() && lastValue != null && lastValue.length < MAX_BATCH_BYTES) {
+                values.addAll(database.multiGetAsList(pointOptions, keys.subList(confirmedCount, keys.size())));
+            }
             // RocksDB also returns null for a key that it could not read, or that is past MAX_BATCH_BYTES.
             return IntStream.range(0, keys.size())
-                    .<byte @Nullable []>mapToObj(index -> (index < confirmedCount || (index < values.size() && values.get(index) != null))
-                            ? values.get(index)
-                            : get(keys.get(index)))
+                    .<byte @Nullable []>mapToObj(
+                            index -> (index < confirmedCount || (index < values.size() && values.get(index) != null))
+                                    ? values.get(index)
+                                    : get(keys.get(index)))
                     .iterator();
         } catch (RocksDBException e) {
             throw errorReporter.apply(e);

@@ -178,17 +178,26 @@ class ProcessRuntimeTest {
     }
 
     @Test
-void readsBatchesWithEveryPatternOfAbsentKeys() {
-try (ProcessRuntime process = new ProcessRuntime(OPTIONS)) {
-KeyValueStore store = process.createRuntime("node", directory).openStore("state");
-IntStream.range(0, 4).forEach(index -> store.write(new WriteBatch().put(new byte[] {(byte) index, 1}, new byte[] {(byte) index})));
-for (int pattern = 0; pattern < 16; pattern++) {
-List<byte[]> keys = new ArrayList<>();
-for (int index = 0; index < 4; index++) { keys.add(new byte[] {(byte) index, (byte) ((pattern >> index) & 1)}); }
-assertThat(store.getAll(keys)).toIterable().containsExactlyElementsOf(keys.stream().map(store::get).toList());
-} } }
+    void readsBatchesWithEveryPatternOfAbsentKeys() {
+        try (ProcessRuntime process = new ProcessRuntime(OPTIONS)) {
+            KeyValueStore store = process.createRuntime("node", directory).openStore("state");
+            IntStream.range(0, 4)
+                    .forEach(index ->
+                            store.write(new WriteBatch().put(new byte[] {(byte) index, 1}, new byte[] {(byte) index})));
+            for (int pattern = 0; pattern < 16; pattern++) {
+                List<byte[]> keys = new ArrayList<>();
+                for (int index = 0; index < 4; index++) {
+                    keys.add(new byte[] {(byte) index, (byte) ((pattern >> index) & 1)});
+                }
+                assertThat(store.getAll(keys))
+                        .toIterable()
+                        .containsExactlyElementsOf(keys.stream().map(store::get).toList());
+            }
+        }
+    }
 
-@Test void compactsRunOfTombstonesThatScanPassed() {
+    @Test
+    void compactsRunOfTombstonesThatScanPassed() {
         try (ProcessRuntime process = new ProcessRuntime(new RuntimeOptions(new byte[32], null, 256 << 20))) {
             RocksStore store =
                     (RocksStore) process.createRuntime("node", directory).openStore("state", Integer.BYTES);
