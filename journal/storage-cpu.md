@@ -94,7 +94,7 @@ warmed-up cluster took 5.0, 5.3 and 5.6 s, against 10.1, 5.6 and 5.2.
 
 ## Two loops on one host
 
-Commit `680a701d` gives each local front server two lanes and each storage node two data loops. Three alternating runs against `dfbad4bf` on 32 cores, with 2 million edges and steps of 8 to 10 s:
+The commit "Try two lanes and two storage loops on one host" gives each local front server two lanes and each storage node two data loops. Three alternating runs against `dfbad4bf` on 32 cores, with 2 million edges and steps of 8 to 10 s:
 
 | Offered per second | One loop: per core; traversal p99 in ms | Two loops |
 | --- | --- | --- |

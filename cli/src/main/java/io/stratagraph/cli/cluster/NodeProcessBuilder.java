@@ -58,7 +58,7 @@ final class NodeProcessBuilder {
         float nodeCount = Math.max(1, frontCount + storageCount + indexCount / 2f);
         // Loopback frames are about 1 ms apart, and at that rate a second loop nearly doubles the CPU per operation.
         // A local node therefore gets half the loops of a machine of its size; see journal/shared-connections.md.
-        return StorageLoops.computeDataLoopCount((int) (Runtime.getRuntime().availableProcessors() / nodeCount + 0.5));
+        return StorageLoops.computeDataLoopCount((int) (Runtime.getRuntime().availableProcessors() / nodeCount / 2));
     }
 
     /** Unpacks RocksDB's native library once, so that all nodes share its pages and none leaves a temporary copy. */
@@ -179,6 +179,6 @@ final class NodeProcessBuilder {
      * raise the peak rate but lower the operations per core; see journal/tail-latency.md.
      */
     private int computeLaneCount() {
-        return Math.max(1, hostCoreCount / cluster.nodes().size());
+        return Math.max(1, hostCoreCount / cluster.nodes().size() / 2);
     }
 }
