@@ -100,9 +100,22 @@ public final class TraversalTask {
         bridge.await(CompletableFuture.runAsync(() -> setReservation(byteCount), loop));
     }
 
+    /** Runs on the query's thread. */
+    private boolean tryReserveSpareMemory(long byteCount) {
+        return bridge.await(CompletableFuture.supplyAsync(
+                () -> {
+                    boolean isSpare = byteCount - reservedBytes <= request.getSpareMemoryBytes();
+                    if (isSpare) {
+                        setReservation(byteCount);
+                    }
+                    return isSpare;
+                },
+                loop));
+    }
+
     private @Nullable Throwable runQuery(Query query, String cause, ResultConsumer consumer, long seed) {
         try (permit) {
-            MemoryMeter memory = new MemoryMeter(this::awaitReservation);
+            MemoryMeter memory = new MemoryMeter(this::awaitReservation, this::tryReserveSpareMemory);
             TransactionGraph graph = new TransactionGraph(
                     bridge,
                     new WorkBudget(permit, memory),

@@ -75,6 +75,11 @@ public final class RequestContext implements AutoCloseable {
         return pool.getMaxBytes();
     }
 
+    /** Returns how much the request may reserve only to run faster. Such reservations fill at most a third of the loop's share. */
+    public long getSpareMemoryBytes() {
+        return Math.max(0, pool.getLimitBytes() / 3 - pool.getReservedBytes());
+    }
+
     /** Reserves {@code byteCount}, or cancels the request and throws: as invalid if it could never fit, else as retryable. */
     public void reserveMemory(long byteCount) {
         if (memory.tryReserve(byteCount)) {

@@ -3,6 +3,7 @@ package io.stratagraph.front.fallback.structure;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.LongConsumer;
+import java.util.function.LongPredicate;
 
 /**
  * Keeps the reservation of one fallback query above what it holds. Confined to the query's thread.
@@ -10,6 +11,9 @@ import java.util.function.LongConsumer;
  * <p>TinkerPop's steps don't report what they keep or release. So the query reports estimates of what it allocates, and
  * whenever those could have used up the reservation's headroom, {@link RetainedSize} measures what it still holds. The headroom
  * is a fraction of that size, so the total cost of measuring is linear in the allocations.
+ *
+ * <p>That cost is still several times a query's own. So until its first measurement, a query instead reserves a multiple
+ * of its estimates, for as long as the pool has memory to spare.
  */
 public final class MemoryMeter {
     /** What the owner must have reserved before the query starts. */
@@ -22,12 +26,20 @@ public final class MemoryMeter {
     private static final long MAX_SMALL_ALLOCATION_BYTES = 4 << 10;
     private static final double MIN_RETENTION_RATIO = 1.0 / 8;
 
+    /** The reservation per estimated byte before the first measurement. */
+    private static final int UNMEASURED_MARGIN = 2;
+
+    private static final int UNMEASURED_GROWTH = 3;
+    private static final long MAX_UNMEASURED_BYTES = 16 << 20;
+
     private final LongConsumer reserver;
+    private final LongPredicate spareReserver;
     private final List<Object> roots = new ArrayList<>();
     private long measuredBytes;
     private double headroomBytes = MIN_HEADROOM_BYTES;
 
     private boolean hasReservedHeadroom;
+    private boolean hasMeasured;
 
     /** The sum of the estimates since the last measurement. */
     private long allocatedBytes;
@@ -35,8 +47,12 @@ public final class MemoryMeter {
     /** The expected growth per estimated byte of small allocations. */
     private double retentionRatio = 1;
 
-    /** {@code reserver} sets the query's reservation to its argument, or throws. */
-    public MemoryMeter(LongConsumer reserver) {
+    /**
+     * @param reserver sets the query's reservation to its argument, or throws
+     * @param spareReserver does the same if the pool has that much to spare, and otherwise returns false
+     */
+    public MemoryMeter(LongConsumer reserver, LongPredicate spareReserver) {
+        this.spareReserver = spareReserver;
         this.reserver = reserver;
     }
 
@@ -48,7 +64,8 @@ public final class MemoryMeter {
     /** Records {@code byteCount} that the query is about to allocate, or to which no root refers yet. */
     void recordAllocation(long byteCount, Runnable progressListener) {
         headroomBytes -= byteCount > MAX_SMALL_ALLOCATION_BYTES ? (double) byteCount : byteCount * retentionRatio;
-        if (headroomBytes < 0) {
+        if (headroomBytes < 0 && !tryPostponeMeasurement(allocatedBytes + byteCount)) {
+            hasMeasured = true;
             long previousBytes = measuredBytes;
             measuredBytes = RetainedSize.measureBytes(roots, progressListener);
             double observedRatio =
@@ -64,5 +81,16 @@ public final class MemoryMeter {
             hasReservedHeadroom = true;
         }
         allocatedBytes += byteCount;
+    }
+
+    private boolean tryPostponeMeasurement(long estimatedBytes) {
+        if (hasMeasured
+                || estimatedBytes > MAX_UNMEASURED_BYTES
+                || !spareReserver.test(UNMEASURED_MARGIN * UNMEASURED_GROWTH * estimatedBytes)) {
+            return false;
+        }
+        headroomBytes = (double) ((UNMEASURED_GROWTH - 1) * estimatedBytes);
+        hasReservedHeadroom = true;
+        return true;
     }
 }

@@ -11,7 +11,25 @@ import org.junit.jupiter.api.Test;
 
 class MemoryMeterTest {
     private final List<Long> reservations = new ArrayList<>();
-    private final MemoryMeter meter = new MemoryMeter(reservations::add);
+    private final MemoryMeter meter = new MemoryMeter(reservations::add, _ -> false);
+
+    @Test
+    void measuresOnlyOnceThePoolHasNoSpareMemory() {
+        List<Long> spareReservations = new ArrayList<>();
+        MemoryMeter spareMeter = new MemoryMeter(
+                reservations::add, byteCount -> byteCount < 12 << 20 && spareReservations.add(byteCount));
+        for (int count = 0; count < 4_000; count++) {
+            spareMeter.recordAllocation(1_000, () -> {});
+        }
+        assertThat(reservations).hasSize(1);
+        assertThat(spareReservations.getLast()).isGreaterThan(8_000_000);
+
+        for (int count = 0; count < 1_000; count++) {
+            spareMeter.recordAllocation(1_000, () -> {});
+        }
+        assertThat(reservations).hasSize(2);
+        assertThat(reservations.getLast()).isLessThan(1L << 20);
+    }
 
     @Test
     void reservationFollowsWhatTheQueryHoldsWithFewMeasurements() {
