@@ -32,7 +32,7 @@ import org.jspecify.annotations.Nullable;
 final class ExpandStep implements WindowOperator.Step {
     static final int MIN_WINDOW_SIZE = 16;
     private static final int FIRST_WINDOW_SIZE = 256;
-    private static final int MAX_WINDOW_SIZE = 1024;
+    private static final int MAX_WINDOW_SIZE = TraverserBatch.MAX_SIZE;
     /** Windows shrink among supernodes, so that their first pages have about this many items in total. */
     private static final int TARGET_ITEM_COUNT = 32_768;
 
@@ -55,7 +55,7 @@ final class ExpandStep implements WindowOperator.Step {
         return Math.clamp(
                 rowCount,
                 MIN_WINDOW_SIZE,
-                node.getQuery().limit() <= TARGET_ITEM_COUNT / MAX_WINDOW_SIZE ? MAX_WINDOW_SIZE : FIRST_WINDOW_SIZE);
+                Math.clamp(TARGET_ITEM_COUNT / Math.max(1, node.getQuery().limit()), FIRST_WINDOW_SIZE, MAX_WINDOW_SIZE));
     }
 
     @Override

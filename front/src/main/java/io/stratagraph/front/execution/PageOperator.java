@@ -21,6 +21,9 @@ final class PageOperator implements Operator {
     private static final int MAX_PENDING_PAGE_COUNT = 8;
     private static final int LONG_PAGE_SIZE = 32;
 
+/** The assumed number of items after a first page that is not the last. */
+private static final int UNFINISHED_LIST_SIZE = 1024;
+
     private final Scope scope;
     private final TraverserBatch window;
     private final CompletableFuture<List<Page<Object>>> firstPages;
@@ -98,7 +101,7 @@ final class PageOperator implements Operator {
         }
 
         scope.changeMemory(reservedBytes);
-        itemCountListener.accept(bufferedItemCount + unfinishedCount * TraverserBatch.MAX_SIZE);
+        itemCountListener.accept(bufferedItemCount + unfinishedCount * UNFINISHED_LIST_SIZE);
     }
 
     /** Emits from the current page and moves past it if it is exhausted. Returns false if the next page is pending. */

@@ -133,9 +133,9 @@ final class QueryContext {
         return totalWorkUnits >= sliceEndWorkUnits;
     }
 
-    /** Returns whether work that cannot yield has overrun the slice by several batches, and must be split. */
+    /** Returns whether work that cannot yield has overrun the slice by a batch, and must be split. */
     boolean isFarPastSlice() {
-        return totalWorkUnits >= sliceEndWorkUnits + 4L * TraverserBatch.MAX_SIZE;
+        return totalWorkUnits >= sliceEndWorkUnits + TraverserBatch.MAX_SIZE;
     }
 
     /** Throws if the request's account cannot grow by {@code deltaBytes}. */

@@ -16,6 +16,9 @@ import org.jspecify.annotations.Nullable;
 final class WindowOperator implements Operator {
     private static final int WINDOW_GROWTH = 4;
 
+/** Unless the whole step may stop early, its first window only serves to learn how large its results are. */
+private static final int UNBOUNDED_WINDOW_GROWTH = 16;
+
     /** What a step does with one window. */
     @FunctionalInterface
     interface Step {
@@ -162,7 +165,7 @@ final class WindowOperator implements Operator {
         windowSize = Math.min(
                 step.getMaxWindowSize(isBounded),
                 windowSize > 0
-                        ? WINDOW_GROWTH * windowSize
+                        ? (isBounded && scope.hasOneInvocation() ? WINDOW_GROWTH : UNBOUNDED_WINDOW_GROWTH) * windowSize
                         : step.getFirstWindowSize(scope.hasOneInvocation() ? rowCount : PlanNode.UNBOUNDED));
         int maxSize = start < retryEnd ? 1 : windowSize;
         TraverserBatch window;

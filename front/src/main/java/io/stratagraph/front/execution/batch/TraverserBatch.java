@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class TraverserBatch {
     /** The size at which an operator that multiplies rows passes its output on. */
-    public static final int MAX_SIZE = 1024;
+    public static final int MAX_SIZE = 4096;
 
     /** A vertex stays an {@link ElementId} until a step asks for it as a value; moves, tests and counts do not. */
     private @Nullable Object[] values;
