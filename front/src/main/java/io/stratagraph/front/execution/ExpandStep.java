@@ -55,7 +55,8 @@ final class ExpandStep implements WindowOperator.Step {
         return Math.clamp(
                 rowCount,
                 MIN_WINDOW_SIZE,
-                Math.clamp(TARGET_ITEM_COUNT / Math.max(1, node.getQuery().limit()), FIRST_WINDOW_SIZE, MAX_WINDOW_SIZE));
+                Math.clamp(
+                        TARGET_ITEM_COUNT / Math.max(1, node.getQuery().limit()), FIRST_WINDOW_SIZE, MAX_WINDOW_SIZE));
     }
 
     @Override

@@ -21,8 +21,8 @@ final class PageOperator implements Operator {
     private static final int MAX_PENDING_PAGE_COUNT = 8;
     private static final int LONG_PAGE_SIZE = 32;
 
-/** The assumed number of items after a first page that is not the last. */
-private static final int UNFINISHED_LIST_SIZE = 1024;
+    /** The assumed number of items after a first page that is not the last. */
+    private static final int UNFINISHED_LIST_SIZE = 1024;
 
     private final Scope scope;
     private final TraverserBatch window;

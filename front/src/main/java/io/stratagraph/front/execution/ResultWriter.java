@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
 final class ResultWriter {
 
     private static final int MAX_CHUNK_BYTES = 1 << 20;
-private static final int MAX_CHUNK_SIZE = 1024;
+    private static final int MAX_CHUNK_SIZE = 1024;
 
     /** A result is measured and converted on the loop, in several passes over its members. */
     private static final int BYTES_PER_WORK_UNIT = 64;
@@ -58,7 +58,10 @@ private static final int MAX_CHUNK_SIZE = 1024;
             }
             // A full chunk waits for the next row, so that only the results of an empty output end with an empty chunk.
             if (hasInputEnded
-                    || chunk.size() >= Math.min(MAX_CHUNK_SIZE, scope.context.graph.getRecordCache().getMaxReadSize())
+                    || chunk.size()
+                            >= Math.min(
+                                    MAX_CHUNK_SIZE,
+                                    scope.context.graph.getRecordCache().getMaxReadSize())
                     || chunkBytes >= MAX_CHUNK_BYTES) {
                 writeChunk(hasInputEnded);
             } else {

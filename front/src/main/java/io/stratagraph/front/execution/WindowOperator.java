@@ -16,8 +16,8 @@ import org.jspecify.annotations.Nullable;
 final class WindowOperator implements Operator {
     private static final int WINDOW_GROWTH = 4;
 
-/** Unless the whole step may stop early, its first window only serves to learn how large its results are. */
-private static final int UNBOUNDED_WINDOW_GROWTH = 16;
+    /** Unless the whole step may stop early, its first window only serves to learn how large its results are. */
+    private static final int UNBOUNDED_WINDOW_GROWTH = 16;
 
     /** What a step does with one window. */
     @FunctionalInterface

@@ -5,8 +5,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The plan of one request. Building it costs less than a look-up by shape would, so plans are not cached. It can run
- * once per transaction attempt, on one thread.
+ * The plan of one request. It has no state, so attempts and requests may share its parts.
  *
  * @param statements run in order; only the last has results
  * @param initialSack null without {@code withSack}

@@ -22,6 +22,8 @@ public final class Query {
     private final @Nullable String script;
     private final Map<String, ?> bindings;
     private UnaryOperator<Statement> statementRewrite = UnaryOperator.identity();
+    private List<String> bindingUses = List.of();
+    private boolean hasGeneratedLiteral;
     private boolean hasArgumentStatements;
     private boolean beginsTransaction;
     private @Nullable TransactionControl transactionEnd;
@@ -48,8 +50,10 @@ public final class Query {
 
     public static Query fromScript(String script, Map<String, ?> bindings) {
         Query query = new Query(script, bindings);
-        new ScriptParser(script, bindings, query::addArgumentStatement)
-                .parseScript(query::addStatement, query::addTransactionControl);
+        ScriptParser parser = new ScriptParser(script, bindings, query::addArgumentStatement);
+        parser.parseScript(query::addStatement, query::addTransactionControl);
+        query.bindingUses = parser.bindingUses;
+        query.hasGeneratedLiteral = parser.hasGeneratedLiteral;
         return query;
     }
 
@@ -124,6 +128,16 @@ public final class Query {
     /** Returns whether the result of a traversal is the argument of a step, as in {@code to(g.V(1).next())}. */
     public boolean hasArgumentStatements() {
         return hasArgumentStatements;
+    }
+
+    /** Returns the name of a binding for each of its uses in the script. */
+    public List<String> getBindingUses() {
+        return bindingUses;
+    }
+
+    /** Returns whether the script has {@code datetime()} or {@code UUID()}, which yield a new value whenever it is parsed. */
+    public boolean hasGeneratedLiteral() {
+        return hasGeneratedLiteral;
     }
 
     public boolean hasRegex() {

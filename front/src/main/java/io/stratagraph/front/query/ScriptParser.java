@@ -57,6 +57,12 @@ final class ScriptParser {
     private int depth;
     private int valueCount;
 
+    /** The name of a binding for each of its uses so far. */
+    final List<String> bindingUses = new ArrayList<>();
+
+    /** Whether {@code datetime()} or {@code UUID()} has yielded a new value. */
+    boolean hasGeneratedLiteral;
+
     ScriptParser(String script, Map<String, ?> bindings, Function<Statement, @Nullable Object> argumentEvaluator) {
         this.scanner = new ScriptScanner(script);
         this.scalarParser = new ScalarParser(scanner);
@@ -295,6 +301,7 @@ final class ScriptParser {
         Object constant = ScriptConstants.find(name);
         if (bindings.containsKey(name) && (constant == null || constant instanceof Enum)) {
             chargeBinding(bindings.get(name));
+            bindingUses.add(name);
             return bindings.get(name);
         }
         if (constant == null) {
@@ -394,6 +401,7 @@ final class ScriptParser {
     private Object createTypedLiteral(String typeName, List<@Nullable Object> arguments) {
         boolean uuid = typeName.equals("UUID");
         if (arguments.isEmpty()) {
+            hasGeneratedLiteral = true;
             return uuid ? UUID.randomUUID() : DatetimeHelper.datetime();
         }
         if (arguments.size() != 1 || !(arguments.getFirst() instanceof String text)) {

@@ -2,6 +2,8 @@ package io.stratagraph.front.server;
 
 import io.stratagraph.front.plan.build.Compilation;
 import io.stratagraph.front.plan.build.QueryCompiler;
+import io.stratagraph.front.plan.cache.PlanCache;
+import io.stratagraph.front.plan.cache.PreparedScript;
 import io.stratagraph.front.query.Query;
 import io.stratagraph.front.server.wire.WireRequest;
 import io.stratagraph.model.ErrorCode;
@@ -49,6 +51,23 @@ final class RequestCompiler {
                 : new StratagraphException(ErrorCode.INVALID_REQUEST, "cannot read the query: " + cause, cause);
     }
 
+    /** Takes the query and its plan from {@code cache} if that has them, and no stage has run. */
+    void applyCache(PlanCache cache) {
+        Map<?, ?> arguments = message.arguments();
+        if (query == null
+                && failure == null
+                && message.operation().equals(Tokens.OPS_EVAL)
+                && arguments.get(Tokens.ARGS_GREMLIN) instanceof String script) {
+            checkAliases(arguments);
+            Map<String, ?> bindings = copyBindings(arguments.get(Tokens.ARGS_BINDINGS));
+            PreparedScript prepared = cache.findScript(script, bindings);
+            if (prepared != null) {
+                compilation = new Compilation.Planned(prepared.bindPlan(bindings));
+                query = prepared.getQuery();
+            }
+        }
+    }
+
     Query getQuery() {
         if (query == null) {
             throwIfFailed();
@@ -92,7 +111,7 @@ final class RequestCompiler {
         };
     }
 
-    private static Query parseArguments(Map<?, ?> arguments) {
+    private static void checkAliases(Map<?, ?> arguments) {
         if (arguments.get(Tokens.ARGS_ALIASES) instanceof Map<?, ?> aliases) {
             for (Object source : aliases.values()) {
                 if (!Tokens.VAL_TRAVERSAL_SOURCE_ALIAS.equals(source)) {
@@ -100,6 +119,10 @@ final class RequestCompiler {
                 }
             }
         }
+    }
+
+    private static Query parseArguments(Map<?, ?> arguments) {
+        checkAliases(arguments);
         return switch (arguments.get(Tokens.ARGS_GREMLIN)) {
             case Bytecode bytecode -> Query.fromBytecode(bytecode);
             case String script -> Query.fromScript(script, copyBindings(arguments.get(Tokens.ARGS_BINDINGS)));

@@ -1,6 +1,7 @@
 package io.stratagraph.front.server;
 
 import io.stratagraph.front.plan.build.Compilation;
+import io.stratagraph.front.plan.cache.PlanCache;
 import io.stratagraph.front.query.Query;
 import io.stratagraph.front.query.QueryLimits;
 import io.stratagraph.front.read.ReadLoad;
@@ -46,6 +47,7 @@ public final class RequestDispatcher {
     private final SessionTable sessions;
     private final RequestTable requests;
     private final StarvationDetector starvation;
+    private final PlanCache plans = new PlanCache();
     private final AdmissionControl admission = new AdmissionControl();
 
     /** The connection that had the most requests in progress when it last sent one. */
@@ -244,6 +246,7 @@ public final class RequestDispatcher {
                     listener)) {
                 return null;
             }
+            compiler.applyCache(plans);
             Query query = compiler.getQuery();
             if (query.isMutating() && !login.role().includes(Role.WRITE)) {
                 listener.accept(ClientError.missingRole(login.role(), Role.WRITE));
