@@ -1,5 +1,6 @@
 package io.stratagraph.front.server;
 
+import io.stratagraph.runtime.Rpc;
 import io.stratagraph.front.plan.build.Compilation;
 import io.stratagraph.front.plan.cache.PlanCache;
 import io.stratagraph.front.query.Query;
@@ -37,7 +38,8 @@ public final class RequestDispatcher {
     static final ClientError STOPPING = ClientError.of(StratagraphException.retryable(STOPPING_DETAIL));
 
     private final EventLoop loop;
-    private final MemoryPool memory;
+    private final Rpc rpc;
+private final MemoryPool memory;
     private final MemoryAccount exemptOutput;
     private final ReadLoad readLoad;
     private final long defaultTimeoutMillis;
@@ -55,7 +57,8 @@ public final class RequestDispatcher {
 
     public RequestDispatcher(NettyRuntime runtime, TransactionManager transactions, ServerOptions options) {
         this.loop = runtime.getLoop();
-        this.memory = runtime.getMemoryPool();
+        this.rpc = runtime.getRpc();
+this.memory = runtime.getMemoryPool();
         this.exemptOutput = memory.openAccount(null);
         this.readLoad = transactions.getReadLoad();
         this.defaultTimeoutMillis = options.defaultTimeout().toMillis();
@@ -201,6 +204,7 @@ public final class RequestDispatcher {
             ClientError error = failure == null ? null : ClientError.of(failure);
             listener.accept(error);
             long endNanos = loop.getNanos();
+rpc.recordClientRequest(endNanos - state.getStartNanos());
             if (request.context().getWorkClass() != WorkClass.BACKGROUND) {
                 heavyQueries.recordShortRequest(endNanos);
             }
