@@ -86,7 +86,10 @@ final class Operators {
             case ExpandDistinct expand -> new WindowOperator(scope, input, new DistinctExpandStep(scope, expand));
             case DropDominated filter ->
                 ScalarOperator.createOperator(scope, filter.children(), input, new DominanceAction(scope, filter));
-            case Has has -> createRecordReader(scope, input, window -> ElementSteps.filterElements(scope, has, window));
+            case Has has -> {
+WindowOperator.Step step = window -> ElementSteps.filterElements(scope, has, window);
+yield ElementSteps.getKeysToRead(scope.context, has.filter(), has.keys()).needsRecord() ? createRecordReader(scope, input, step) : new WindowOperator(scope, input, step);
+}
             case ReadProperties read ->
                 createRecordReader(scope, input, window -> ElementSteps.readProperties(scope, read, window));
             case Reduce reduce -> new ReduceOperator(scope, reduce.reduction(), input);
