@@ -40,8 +40,8 @@ public interface Rpc {
     /** Returns the current least time between two frames to one address, which grows with the node's traffic and peers. */
     long getSendIntervalNanos();
 
-/** Reports a finished request of a client, so that the send interval does not delay requests that never overlap. */
-default void recordClientRequest(long durationNanos) {}
+    /** Reports a finished request of a client, so that the send interval does not delay requests that never overlap. */
+    default void recordClientRequest(long durationNanos) {}
 
     /** Directs this node's requests for {@code partition} to this loop. The first loop gets those of an unbound partition. */
     void bindPartition(int partition);

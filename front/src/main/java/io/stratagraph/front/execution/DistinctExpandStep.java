@@ -41,14 +41,38 @@ final class DistinctExpandStep implements WindowOperator.Step {
     private final Scope scope;
     private final ExpandDistinct node;
     private final boolean mayEvaluate;
+    private final PlanNode[] conditions;
+
+    /** By index of the condition; null for a step label. */
+    private final @Nullable Expression[] filters;
+
     private final Map<RowKey, Remainder> remainders = new HashMap<>();
     private long retainedBytes;
+    private boolean hasUnknownVerdict;
 
     DistinctExpandStep(Scope scope, ExpandDistinct node) {
         this.scope = scope;
         this.node = node;
-        this.mayEvaluate = node.conditions().stream()
-                .allMatch(condition -> condition instanceof Label || ScalarPlans.mayEvaluate(List.of(condition)));
+        this.conditions = node.conditions().toArray(new PlanNode[0]);
+        this.filters = new Expression[conditions.length];
+        boolean isCompiled = true;
+        for (int index = 0; index < conditions.length; index++) {
+            filters[index] = ScalarPlans.tryCompile(scope, List.of(conditions[index]));
+            isCompiled &= filters[index] != null || conditions[index] instanceof Label;
+        }
+        this.mayEvaluate = isCompiled;
+    }
+
+    /** Returns the operator of {@code node} and its conditions, which tests an item again only if a verdict was unknown. */
+    static Operator createWithConditions(Scope scope, ExpandDistinct node, Operator input) {
+        DistinctExpandStep step = new DistinctExpandStep(scope, node);
+        List<PlanNode> labels = new ArrayList<>(node.conditions());
+        labels.removeIf(condition -> !(condition instanceof Label));
+        return new WindowOperator(
+                scope,
+                new WindowOperator(scope, input, step),
+                window -> Operators.createPipeline(
+                        scope, step.hasUnknownVerdict ? node.conditions() : labels, Operator.emitBatch(window)));
     }
 
     @Override
@@ -75,15 +99,15 @@ final class DistinctExpandStep implements WindowOperator.Step {
             return Verdict.UNKNOWN;
         }
         PathNode path = itemPath;
-        List<PlanNode> conditions = node.conditions();
+
         try {
-            for (int index = 0; index < conditions.size(); index++) {
-                if (conditions.get(index) instanceof Label label) {
+            for (int index = 0; index < conditions.length; index++) {
+                if (conditions[index] instanceof Label label) {
                     path = Objects.requireNonNull(path).addLabels(item, label.labels());
                     continue;
                 }
-                Object result = ScalarPlans.evaluateNode(scope, conditions.get(index), item, path, sack);
-                if (ScalarSteps.needsOperators(result) || Values.isAbsent(result)) {
+                Object result = Objects.requireNonNull(filters[index]).evaluate(item, path, sack);
+                if (Expression.needsOperators(result) || Values.isAbsent(result)) {
                     return Values.isAbsent(result) ? Verdict.FAILS : Verdict.UNKNOWN;
                 }
             }
@@ -241,6 +265,7 @@ final class DistinctExpandStep implements WindowOperator.Step {
             PathNode rowPath = window.getPath(row);
             PathNode path = rowPath == null ? null : rowPath.moveTo(item);
             Verdict verdict = testItem(item, path, window.getSack(row));
+            hasUnknownVerdict |= verdict == Verdict.UNKNOWN;
             if (verdict != Verdict.FAILS) {
                 output.addRow(item, window.getInvocation(row), window.getBulk(row), path, window.getSack(row));
             }

@@ -2,9 +2,11 @@ package io.stratagraph.front.execution;
 
 import io.stratagraph.front.execution.batch.TraverserBatch;
 import io.stratagraph.front.plan.PlanNode;
+import io.stratagraph.front.plan.Plans;
 import io.stratagraph.front.plan.value.Values;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -14,7 +16,10 @@ import org.jspecify.annotations.Nullable;
 final class OperandColumn implements Demand {
     private final Scope scope;
     private final List<PlanNode> plan;
+    private final @Nullable Expression expression;
     private final TraverserBatch window;
+
+    /** One per row, or one for all rows. */
     private final @Nullable Object[] values;
     /** The rows before this index were evaluated without operators. */
     private int scalarCount;
@@ -25,10 +30,11 @@ final class OperandColumn implements Demand {
     OperandColumn(Scope scope, List<PlanNode> plan, TraverserBatch window) {
         this.scope = scope;
         this.plan = plan;
-        this.window = window;
-        this.values = new Object[window.size()];
+        this.window = window.size() > 1 && Plans.ignoresInput(plan) ? TraverserBatch.of(window.getRow(0)) : window;
+        this.values = new Object[this.window.size()];
         this.missingCount = values.length;
-        if (!ScalarPlans.mayEvaluate(plan)) {
+        this.expression = ScalarPlans.tryCompile(scope, plan);
+        if (expression == null) {
             startRun();
         }
     }
@@ -36,11 +42,11 @@ final class OperandColumn implements Demand {
     /** Returns the result for row {@code index}, which may be absent. */
     @Nullable
     Object getValue(int index) {
-        return values[index];
+        return values[values.length == 1 ? 0 : index];
     }
 
     boolean hasValue(int index) {
-        return !Values.isAbsent(values[index]);
+        return !Values.isAbsent(getValue(index));
     }
 
     @Override
@@ -57,8 +63,8 @@ final class OperandColumn implements Demand {
             if (scope.context.mustYield()) {
                 return false;
             }
-            Object value = ScalarPlans.evaluatePlan(scope, plan, window, scalarCount);
-            if (ScalarSteps.needsOperators(value)) {
+            Object value = ScalarPlans.evaluateRow(Objects.requireNonNull(expression), window, scalarCount);
+            if (Expression.needsOperators(value)) {
                 startRun();
             } else {
                 values[scalarCount++] = value;

@@ -67,6 +67,11 @@ final class Operators {
         Operator operator = source;
         for (int index = startIndex; index < plan.size(); index++) {
             Operator input = scope.isInterleaved ? new UnbatchOperator(scope, List.of(), operator) : operator;
+            if (plan.get(index) instanceof ExpandDistinct expand && precedesConditions(plan, index, expand)) {
+                operator = DistinctExpandStep.createWithConditions(scope, expand, input);
+                index += expand.conditions().size();
+                continue;
+            }
             boolean hasDistinctInput = index > 0
                     && plan.get(index - 1) instanceof Dedup dedup
                     && dedup.children().isEmpty()
@@ -80,6 +85,11 @@ final class Operators {
         return operator;
     }
 
+    private static boolean precedesConditions(List<PlanNode> plan, int index, ExpandDistinct expand) {
+        int end = Math.min(plan.size(), index + 1 + expand.conditions().size());
+        return !expand.conditions().isEmpty() && plan.subList(index + 1, end).equals(expand.conditions());
+    }
+
     static Operator createOperator(Scope scope, PlanNode node, Operator input) {
         return switch (node) {
             case Expand expand -> new WindowOperator(scope, input, new ExpandStep(scope, expand, false));
@@ -87,9 +97,12 @@ final class Operators {
             case DropDominated filter ->
                 ScalarOperator.createOperator(scope, filter.children(), input, new DominanceAction(scope, filter));
             case Has has -> {
-WindowOperator.Step step = window -> ElementSteps.filterElements(scope, has, window);
-yield ElementSteps.getKeysToRead(scope.context, has.filter(), has.keys()).needsRecord() ? createRecordReader(scope, input, step) : new WindowOperator(scope, input, step);
-}
+                WindowOperator.Step step = window -> ElementSteps.filterElements(scope, has, window);
+                yield ElementSteps.getKeysToRead(scope.context, has.filter(), has.keys())
+                                .needsRecord()
+                        ? createRecordReader(scope, input, step)
+                        : new WindowOperator(scope, input, step);
+            }
             case ReadProperties read ->
                 createRecordReader(scope, input, window -> ElementSteps.readProperties(scope, read, window));
             case Reduce reduce -> new ReduceOperator(scope, reduce.reduction(), input);

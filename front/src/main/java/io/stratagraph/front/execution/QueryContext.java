@@ -57,14 +57,25 @@ final class QueryContext {
 
     /** Returns a traverser without history at {@code value}. */
     Row createRow(@Nullable Object value, int invocation) {
+        return new Row(value, invocation, 1, createPath(value), plan.initialSack());
+    }
+
+    @Nullable
+    PathNode createPath(@Nullable Object value) {
         PathNode path = getEmptyPath();
-        return new Row(value, invocation, 1, path == null ? null : path.moveTo(value), plan.initialSack());
+        return path == null ? null : path.moveTo(value);
+    }
+
+    @Nullable
+    Object getInitialSack() {
+        return plan.initialSack();
     }
 
     private @Nullable PathNode getEmptyPath() {
         return switch (plan.pathMode()) {
             case NONE -> null;
             case LABELS -> PathNode.EMPTY_LABELED;
+            case LABEL_HISTORY -> PathNode.EMPTY_LABEL_HISTORY;
             case FULL -> PathNode.EMPTY_FULL;
         };
     }

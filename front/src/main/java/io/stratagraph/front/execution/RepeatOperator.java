@@ -66,7 +66,7 @@ final class RepeatOperator implements Operator {
         scope.changeMemory(byteCount);
         scope.context.recordWork(rows.size() + (byteCount >> 10));
         PathNode path = rows.getPath(0);
-        long lastingBytes = (path != null && path.isFull()) ? 2 * Row.OVERHEAD_BYTES : 0;
+        long lastingBytes = (path != null && path.growsInLoops()) ? 2 * Row.OVERHEAD_BYTES : 0;
         pathBytes += lastingBytes;
         nextFrontierBytes += byteCount - lastingBytes;
         for (int index = 0; index < rows.size(); index++) {

@@ -44,12 +44,14 @@ final class RowActions {
                         output.addCopy(rows, index);
                     }
                 };
-            case Test _ ->
-                (rows, index, _, output) -> {
-                    if (!Values.isAbsent(evaluateRow(scope, node, rows, index))) {
+            case Test _ -> {
+                Expression test = ScalarSteps.compileStep(scope, node);
+                yield (rows, index, _, output) -> {
+                    if (!Values.isAbsent(ScalarPlans.evaluateRow(test, rows, index))) {
                         output.addCopy(rows, index);
                     }
                 };
+            }
             case TestPath test ->
                 (rows, index, _, output) -> {
                     if (Objects.requireNonNull(rows.getPath(index)).isSimple() == test.isSimple()) {
@@ -71,13 +73,13 @@ final class RowActions {
                                 sack);
                     }
                 };
-            default ->
-                (rows, index, _, output) -> moveIfPresent(rows, index, evaluateRow(scope, node, rows, index), output);
+            default -> createMove(ScalarSteps.compileStep(scope, node));
         };
     }
 
-    private static @Nullable Object evaluateRow(Scope scope, PlanNode node, TraverserBatch rows, int index) {
-        return ScalarSteps.evaluateNode(scope, node, rows.getValue(index), rows.getPath(index), rows.getSack(index));
+    private static RowOperator.Action createMove(Expression step) {
+        return (rows, index, _, output) ->
+                moveIfPresent(rows, index, ScalarPlans.evaluateRow(step, rows, index), output);
     }
 
     private static @Nullable Object applyOperator(UpdateSack update, @Nullable Object sack, @Nullable Object operand) {

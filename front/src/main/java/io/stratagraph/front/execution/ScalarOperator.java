@@ -14,6 +14,7 @@ final class ScalarOperator implements Operator {
     private final Scope scope;
     private final List<List<PlanNode>> operandPlans;
     private final @Nullable Object[] operands;
+    private final Expression[] expressions;
     private final Operator input;
     private final RowOperator.Action action;
     private TraverserBatch batch = END;
@@ -21,10 +22,16 @@ final class ScalarOperator implements Operator {
     private @Nullable TraverserBatch output;
     private @Nullable Operator successor;
 
-    private ScalarOperator(Scope scope, List<List<PlanNode>> operandPlans, Operator input, RowOperator.Action action) {
+    private ScalarOperator(
+            Scope scope,
+            List<List<PlanNode>> operandPlans,
+            Expression[] expressions,
+            Operator input,
+            RowOperator.Action action) {
         this.scope = scope;
         this.operandPlans = operandPlans;
         this.operands = new Object[operandPlans.size()];
+        this.expressions = expressions;
         this.input = input;
         this.action = action;
     }
@@ -32,12 +39,15 @@ final class ScalarOperator implements Operator {
     /** Returns the operator that applies {@code action} to each row. An action that fails must have had no effect. */
     static Operator createOperator(
             Scope scope, List<List<PlanNode>> operandPlans, Operator input, RowOperator.Action action) {
-        for (List<PlanNode> plan : operandPlans) {
-            if (!ScalarPlans.mayEvaluate(plan)) {
+        Expression[] expressions = new Expression[operandPlans.size()];
+        for (int index = 0; index < expressions.length; index++) {
+            Expression expression = ScalarPlans.tryCompile(scope, operandPlans.get(index));
+            if (expression == null) {
                 return createWindowed(scope, operandPlans, input, action);
             }
+            expressions[index] = expression;
         }
-        return new ScalarOperator(scope, operandPlans, input, action);
+        return new ScalarOperator(scope, operandPlans, expressions, input, action);
     }
 
     private static Operator createWindowed(
@@ -107,12 +117,12 @@ final class ScalarOperator implements Operator {
     }
 
     private boolean evaluateOperands() {
-        for (int index = 0; index < operands.length; index++) {
-            operands[index] = ScalarPlans.evaluatePlan(scope, operandPlans.get(index), batch, position);
-            if (ScalarSteps.needsOperators(operands[index])) {
-                return false;
-            }
-        }
-        return true;
+        return operands.length == 0
+                || ScalarPlans.tryEvaluateAll(
+                        expressions,
+                        operands,
+                        batch.getValue(position),
+                        batch.getPath(position),
+                        batch.getSack(position));
     }
 }

@@ -1,21 +1,23 @@
 package io.stratagraph.front.execution;
 
-import static io.stratagraph.front.execution.ScalarSteps.NEEDS_OPERATORS;
-import static io.stratagraph.front.execution.ScalarSteps.needsOperators;
+import static io.stratagraph.front.execution.Expression.NEEDS_OPERATORS;
+import static io.stratagraph.front.execution.Expression.needsOperators;
 
 import io.stratagraph.front.execution.batch.PathNode;
-import io.stratagraph.front.execution.batch.Row;
 import io.stratagraph.front.execution.batch.TraverserBatch;
 import io.stratagraph.front.plan.PlanNode;
 import io.stratagraph.front.plan.PlanNode.Apply;
 import io.stratagraph.front.plan.PlanNode.Branch;
 import io.stratagraph.front.plan.PlanNode.Combine;
+import io.stratagraph.front.plan.PlanNode.Compute;
+import io.stratagraph.front.plan.PlanNode.Dedup;
 import io.stratagraph.front.plan.PlanNode.Detach;
 import io.stratagraph.front.plan.PlanNode.Exists;
 import io.stratagraph.front.plan.PlanNode.ReadPath;
 import io.stratagraph.front.plan.PlanNode.ReadProperties;
 import io.stratagraph.front.plan.PlanNode.Reduce;
 import io.stratagraph.front.plan.PlanNode.Scalar;
+import io.stratagraph.front.plan.PlanNode.Select;
 import io.stratagraph.front.plan.PlanNode.Selector;
 import io.stratagraph.front.plan.PlanNode.Test;
 import io.stratagraph.front.plan.PlanNode.Unfold;
@@ -23,33 +25,26 @@ import io.stratagraph.front.plan.PlanNode.Where;
 import io.stratagraph.front.plan.Plans;
 import io.stratagraph.front.plan.value.EvaluationException;
 import io.stratagraph.front.plan.value.PropertyView;
-import io.stratagraph.front.plan.value.Reduction;
 import io.stratagraph.front.plan.value.Values;
-import java.util.Collection;
-import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Evaluates a child plan that has at most one result and needs no read as an expression, without operators or batches.
+ * Compiles a child plan that has at most one result and needs no read into an {@link Expression}.
  * Such a plan has {@link ScalarSteps}, steps whose children are such plans, and reductions of the items of a short list.
  */
 final class ScalarPlans {
     private ScalarPlans() {}
 
-    /** Returns whether {@link #evaluatePlan} accepts {@code plan}. */
-    static boolean mayEvaluate(List<PlanNode> plan) {
-        return mayEvaluate(plan, true);
+    /** Returns null if {@code plan} needs operators for any row. */
+    static @Nullable Expression tryCompile(Scope scope, List<PlanNode> plan) {
+        return mayEvaluate(plan, true) ? compileSteps(scope, plan) : null;
     }
 
-    /**
-     * Returns the result of {@code plan} for row {@code index} of {@code rows}. It may be absent, or say that the row
-     * {@linkplain ScalarSteps#needsOperators needs operators}.
-     */
-    static @Nullable Object evaluatePlan(Scope scope, List<PlanNode> plan, TraverserBatch rows, int index) {
+    static @Nullable Object evaluateRow(Expression expression, TraverserBatch rows, int index) {
         try {
-            return evaluateSteps(scope, plan, rows.getValue(index), rows.getPath(index), rows.getSack(index));
+            return expression.evaluate(rows.getValue(index), rows.getPath(index), rows.getSack(index));
         } catch (ArithmeticException | ClassCastException | IllegalArgumentException e) {
             throw EvaluationException.convert(e);
         }
@@ -67,7 +62,8 @@ final class ScalarPlans {
                 hasItems = false;
             } else if (node instanceof Unfold && !hasItems) {
                 hasItems = true;
-            } else if (!isScalarStep(node, isPathCurrent && step == 0)
+            } else if (!(hasItems && node instanceof Dedup && node.children().isEmpty())
+                    && !isScalarStep(node, isPathCurrent && step == 0)
                     && (hasItems || !hasScalarChildren(node, isPathCurrent && step == 0))) {
                 return false;
             }
@@ -106,125 +102,128 @@ final class ScalarPlans {
         return true;
     }
 
-    private static @Nullable Object evaluateSteps(
-            Scope scope,
-            List<PlanNode> plan,
-            @Nullable Object input,
-            @Nullable PathNode inputPath,
-            @Nullable Object inputSack) {
-        Object value = input;
-        PathNode path = inputPath;
-        Object sack = inputSack;
-        for (int step = 0, stepCount = plan.size(); step < stepCount && !needsOperators(value); step++) {
-            PlanNode node = plan.get(step);
-            if (node instanceof Unfold || node instanceof Reduce) {
-                int start = step;
-                while (!(plan.get(step) instanceof Reduce)) {
-                    step++;
-                }
-                value = reduceItems(scope, plan.subList(start, step + 1), value, path, sack);
-            } else if (!(node instanceof Detach)) {
-                value = Values.isAbsent(value) ? value : evaluateNode(scope, node, value, path, sack);
-                continue;
-            }
-            if (step + 1 < stepCount) {
-                // The later steps see a new traverser.
-                Row row = scope.context.createRow(value, 0);
-                path = row.path();
-                sack = row.sack();
-            }
-        }
-        return value;
+    private static Expression compileSteps(Scope scope, List<PlanNode> plan) {
+        return plan.isEmpty() ? (value, _, _) -> value : compileSteps(scope, plan, 0);
     }
 
-    /** Applies one step of a plan that {@link #mayEvaluate} accepts, other than an {@link Unfold} or a reduction. */
-    static @Nullable Object evaluateNode(
-            Scope scope, PlanNode node, @Nullable Object value, @Nullable PathNode path, @Nullable Object sack) {
+    /** Compiles the steps from {@code start} on, of which there is at least one. */
+    private static Expression compileSteps(Scope scope, List<PlanNode> plan, int start) {
+        PlanNode node = plan.get(start);
+        int end = start + 1;
+        Expression first;
+        if (node instanceof Unfold || node instanceof Reduce) {
+            end = findReduction(plan, start) + 1;
+            first = new ItemReduction(scope, plan.subList(start, end));
+        } else if (node instanceof Select select && Plans.isLabelCount(plan, start)) {
+            first = ScalarSteps.compileLabelCount(scope, select, (Compute) plan.get(end++));
+        } else {
+            first = compileNode(scope, node);
+        }
+        if (end == plan.size()) {
+            return first;
+        }
+        Expression rest = compileSteps(scope, plan, end);
+        boolean isReduction = first instanceof ItemReduction;
+        boolean startsTraverser = isReduction || node instanceof Detach;
+        // A reduction may have a result for an absent value, which the steps before it pass on.
+        boolean precedesReduction = findReduction(plan, end) < plan.size();
+        QueryContext context = scope.context;
+        return (value, path, sack) -> {
+            Object result = Values.isAbsent(value) && !isReduction ? value : first.evaluate(value, path, sack);
+            if (needsOperators(result) || (Values.isAbsent(result) && !precedesReduction)) {
+                return result;
+            }
+            return startsTraverser
+                    ? rest.evaluate(result, context.createPath(result), context.getInitialSack())
+                    : rest.evaluate(result, path, sack);
+        };
+    }
+
+    /** Returns the index of the first reduction from {@code start} on, or the size of {@code plan}. */
+    private static int findReduction(List<PlanNode> plan, int start) {
+        int index = start;
+        while (index < plan.size() && !(plan.get(index) instanceof Reduce)) {
+            index++;
+        }
+        return index;
+    }
+
+    private static Expression compileNode(Scope scope, PlanNode node) {
+        QueryContext context = scope.context;
         if (node instanceof Combine || node instanceof Where) {
-            return combineOperands(scope, node, value, path, sack);
+            Expression[] children = compileAll(scope, node.children());
+            @Nullable Object[] operands = new Object[children.length];
+            return (value, path, sack) -> {
+                context.recordWork(1);
+                if (!tryEvaluateAll(children, operands, value, path, sack)) {
+                    return NEEDS_OPERATORS;
+                }
+                if (node instanceof Where where) {
+                    return RowActions.testOperands(context, where, operands) ? value : Values.ABSENT;
+                }
+                return RowActions.combineOperands(context, (Combine) node, operands);
+            };
         }
         if (node instanceof Apply apply) {
-            return findFirstResult(scope, apply.children(), value, path, sack);
+            return compileAlternatives(scope, apply.children());
         }
         if (node instanceof Exists exists) {
-            Object result = findFirstResult(scope, exists.children(), value, path, sack);
-            return needsOperators(result)
-                    ? result
-                    : Values.isAbsent(result) == exists.isNegated() ? value : Values.ABSENT;
+            Expression alternatives = compileAlternatives(scope, exists.children());
+            return (value, path, sack) -> {
+                Object result = alternatives.evaluate(value, path, sack);
+                return needsOperators(result)
+                        ? result
+                        : Values.isAbsent(result) == exists.isNegated() ? value : Values.ABSENT;
+            };
         }
         if (node instanceof Branch branch) {
             Selector selector = Objects.requireNonNull(branch.selector());
-            Object choice = evaluateSteps(scope, selector.operand(), value, path, sack);
-            return needsOperators(choice)
-                    ? choice
-                    : evaluateSteps(
-                            scope, branch.options().get(BranchStep.chooseOption(selector, choice)), value, path, sack);
+            Expression operand = compileSteps(scope, selector.operand());
+            Expression[] options = compileAll(scope, branch.options());
+            return (value, path, sack) -> {
+                Object choice = operand.evaluate(value, path, sack);
+                return needsOperators(choice)
+                        ? choice
+                        : options[BranchStep.chooseOption(selector, choice)].evaluate(value, path, sack);
+            };
         }
-        return ScalarSteps.evaluateNode(scope, node, value, path, sack);
+        return node instanceof Detach ? (value, _, _) -> value : ScalarSteps.compileStep(scope, node);
     }
 
-    private static @Nullable Object combineOperands(
-            Scope scope, PlanNode node, @Nullable Object value, @Nullable PathNode path, @Nullable Object sack) {
-        List<List<PlanNode>> children = node.children();
-        @Nullable Object[] operands = new Object[children.size()];
-        scope.context.recordWork(1);
-        for (int child = 0; child < operands.length; child++) {
-            operands[child] = evaluateSteps(scope, children.get(child), value, path, sack);
-            if (needsOperators(operands[child])) {
-                return NEEDS_OPERATORS;
-            }
-        }
-        if (node instanceof Where where) {
-            return RowActions.testOperands(scope.context, where, operands) ? value : Values.ABSENT;
-        }
-        return RowActions.combineOperands(scope.context, (Combine) node, operands);
-    }
-
-    private static @Nullable Object findFirstResult(
-            Scope scope,
-            List<List<PlanNode>> children,
+    /** Fills {@code results}, and returns false if one of {@code expressions} needs operators. */
+    static boolean tryEvaluateAll(
+            Expression[] expressions,
+            @Nullable Object[] results,
             @Nullable Object value,
             @Nullable PathNode path,
             @Nullable Object sack) {
-        Object result = Values.ABSENT;
-        for (int child = 0; child < children.size() && Values.isAbsent(result); child++) {
-            scope.context.recordWork(1);
-            result = evaluateSteps(scope, children.get(child), value, path, sack);
+        for (int index = 0; index < expressions.length; index++) {
+            results[index] = expressions[index].evaluate(value, path, sack);
+            if (needsOperators(results[index])) {
+                return false;
+            }
         }
-        return result;
+        return true;
     }
 
-    /** Applies {@code steps} to {@code value}, which may be absent. They are a reduction, or lead from an {@link Unfold} to one. */
-    private static @Nullable Object reduceItems(
-            Scope scope, List<PlanNode> steps, @Nullable Object value, @Nullable PathNode path, @Nullable Object sack) {
-        Collection<?> items = Values.isAbsent(value)
-                ? List.of()
-                : steps.getFirst() instanceof Unfold unfold
-                        ? unfold.function().apply(value)
-                        : Collections.singletonList(value);
-        // An evaluation cannot yield, so its work is limited.
-        if (items.size() > TraverserBatch.MAX_SIZE || (items.size() > 1 && scope.context.isFarPastSlice())) {
-            return NEEDS_OPERATORS;
+    private static Expression[] compileAll(Scope scope, List<List<PlanNode>> plans) {
+        Expression[] expressions = new Expression[plans.size()];
+        for (int index = 0; index < expressions.length; index++) {
+            expressions[index] = compileSteps(scope, plans.get(index));
         }
-        scope.context.recordWork(items.size());
-        Reduction reduction = ((Reduce) steps.getLast()).reduction();
-        Reduction.Accumulator accumulator = null;
-        for (Object item : items) {
-            Object result = item;
-            for (int step = 1; step < steps.size() - 1 && !Values.isAbsent(result); step++) {
-                result = ScalarSteps.evaluateNode(scope, steps.get(step), result, path, sack);
-                if (needsOperators(result) || scope.context.isFarPastSlice()) {
-                    return NEEDS_OPERATORS;
-                }
+        return expressions;
+    }
+
+    /** Compiles the first result among {@code children}. */
+    private static Expression compileAlternatives(Scope scope, List<List<PlanNode>> children) {
+        Expression[] alternatives = compileAll(scope, children);
+        return (value, path, sack) -> {
+            Object result = Values.ABSENT;
+            for (int index = 0; index < alternatives.length && Values.isAbsent(result); index++) {
+                scope.context.recordWork(1);
+                result = alternatives[index].evaluate(value, path, sack);
             }
-            if (!Values.isAbsent(result)) {
-                accumulator = accumulator == null ? reduction.createAccumulator() : accumulator;
-                accumulator.addValue(result, 1);
-            }
-        }
-        Object result = ReduceOperator.getResult(reduction, accumulator);
-        // A folded list must stay within the limits of a value.
-        scope.context.measureValue(result);
-        return result;
+            return result;
+        };
     }
 }

@@ -16,6 +16,7 @@ import io.stratagraph.front.plan.value.ElementValue;
 import io.stratagraph.front.plan.value.EvaluationException;
 import io.stratagraph.front.plan.value.ProjectedMap;
 import io.stratagraph.front.plan.value.PropertyView;
+import io.stratagraph.front.plan.value.ValueFunction;
 import io.stratagraph.front.plan.value.Values;
 import io.stratagraph.front.plan.value.VertexValue;
 import io.stratagraph.model.graph.PropertyValue;
@@ -26,50 +27,63 @@ import java.util.Objects;
 import org.apache.tinkerpop.gremlin.process.traversal.Path;
 import org.jspecify.annotations.Nullable;
 
-/** Evaluates a step without children for one row, without creating a batch. */
+/** Compiles a step without children into an {@link Expression}. */
 final class ScalarSteps {
-    static final Object NEEDS_OPERATORS = new Object();
-
     private ScalarSteps() {}
 
-    /** Returns whether {@code result} of {@link #evaluateNode} means that a step needs a read or has several results. */
-    static boolean needsOperators(@Nullable Object result) {
-        return NEEDS_OPERATORS.equals(result);
+    static Expression compileStep(Scope scope, PlanNode node) {
+        QueryContext context = scope.context;
+        return switch (node) {
+            case ReadProperties read -> {
+                String key = read.keys().getFirst();
+                yield (value, _, _) -> readProperty(context.graph, read, key, value);
+            }
+            case Select select -> (value, path, _) -> selectValue(select, value, path);
+            case Endpoint endpoint ->
+                (value, _, _) -> Values.castValue(value, EdgeValue.class, "A step to an endpoint")
+                        .getVertex(endpoint.end());
+            case Identify _ ->
+                (value, _, _) ->
+                        Values.castValue(value, ElementValue.class, "id()").id();
+            case Compute compute -> compileFunction(context, compute.function());
+            case Test test -> compileFunction(context, value -> test.predicate().test(value) ? value : Values.ABSENT);
+            case ReadPath read -> (_, path, _) -> readPath(context, read, Objects.requireNonNull(path));
+            case ReadLoops read -> (_, _, _) -> getLoopCount(scope, read.loopName());
+            case ReadSack _ -> (_, _, sack) -> sack;
+            default ->
+                throw new AssertionError("Not a scalar step: " + node.getClass().getSimpleName());
+        };
     }
 
-    /** Applies {@code node} to {@code value}, for a traverser with {@code path} and {@code sack}. */
-    static @Nullable Object evaluateNode(
-            Scope scope, PlanNode node, @Nullable Object value, @Nullable PathNode path, @Nullable Object sack) {
-        // A chain of type tests, the most frequent first, costs less per row than a pattern switch.
-        if (node instanceof ReadProperties read) {
-            return readProperty(scope.context.graph, read, value);
-        }
-        if (node instanceof Select select) {
-            return selectValue(select, value, path);
-        }
-        if (node instanceof Endpoint endpoint) {
-            return Values.castValue(value, EdgeValue.class, "A step to an endpoint")
-                    .getVertex(endpoint.end());
-        }
-        if (node instanceof Identify) {
-            return Values.castValue(value, ElementValue.class, "id()").id();
-        }
-        scope.context.recordWork(Values.estimateWork(value) - 1L);
+    /** Compiles {@code select(all, label).count(local)}, which needs no list unless a map hides the step label. */
+    static Expression compileLabelCount(Scope scope, Select select, Compute count) {
+        Expression countItems = compileStep(scope, count);
+        return (value, path, sack) -> {
+            long labelCount = path != null && value instanceof ElementValue ? path.countValues(select.key()) : 0;
+            if (labelCount > 0) {
+                return labelCount;
+            }
+            Object selected = selectValue(select, value, path);
+            return Values.isAbsent(selected) ? selected : countItems.evaluate(selected, path, sack);
+        };
+    }
+
+    private static Expression compileFunction(QueryContext context, ValueFunction function) {
+        return (value, _, _) -> {
+            context.recordWork(Values.estimateWork(value) - 1L);
+            try {
+                return function.apply(value);
+            } catch (RuntimeException e) {
+                throw EvaluationException.convert(e);
+            }
+        };
+    }
+
+    private static Path readPath(QueryContext context, ReadPath read, PathNode path) {
         try {
-            return switch (node) {
-                case Compute compute -> compute.function().apply(value);
-                case Test test -> test.predicate().test(value) ? value : Values.ABSENT;
-                case ReadPath read -> {
-                    Path result = Objects.requireNonNull(path).toPath(read.fromLabel(), read.toLabel());
-                    scope.context.recordWork(result.size());
-                    yield result;
-                }
-                case ReadLoops read -> getLoopCount(scope, read.loopName());
-                case ReadSack _ -> sack;
-                default ->
-                    throw new AssertionError(
-                            "Not a scalar step: " + node.getClass().getSimpleName());
-            };
+            Path result = path.toPath(read.fromLabel(), read.toLabel());
+            context.recordWork(result.size());
+            return result;
         } catch (RuntimeException e) {
             throw EvaluationException.convert(e);
         }
@@ -95,8 +109,8 @@ final class ScalarSteps {
         return selected;
     }
 
-    private static @Nullable Object readProperty(GraphView graph, ReadProperties read, @Nullable Object value) {
-        String key = read.keys().getFirst();
+    private static @Nullable Object readProperty(
+            GraphView graph, ReadProperties read, String key, @Nullable Object value) {
         if (value instanceof EdgeValue edge) {
             Object property = graph.getEdge(edge).properties().get(key);
             return property == null ? Values.ABSENT : property;
@@ -107,7 +121,7 @@ final class ScalarSteps {
         VertexRecord record = value instanceof VertexValue vertex ? vertex.findRecord(read.keys()) : null;
         List<PropertyValue> properties = record == null ? null : record.getValues(key);
         if (properties == null || properties.size() > 1) {
-            return NEEDS_OPERATORS;
+            return Expression.NEEDS_OPERATORS;
         }
         return properties.isEmpty() ? Values.ABSENT : properties.getFirst().value();
     }

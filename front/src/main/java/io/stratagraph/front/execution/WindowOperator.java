@@ -19,7 +19,10 @@ final class WindowOperator implements Operator {
     /** Unless the whole step may stop early, its first window only serves to learn how large its results are. */
     private static final int UNBOUNDED_WINDOW_GROWTH = 16;
 
-    /** What a step does with one window. */
+    /** The first window waits for no more rows than this, so that results start to stream early. */
+private static final int FIRST_JOINED_ROW_COUNT = 512;
+
+/** What a step does with one window. */
     @FunctionalInterface
     interface Step {
         /** Starts the step on the non-empty {@code window}, and returns its output. */
@@ -138,7 +141,7 @@ final class WindowOperator implements Operator {
     private boolean needsMoreRows(Demand demand) {
         return !scope.context.isMutating()
                 && pendingRows.findVertexId(pendingRows.size() - 1) != null
-                && pendingRows.size() < step.getMaxWindowSize(false) / 2
+                && pendingRows.size() < step.getMaxWindowSize(false) / 2 && (windowSize > 0 || pendingRows.size() < FIRST_JOINED_ROW_COUNT)
                 && !demand.isBounded(pendingRows.getInvocation(pendingRows.size() - 1));
     }
 

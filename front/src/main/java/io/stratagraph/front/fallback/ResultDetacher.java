@@ -8,12 +8,12 @@ import java.util.AbstractMap;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
-import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Consumer;
 import org.apache.tinkerpop.gremlin.process.remote.traversal.DefaultRemoteTraverser;
 import org.apache.tinkerpop.gremlin.process.traversal.Path;
 import org.apache.tinkerpop.gremlin.process.traversal.Traverser;
@@ -54,21 +54,25 @@ final class ResultDetacher {
             throw QueryLimits.newLimitError("nesting levels in a result", MAX_RESULT_DEPTH);
         }
         graph.getBudget().charge(1);
-        Iterable<?> parts = switch (value) {
-            case StoredVertex vertex -> {
-                vertices.add(vertex);
-                yield List.of();
-            }
-            case StoredEdge edge -> List.of(edge.outVertex(), edge.inVertex());
-            case Traverser<?> traverser -> Collections.singleton(traverser.get());
-            case Map<?, ?> map -> List.of(map.keySet(), map.values());
-            case Map.Entry<?, ?> entry -> Arrays.asList(entry.getKey(), entry.getValue());
-            case Path path -> path.objects();
-            case Collection<?> items -> items;
-            case null, default -> List.of();
-        };
-        for (Object part : parts) {
-            collectVertices(part, vertices, depth + 1);
+        if (value instanceof String || value instanceof Number) {
+            return;
+        }
+        Consumer<@Nullable Object> collector = part -> collectVertices(part, vertices, depth + 1);
+        switch (value) {
+            case StoredVertex vertex -> vertices.add(vertex);
+            case StoredEdge edge -> List.of(edge.outVertex(), edge.inVertex()).forEach(collector);
+            case Map<?, ?> map ->
+                map.forEach((key, member) -> {
+                    // A map takes twice the stack of a list when it is copied and encoded.
+                    collectVertices(key, vertices, depth + 2);
+                    collectVertices(member, vertices, depth + 2);
+                });
+            case Traverser<?> traverser -> collector.accept(traverser.get());
+            case Map.Entry<?, ?> entry ->
+                Arrays.asList(entry.getKey(), entry.getValue()).forEach(collector);
+            case Path path -> path.objects().forEach(collector);
+            case Collection<?> items -> items.forEach(collector);
+            case null, default -> {}
         }
     }
 

@@ -1,9 +1,16 @@
 package io.stratagraph.front.plan;
 
-/** How much of its history a traverser keeps. */
+/** What each traverser of a query remembers of its earlier values. */
 public enum PathMode {
     NONE,
-    /** Only the last value of each step label. */
+    /** The last value of each step label. */
     LABELS,
-    FULL
+    /** Every value that has a step label. */
+    LABEL_HISTORY,
+    /** Every value. */
+    FULL;
+
+    public boolean growsInLoops() {
+        return this == LABEL_HISTORY || this == FULL;
+    }
 }

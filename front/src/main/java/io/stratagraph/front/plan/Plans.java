@@ -39,6 +39,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Predicate;
 import org.apache.tinkerpop.gremlin.process.traversal.Order;
+import org.apache.tinkerpop.gremlin.process.traversal.Pop;
 import org.jspecify.annotations.Nullable;
 
 /** Properties of plans on which rewrites and operators rely. */
@@ -140,15 +141,7 @@ public final class Plans {
 
     /** Returns whether rows with equal values have results with equal values at {@code node}. */
     public static boolean dependsOnlyOnValue(PlanNode node) {
-        return !isStateful(node)
-                && !containsNode(
-                        node,
-                        nested -> nested instanceof Select
-                                || nested instanceof ReadPath
-                                || nested instanceof TestPath
-                                || nested instanceof ReadSack
-                                || nested instanceof Write
-                                || isRandom(nested));
+        return !isStateful(node) && !containsNode(node, Plans::usesMoreThanValue);
     }
 
     /**
@@ -164,6 +157,31 @@ public final class Plans {
             default -> ElementFilter.ALL;
         };
         return filter.getTestedKeys().needsRecord() ? new Has(filter) : null;
+    }
+
+    /** Returns whether the steps at {@code index} are {@code select(all, label).count(local)}. */
+    public static boolean isLabelCount(List<PlanNode> plan, int index) {
+        return plan.get(index) instanceof Select select
+                && select.pop() == Pop.all
+                && index + 1 < plan.size()
+                && plan.get(index + 1) instanceof Compute compute
+                && compute.name().equals("count");
+    }
+
+    /** Returns whether {@code operand} starts at fixed vertices, and has the same result for all rows of a window. */
+    public static boolean ignoresInput(List<PlanNode> operand) {
+        return !operand.isEmpty()
+                && operand.getFirst() instanceof Lookup
+                && !containsNode(operand, Plans::usesMoreThanValue);
+    }
+
+    private static boolean usesMoreThanValue(PlanNode node) {
+        return node instanceof Select
+                || node instanceof ReadPath
+                || node instanceof TestPath
+                || node instanceof ReadSack
+                || node instanceof Write
+                || isRandom(node);
     }
 
     public static boolean isRandom(PlanNode node) {

@@ -1,6 +1,5 @@
 package io.stratagraph.front.server;
 
-import io.stratagraph.runtime.Rpc;
 import io.stratagraph.front.plan.build.Compilation;
 import io.stratagraph.front.plan.cache.PlanCache;
 import io.stratagraph.front.query.Query;
@@ -16,6 +15,7 @@ import io.stratagraph.model.StratagraphException;
 import io.stratagraph.runtime.Cancellable;
 import io.stratagraph.runtime.EventLoop;
 import io.stratagraph.runtime.Futures;
+import io.stratagraph.runtime.Rpc;
 import io.stratagraph.runtime.process.NettyRuntime;
 import io.stratagraph.runtime.work.MemoryAccount;
 import io.stratagraph.runtime.work.MemoryPool;
@@ -39,7 +39,7 @@ public final class RequestDispatcher {
 
     private final EventLoop loop;
     private final Rpc rpc;
-private final MemoryPool memory;
+    private final MemoryPool memory;
     private final MemoryAccount exemptOutput;
     private final ReadLoad readLoad;
     private final long defaultTimeoutMillis;
@@ -58,7 +58,7 @@ private final MemoryPool memory;
     public RequestDispatcher(NettyRuntime runtime, TransactionManager transactions, ServerOptions options) {
         this.loop = runtime.getLoop();
         this.rpc = runtime.getRpc();
-this.memory = runtime.getMemoryPool();
+        this.memory = runtime.getMemoryPool();
         this.exemptOutput = memory.openAccount(null);
         this.readLoad = transactions.getReadLoad();
         this.defaultTimeoutMillis = options.defaultTimeout().toMillis();
@@ -204,7 +204,7 @@ this.memory = runtime.getMemoryPool();
             ClientError error = failure == null ? null : ClientError.of(failure);
             listener.accept(error);
             long endNanos = loop.getNanos();
-rpc.recordClientRequest(endNanos - state.getStartNanos());
+            rpc.recordClientRequest(endNanos - state.getStartNanos());
             if (request.context().getWorkClass() != WorkClass.BACKGROUND) {
                 heavyQueries.recordShortRequest(endNanos);
             }

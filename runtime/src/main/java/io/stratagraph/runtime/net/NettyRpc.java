@@ -91,9 +91,13 @@ public final class NettyRpc implements Rpc {
         return transport.pacer.getIntervalNanos();
     }
 
-    @Override public void recordClientRequest(long durationNanos) { transport.pacer.recordClientRequest(durationNanos); }
+    @Override
+    public void recordClientRequest(long durationNanos) {
+        transport.pacer.recordClientRequest(durationNanos);
+    }
 
-@Override public void bindPartition(int partition) {
+    @Override
+    public void bindPartition(int partition) {
         transport.bindPartition(partition, loopIndex);
     }
 

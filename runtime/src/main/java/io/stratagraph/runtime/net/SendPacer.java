@@ -1,10 +1,10 @@
 package io.stratagraph.runtime.net;
 
-import java.util.concurrent.atomic.LongAdder;
 import io.stratagraph.runtime.NodeAddress;
 import java.util.HashSet;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.LongAdder;
 import java.util.function.LongSupplier;
 
 /**
@@ -42,15 +42,15 @@ final class SendPacer {
     private static final long MIN_INTERVAL_NANOS = TimeUnit.MICROSECONDS.toNanos(100);
 
     /** A mean number of client requests in progress within this range indicates one sequential client. */
-private static final double MIN_SEQUENTIAL_CONCURRENCY = 0.1;
+    private static final double MIN_SEQUENTIAL_CONCURRENCY = 0.1;
 
-private static final double MAX_SEQUENTIAL_CONCURRENCY = 1.5;
+    private static final double MAX_SEQUENTIAL_CONCURRENCY = 1.5;
 
-private final int coreCount;
+    private final int coreCount;
     private final long maxIntervalNanos;
     private final LongSupplier loopCpuNanos;
     private final LongAdder clientRequestNanos = new LongAdder();
-private volatile long intervalNanos;
+    private volatile long intervalNanos;
     private long windowStartNanos;
     private long windowStartCpuNanos;
     private final Set<NodeAddress> pacedPeers = new HashSet<>();
@@ -85,9 +85,11 @@ private volatile long intervalNanos;
         return estimateNanos + errorNanos / (errorNanos > 0 ? 16 : 4);
     }
 
-    void recordClientRequest(long durationNanos) { clientRequestNanos.add(durationNanos); }
+    void recordClientRequest(long durationNanos) {
+        clientRequestNanos.add(durationNanos);
+    }
 
-synchronized void recordPacedRequestFrame(NodeAddress peer, long nowNanos) {
+    synchronized void recordPacedRequestFrame(NodeAddress peer, long nowNanos) {
         pacedPeers.add(peer);
         recordRequestFrame(nowNanos);
     }
@@ -119,12 +121,12 @@ synchronized void recordPacedRequestFrame(NodeAddress peer, long nowNanos) {
 
     private void adjustInterval(long windowNanos, long cpuNanos) {
         double concurrency = (double) clientRequestNanos.sumThenReset() / windowNanos;
-if (concurrency >= MIN_SEQUENTIAL_CONCURRENCY && concurrency <= MAX_SEQUENTIAL_CONCURRENCY) {
-// No other request would join a frame that waits.
-intervalNanos = 0;
-return;
-}
-double utilization = (double) cpuNanos / windowNanos;
+        if (concurrency >= MIN_SEQUENTIAL_CONCURRENCY && concurrency <= MAX_SEQUENTIAL_CONCURRENCY) {
+            // No other request would join a frame that waits.
+            intervalNanos = 0;
+            return;
+        }
+        double utilization = (double) cpuNanos / windowNanos;
         double load = Math.clamp((utilization - IDLE_UTILIZATION) / (BUSY_UTILIZATION - IDLE_UTILIZATION), 0, 1);
         double frameBudget =
                 (IDLE_FRAME_BUDGET + load * (BUSY_FRAME_BUDGET - IDLE_FRAME_BUDGET)) * coreCount * windowNanos / 1e9;

@@ -42,17 +42,18 @@ class SendPacerTest {
     }
 
     @ParameterizedTest
-@ValueSource(ints = {1, 2})
-void delaysOnlyClientsWhoseRequestsOverlap(int clientCount) {
- sendForOneSecond(20, 100_000, 0.9);
- pacer.recordRequestFrame(nowNanos + SendPacer.WINDOW_NANOS);
- cpuNanos += SendPacer.WINDOW_NANOS;
- pacer.recordClientRequest(clientCount * SendPacer.WINDOW_NANOS);
- pacer.recordPacedRequestFrame(new NodeAddress("localhost", 1), nowNanos + 2 * SendPacer.WINDOW_NANOS);
- assertThat(pacer.getIntervalNanos() > 0).isEqualTo(clientCount > 1);
-}
+    @ValueSource(ints = {1, 2})
+    void delaysOnlyClientsWhoseRequestsOverlap(int clientCount) {
+        sendForOneSecond(20, 100_000, 0.9);
+        pacer.recordRequestFrame(nowNanos + SendPacer.WINDOW_NANOS);
+        cpuNanos += SendPacer.WINDOW_NANOS;
+        pacer.recordClientRequest(clientCount * SendPacer.WINDOW_NANOS);
+        pacer.recordPacedRequestFrame(new NodeAddress("localhost", 1), nowNanos + 2 * SendPacer.WINDOW_NANOS);
+        assertThat(pacer.getIntervalNanos() > 0).isEqualTo(clientCount > 1);
+    }
 
-@Test void followsTheIntervalOfItsCallers() {
+    @Test
+    void followsTheIntervalOfItsCallers() {
         pacer.recordResponseFrame(8_000_000, SendPacer.WINDOW_NANOS);
         assertThat(pacer.getIntervalNanos()).isBetween(6_000_000L, 7_999_999L);
     }

@@ -1,5 +1,6 @@
 package io.stratagraph.front.execution.batch;
 
+import io.stratagraph.front.plan.PathMode;
 import io.stratagraph.front.plan.Plans;
 import io.stratagraph.front.plan.value.ElementValue;
 import io.stratagraph.front.plan.value.Values;
@@ -16,44 +17,63 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The last entry of an immutable path. Rows that share a prefix share its nodes, and a prefix is freed with the last row
- * that has it. A path either has every value of its traverser, or only the last value of each step label. Paths of the second kind
+ * that has it. Its {@link PathMode} says which values it has. Paths with only the last value of each step label
  * are equal if they label the same elements, so traversers that came different ways can merge.
  */
 public final class PathNode {
     /** The start of a path that has every value. */
-    public static final PathNode EMPTY_FULL = new PathNode(null, null, List.of(), true);
-    /** The start of a path that has only labeled values. */
-    public static final PathNode EMPTY_LABELED = new PathNode(null, null, List.of(), false);
+    public static final PathNode EMPTY_FULL = new PathNode(null, null, List.of(), PathMode.FULL);
+
+    /** The start of a path that has every labeled value. */
+    public static final PathNode EMPTY_LABEL_HISTORY = new PathNode(null, null, List.of(), PathMode.LABEL_HISTORY);
+    /** The start of a path that has only the last value of each step label. */
+    public static final PathNode EMPTY_LABELED = new PathNode(null, null, List.of(), PathMode.LABELS);
 
     private final @Nullable PathNode parent;
     private final @Nullable Object value;
     private final List<String> labels;
-    private final boolean isFull;
+
+    /** With {@code hasSeveralLabels}, saves the calls to the list on a walk along the path. */
+    private final @Nullable String firstLabel;
+
+    private final boolean hasSeveralLabels;
+    private final PathMode mode;
+
+    /** In a label history, whether the traverser is still at this entry, so that a further step label joins it. */
+    private boolean isCurrent;
     /** Set once {@link #isSimple} has returned true, so that a longer path compares only its new entries. */
     private boolean isKnownSimple;
 
-    private PathNode(@Nullable PathNode parent, @Nullable Object value, List<String> labels, boolean isFull) {
+    private PathNode(@Nullable PathNode parent, @Nullable Object value, List<String> labels, PathMode mode) {
         this.parent = parent;
         this.value = value;
         this.labels = labels;
-        this.isFull = isFull;
+        this.firstLabel = labels.isEmpty() ? null : labels.get(0);
+        this.hasSeveralLabels = labels.size() > 1;
+        this.mode = mode;
     }
 
-    public boolean isFull() {
-        return isFull;
+    public boolean growsInLoops() {
+        return mode.growsInLoops();
     }
 
     /** Returns the path of a traverser that has moved to {@code newValue}. */
     public PathNode moveTo(@Nullable Object newValue) {
-        return isFull ? new PathNode(this, newValue, List.of(), true) : this;
+        if (mode == PathMode.FULL) {
+            return new PathNode(this, newValue, List.of(), mode);
+        }
+        return isCurrent ? new PathNode(parent, value, labels, mode) : this;
     }
 
     /** Returns the path in which {@code currentValue}, the traverser's value, has {@code newLabels} too. */
     public PathNode addLabels(@Nullable Object currentValue, List<String> newLabels) {
-        if (!isFull) {
-            return new PathNode(removeEntry(newLabels), currentValue, newLabels, false);
+        if (mode == PathMode.LABELS) {
+            return new PathNode(removeEntry(newLabels), currentValue, newLabels, mode);
         }
-        PathNode labeled = new PathNode(parent, value, Plans.concatenate(labels, newLabels), true);
+        PathNode labeled = mode == PathMode.FULL || isCurrent
+                ? new PathNode(parent, value, Plans.concatenate(labels, newLabels), mode)
+                : new PathNode(this, currentValue, newLabels, mode);
+        labeled.isCurrent = true;
         labeled.isKnownSimple = isKnownSimple;
         return labeled;
     }
@@ -87,12 +107,7 @@ public final class PathNode {
     }
 
     private boolean hasLabel(String label) {
-        for (int index = 0; index < labels.size(); index++) {
-            if (labels.get(index).equals(label)) {
-                return true;
-            }
-        }
-        return false;
+        return label.equals(firstLabel) || (hasSeveralLabels && labels.contains(label));
     }
 
     /** Returns whether no value occurs twice. */
@@ -132,14 +147,14 @@ public final class PathNode {
             return parent == null ? this : parent;
         }
         PathNode prefix = parent.removeEntry(oldLabels);
-        return prefix == parent ? this : new PathNode(prefix, value, labels, false);
+        return prefix == parent ? this : new PathNode(prefix, value, labels, mode);
     }
 
     @Override
     @SuppressWarnings("ReferenceEquality") // Comparing values with members could cost more than merging saves.
     public boolean equals(@Nullable Object other) {
         return this == other
-                || (!isFull
+                || (mode == PathMode.LABELS
                         && other instanceof PathNode path
                         && (value instanceof ElementValue ? value.equals(path.value) : value == path.value)
                         && labels.equals(path.labels)
@@ -148,7 +163,7 @@ public final class PathNode {
 
     @Override
     public int hashCode() {
-        return isFull
+        return mode != PathMode.LABELS
                 ? System.identityHashCode(this)
                 : 31 * Objects.hashCode(parent)
                         + (value instanceof ElementValue ? value.hashCode() : System.identityHashCode(value));

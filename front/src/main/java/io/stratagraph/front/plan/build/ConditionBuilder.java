@@ -4,6 +4,7 @@ import static io.stratagraph.front.plan.build.UnsupportedStepException.requireSu
 import static io.stratagraph.front.plan.build.UnsupportedStepException.requireType;
 
 import io.stratagraph.front.plan.ElementFilter;
+import io.stratagraph.front.plan.PathMode;
 import io.stratagraph.front.plan.PlanNode;
 import io.stratagraph.front.plan.PlanNode.Apply;
 import io.stratagraph.front.plan.PlanNode.Barrier;
@@ -192,7 +193,7 @@ final class ConditionBuilder {
         QueryFeatures bodyFeatures = new QueryFeatures();
         bodyFeatures.addTraversal(body);
         requireSupport(
-                start < end && !bodyFeatures.hasLabels && !bodyFeatures.readsPaths,
+                start < end && bodyFeatures.getPathMode() == PathMode.NONE,
                 "its pattern has an inner step label or reads the path");
 
         List<PlanNode> condition = new ArrayList<>();

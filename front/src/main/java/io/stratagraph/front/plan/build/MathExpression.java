@@ -120,6 +120,12 @@ final class MathExpression implements Combiner {
             return operands -> operator.apply(right.applyAsDouble(operands));
         }
         Term left = stack.pop();
-        return operands -> operator.apply(left.applyAsDouble(operands), right.applyAsDouble(operands));
+        // An operator of exp4j takes its arguments as a new array.
+        return switch (operator.getSymbol()) {
+            case "+" -> operands -> left.applyAsDouble(operands) + right.applyAsDouble(operands);
+            case "-" -> operands -> left.applyAsDouble(operands) - right.applyAsDouble(operands);
+            case "*" -> operands -> left.applyAsDouble(operands) * right.applyAsDouble(operands);
+            default -> operands -> operator.apply(left.applyAsDouble(operands), right.applyAsDouble(operands));
+        };
     }
 }

@@ -30,6 +30,7 @@ final class QueryFeatures {
 
     boolean hasLabels;
     boolean readsPaths;
+    boolean readsEarlierLabels;
     boolean readsLoops;
     boolean isRandom;
 
@@ -46,14 +47,16 @@ final class QueryFeatures {
                 if (argument instanceof Bytecode child) {
                     addTraversal(child);
                 }
-                readsPaths |= argument instanceof Pop pop && pop != Pop.last;
+                readsEarlierLabels |= argument instanceof Pop pop && pop != Pop.last;
                 isRandom |= argument == Order.shuffle;
             }
         }
     }
 
     PathMode getPathMode() {
-        return readsPaths ? PathMode.FULL : hasLabels ? PathMode.LABELS : PathMode.NONE;
+        return readsPaths
+                ? PathMode.FULL
+                : readsEarlierLabels ? PathMode.LABEL_HISTORY : hasLabels ? PathMode.LABELS : PathMode.NONE;
     }
 
     /** Returns whether {@code step} is a barrier in TinkerPop's sense, which includes ranges and {@code dedup}. */

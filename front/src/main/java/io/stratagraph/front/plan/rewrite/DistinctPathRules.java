@@ -5,7 +5,6 @@ import io.stratagraph.front.plan.PlanNode;
 import io.stratagraph.front.plan.PlanNode.Apply;
 import io.stratagraph.front.plan.PlanNode.Bound;
 import io.stratagraph.front.plan.PlanNode.Combine;
-import io.stratagraph.front.plan.PlanNode.Compute;
 import io.stratagraph.front.plan.PlanNode.Dedup;
 import io.stratagraph.front.plan.PlanNode.Detach;
 import io.stratagraph.front.plan.PlanNode.DropDominated;
@@ -184,11 +183,7 @@ final class DistinctPathRules {
             if (select.pop() == Pop.last) {
                 return use.addSelectedLabel(select.key());
             }
-            boolean isCounted = select.pop() == Pop.all
-                    && index + 1 < plan.size()
-                    && plan.get(index + 1) instanceof Compute compute
-                    && compute.name().equals("count");
-            return isCounted ? use.addCountedLabel(select.key()) : null;
+            return Plans.isLabelCount(plan, index) ? use.addCountedLabel(select.key()) : null;
         }
         return node instanceof ReadPath || node instanceof TestPath || node instanceof ReadSack || Plans.isRandom(node)
                 ? null

@@ -29,7 +29,7 @@ public record PlanRewriter(PathMode pathMode, boolean distinguishesRows, boolean
             DistinctPathRules.pruneRows(plan, usage);
         }
         int endIndex = isMutating ? WriteScheduler.findIndependentPrefix(plan) : plan.size();
-        FrontierRules.reduceFrontiers(plan, endIndex, usage, pathMode != PathMode.FULL && !distinguishesRows);
+        FrontierRules.reduceFrontiers(plan, endIndex, usage, !pathMode.growsInLoops() && !distinguishesRows);
         if (isMutating) {
             WriteScheduler.scheduleWrites(plan, usage.hasSingleInput());
         }
