@@ -152,14 +152,7 @@ public final class GraphReader {
 
     /** Returns the whole edge, or null, for each of the ids that clients see. */
     public CompletableFuture<List<@Nullable EdgeRecord>> readEdgesById(List<?> clientIds) {
-        List<CompletableFuture<List<EdgeRecord>>> lookups = new ArrayList<>(clientIds.size());
-        for (Object clientId : clientIds) {
-            lookups.add(findEdgeKey(clientId)
-                    .thenCompose(keys -> keys.isEmpty()
-                            ? CompletableFuture.completedFuture(List.<EdgeRecord>of())
-                            : readEdge(keys.getFirst())));
-        }
-        return Futures.collectAll(lookups).thenApply(results -> {
+return findEdgeKeys(clientIds).thenCompose(keys -> Futures.collectAll(keys.stream().map(key -> key == null ? CompletableFuture.completedFuture(List.<EdgeRecord>of()) : readEdge(key)).toList())).thenApply(results -> {
             List<@Nullable EdgeRecord> edges = new ArrayList<>(results.size());
             results.forEach(result -> edges.add(result.isEmpty() ? null : result.getFirst()));
             return edges;
@@ -266,26 +259,26 @@ public final class GraphReader {
                         query.propertyKeys());
     }
 
-    /** Returns the key of the edge with {@code clientId}, or an empty list if there certainly is no such edge. */
-    private CompletableFuture<List<EdgeKey>> findEdgeKey(Object clientId) {
-        EdgeKey generatedKey = EdgeKey.tryParseGeneratedId(clientId);
-        if (generatedKey != null) {
-            return CompletableFuture.completedFuture(List.of(generatedKey));
-        }
-        ElementId suppliedId = ElementId.tryConvert(clientId);
-        if (suppliedId == null) {
-            return CompletableFuture.completedFuture(List.of());
-        }
-        EdgeRecord ownEdge = state == null ? null : state.writes().findEdgeBySuppliedId(suppliedId);
-        if (ownEdge != null) {
-            return CompletableFuture.completedFuture(List.of(ownEdge.key()));
-        }
-        List<ClaimKey> claims = List.of(ClaimKey.forEdgeId(suppliedId));
-        return (state == null ? snapshot.readClaims(claims) : state.readClaims(claims))
-                .thenApply(owners -> owners.getFirst().length == 0
-                        ? List.of()
-                        : List.of(EdgeKey.CODEC.fromBytes(owners.getFirst())));
-    }
+/** Returns the key for each of {@code clientIds}, or null if there certainly is no such edge. The claims take one read. */
+private CompletableFuture<List<@Nullable EdgeKey>> findEdgeKeys(List<?> clientIds) {
+ List<@Nullable EdgeKey> keys = new ArrayList<>(clientIds.size());
+ List<ClaimKey> claims = new ArrayList<>();
+ List<Integer> claimedIndexes = new ArrayList<>();
+ for (Object clientId : clientIds) {
+  EdgeKey generatedKey = EdgeKey.tryParseGeneratedId(clientId);
+  ElementId suppliedId = generatedKey == null ? ElementId.tryConvert(clientId) : null;
+  EdgeRecord ownEdge = suppliedId == null || state == null ? null : state.writes().findEdgeBySuppliedId(suppliedId);
+  if (suppliedId != null && ownEdge == null) { claims.add(ClaimKey.forEdgeId(suppliedId)); claimedIndexes.add(keys.size()); }
+  keys.add(ownEdge == null ? generatedKey : ownEdge.key());
+ }
+ return (state == null ? snapshot.readClaims(claims) : state.readClaims(claims)).thenApply(owners -> {
+  for (int index = 0; index < owners.size(); index++) {
+   byte[] owner = owners.get(index);
+   keys.set(claimedIndexes.get(index), owner.length == 0 ? null : EdgeKey.CODEC.fromBytes(owner));
+  }
+  return keys;
+ });
+}
 
     private CompletableFuture<List<EdgeRecord>> readEdge(EdgeKey key) {
         AdjacencyQuery parallelEdges = new AdjacencyQuery(
